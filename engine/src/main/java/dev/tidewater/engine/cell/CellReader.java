@@ -1,0 +1,93 @@
+package dev.tidewater.engine.cell;
+
+import dev.tidewater.engine.wire.ByteReader;
+import dev.tidewater.engine.wire.MalformedException;
+import java.util.Arrays;
+
+/** A reusable cursor over encoded cells. It starts before the first. */
+public final class CellReader {
+    private final ByteReader in = new ByteReader(CellNames.FIRST);
+    private byte[] name = new byte[32];
+    private int nameLength;
+    private int valueStart;
+    private int valueLength;
+
+    public CellReader reset(byte[] cells) {
+        return reset(cells, 0, cells.length);
+    }
+
+    public CellReader reset(byte[] bytes, int offset, int length) {
+        in.reset(bytes, offset, length);
+        nameLength = 0;
+        return this;
+    }
+
+    public boolean next() {
+        if (in.remaining() == 0) {
+            return false;
+        }
+        int shared = in.readVarInt();
+        int suffix = in.readVarInt();
+        int suffixStart = in.skip(suffix);
+        if (shared > nameLength) {
+            throw new MalformedException("a cell shares more of its name than the one before it has");
+        }
+        nameLength = shared + suffix;
+        if (name.length < nameLength) {
+            name = Arrays.copyOf(name, nameLength * 2);
+        }
+        System.arraycopy(in.array(), suffixStart, name, shared, suffix);
+        valueLength = in.readVarInt() - 1;
+        valueStart = in.skip(Math.max(valueLength, 0));
+        return true;
+    }
+
+    /** Moves on to the next cell whose name is not before this one, if there is any. */
+    public boolean seek(byte[] target) {
+        while (next()) {
+            if (compareTo(target) >= 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    public int compareTo(byte[] other) {
+        return Arrays.compareUnsigned(name, 0, nameLength, other, 0, other.length);
+    }
+
+    public int compareTo(CellReader other) {
+        return Arrays.compareUnsigned(name, 0, nameLength, other.name, 0, other.nameLength);
+    }
+
+    /** A buffer that starts with the name, valid until the cursor moves. */
+    public byte[] name() {
+        return name;
+    }
+
+    public int nameLength() {
+        return nameLength;
+    }
+
+    public byte[] copyName() {
+        return Arrays.copyOf(name, nameLength);
+    }
+
+    public boolean isDeletion() {
+        return valueLength < 0;
+    }
+
+    /** The array that holds the value. */
+    public byte[] array() {
+        return in.array();
+    }
+
+    public int valueStart() {
+        return valueStart;
+    }
+
+    /** -1 for a deletion. */
+    public int valueLength() {
+        return valueLength;
+    }
+}

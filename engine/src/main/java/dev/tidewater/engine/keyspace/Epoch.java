@@ -1,0 +1,14 @@
+package dev.tidewater.engine.keyspace;
+
+/** One tenure of one range by one term. Numbers are unique in a job, and a key's later epochs have higher ones. */
+public record Epoch(long number) implements Comparable<Epoch> {
+    @Override
+    public int compareTo(Epoch other) {
+        return Long.compare(number, other.number);
+    }
+
+    @Override
+    public String toString() {
+        return "e" + number;
+    }
+}

@@ -1,0 +1,38 @@
+package dev.tidewater.engine.keyspace;
+
+/** The key hashes from one up to but not including another. Never empty. */
+public record Slice(int from, int until) {
+    public static final Slice ALL = new Slice(0, Keys.HASH_LIMIT);
+
+    public Slice {
+        if (from < 0 || from >= until || until > Keys.HASH_LIMIT) {
+            throw new IllegalArgumentException("no slice runs from " + from + " to " + until);
+        }
+    }
+
+    public int width() {
+        return until - from;
+    }
+
+    public boolean contains(int hash) {
+        return hash >= from && hash < until;
+    }
+
+    public boolean covers(Slice other) {
+        return from <= other.from && other.until <= until;
+    }
+
+    public boolean overlaps(Slice other) {
+        return from < other.until && other.from < until;
+    }
+
+    /** The part that lies in both, which must overlap. */
+    public Slice intersect(Slice other) {
+        return new Slice(Math.max(from, other.from), Math.min(until, other.until));
+    }
+
+    @Override
+    public String toString() {
+        return "%08x-%08x".formatted(from, until);
+    }
+}

@@ -1,0 +1,57 @@
+package dev.tidewater.engine.port;
+
+import java.util.OptionalInt;
+import java.util.function.Consumer;
+
+/**
+ * Kafka, as the engine needs it. Every call gets exactly one answer within a few seconds, and the engine does the
+ * retrying. Calls in flight together take effect in any order. Writes wait for all in-sync replicas.
+ */
+public interface Log {
+    /** A partition's first offset, and the one after its last replicated record. */
+    record Extent(long start, long end) {}
+
+    /** Appends one record of up to 16 MiB, with no key, and answers with its offset. */
+    void append(Partition partition, byte[] record, Consumer<Result<Long>> then);
+
+    /**
+     * Reads replicated records from an offset on, leaving out aborted transactions and stopping at open ones. The limit
+     * is soft: one record always fits. At the end of the log it waits briefly, and may answer with no records. A read
+     * that has records to return is not delayed by others that wait, even on the same partition.
+     */
+    void read(Partition partition, long offset, int maxBytes, Consumer<Result<Records>> then);
+
+    void extent(Partition partition, Consumer<Result<Extent>> then);
+
+    /** Deletes the records before an offset. */
+    void trim(Partition partition, long offset, Consumer<Result<Result.Done>> then);
+
+    /** Asks a broker, not a cache. */
+    void countPartitions(String topic, Consumer<Result<Integer>> then);
+
+    /** Adds partitions to a topic unless it has this many already. */
+    void growTopic(String topic, int partitions, Consumer<Result<Result.Done>> then);
+
+    void newProducerId(Consumer<Result<Long>> then);
+
+    /**
+     * Appends records as one batch under a producer id, stamped with the time of sending. Resending one of the id's last
+     * five batches unchanged succeeds without a second copy. Otherwise a broker that knows the id takes only the next
+     * sequence, and one that does not takes any. Sequences wrap from {@link Integer#MAX_VALUE} to 0.
+     *
+     * @param records {@code count} records in the layout of {@link OutputRecords}
+     */
+    void publish(
+            Partition partition,
+            long producerId,
+            int firstSequence,
+            int count,
+            byte[] records,
+            Consumer<Result<Result.Done>> then);
+
+    /**
+     * Finds the last sequence that a producer id has in a partition's replicated records, looking from the first record
+     * stamped at or after a time to the end.
+     */
+    void lastSequence(Partition partition, long producerId, long sinceMillis, Consumer<Result<OptionalInt>> then);
+}

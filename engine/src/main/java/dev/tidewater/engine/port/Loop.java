@@ -1,0 +1,22 @@
+package dev.tidewater.engine.port;
+
+import java.time.Duration;
+
+/** The engine's thread and its clocks. */
+public interface Loop {
+    /** Time for measuring intervals. It never goes back. */
+    long nanos();
+
+    /** Time of day. It may jump. */
+    long wallMillis();
+
+    /**
+     * Runs an action after a delay, and after the answers and messages that are already waiting. Actions that fall due
+     * at the same time run in the order scheduled.
+     */
+    void schedule(long delayNanos, Runnable action);
+
+    default void schedule(Duration delay, Runnable action) {
+        schedule(delay.toNanos(), action);
+    }
+}

@@ -1,0 +1,86 @@
+package dev.tidewater.engine.port;
+
+import dev.tidewater.engine.wire.ByteReader;
+import dev.tidewater.engine.wire.ByteWriter;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The layout of output records, in the journal and on their way to the {@link Log}. Each is its size as a varint and
+ * then the key, the value and the headers just as a Kafka record holds them (zigzag lengths, -1 for null), so that
+ * publishing one is a copy.
+ */
+public final class OutputRecords {
+    /** One record, decoded. */
+    public record Entry(byte @Nullable [] key, byte @Nullable [] value, List<Header> headers) {}
+
+    /** A header with a text value. */
+    public record Header(String name, String value) {}
+
+    private OutputRecords() {}
+
+    /** Writes a record with no headers. */
+    public static void write(ByteWriter out, byte[] key, byte[] value) {
+        out.writeVarLong(fieldSize(key) + fieldSize(value) + 1L);
+        writeField(out, key);
+        writeField(out, value);
+        out.writeByte(0);
+    }
+
+    public static void write(ByteWriter out, Entry entry) {
+        ByteWriter body = new ByteWriter(256);
+        writeField(body, entry.key());
+        writeField(body, entry.value());
+        body.writeVarLong(2L * entry.headers().size());
+        for (Header header : entry.headers()) {
+            writeField(body, header.name().getBytes(StandardCharsets.UTF_8));
+            writeField(body, header.value().getBytes(StandardCharsets.UTF_8));
+        }
+        out.writeSized(body.toArray());
+    }
+
+    public static void skip(ByteReader in) {
+        in.skip(in.readVarInt());
+    }
+
+    public static Entry read(ByteReader in) {
+        ByteReader body = new ByteReader(in.readSized());
+        byte[] key = readField(body);
+        byte[] value = readField(body);
+        List<Header> headers = new ArrayList<>();
+        for (int left = body.readVarInt() / 2; left > 0; left--) {
+            headers.add(new Header(readText(body), readText(body)));
+        }
+        return new Entry(key, value, headers);
+    }
+
+    private static int fieldSize(byte[] field) {
+        int bits = Integer.SIZE - Integer.numberOfLeadingZeros((2 * field.length) | 1);
+        return (bits + 6) / 7 + field.length;
+    }
+
+    private static void writeField(ByteWriter out, byte @Nullable [] field) {
+        if (field == null) {
+            out.writeByte(1);
+        } else {
+            out.writeVarLong(2L * field.length).write(field);
+        }
+    }
+
+    private static byte @Nullable [] readField(ByteReader in) {
+        int zigzag = in.readVarInt();
+        if (zigzag == 1) {
+            return null;
+        }
+        int start = in.skip(zigzag / 2);
+        return Arrays.copyOfRange(in.array(), start, in.position());
+    }
+
+    private static String readText(ByteReader in) {
+        byte[] text = readField(in);
+        return text == null ? "" : new String(text, StandardCharsets.UTF_8);
+    }
+}

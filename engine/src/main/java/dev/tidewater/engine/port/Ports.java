@@ -1,0 +1,6 @@
+package dev.tidewater.engine.port;
+
+import java.util.random.RandomGenerator;
+
+/** One node's view of the world. */
+public record Ports(Loop loop, Log log, Network network, Tasks tasks, Disk disk, Store store, RandomGenerator random) {}

@@ -1,0 +1,35 @@
+package dev.tidewater.engine.port;
+
+/** How an operation ended. */
+public sealed interface Result<T> {
+    /** It worked. */
+    record Ok<T>(T value) implements Result<T> {}
+
+    /** It failed, or its outcome is unknown. */
+    record Failed<T>(Fault fault, String detail) implements Result<T> {}
+
+    /** The value of an operation that has nothing to return. */
+    enum Done {
+        DONE
+    }
+
+    /** The kinds of failure that the engine tells apart. */
+    enum Fault {
+        /** No answer, or one that may change. A write may still take effect, even much later. */
+        UNAVAILABLE,
+        /** The offset is before the log's start. */
+        TRIMMED,
+        /** The broker expects another sequence number from this producer. */
+        OUT_OF_SEQUENCE,
+        /** Trying again will not help until somebody acts: a missing topic, no permission, an offset past the end. */
+        REFUSED
+    }
+
+    static <T> Result<T> ok(T value) {
+        return new Ok<>(value);
+    }
+
+    static <T> Result<T> failed(Fault fault, String detail) {
+        return new Failed<>(fault, detail);
+    }
+}

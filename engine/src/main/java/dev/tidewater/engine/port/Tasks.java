@@ -1,0 +1,27 @@
+package dev.tidewater.engine.port;
+
+import java.io.IOException;
+import java.util.function.Consumer;
+
+/** Runs blocking or heavy work away from the loop. Tasks run in any order, and side by side. */
+public interface Tasks {
+    /** What a task is for, which decides what it may wait behind. */
+    enum Kind {
+        /** Short local reads that an event is waiting for. */
+        LOCAL_READ,
+        /** Reads that an event is waiting for and that may go to the store, hundreds at a time. */
+        REMOTE_READ,
+        /** Snapshots, transfers and clean-up. */
+        UPKEEP,
+        /** Merging runs: long, and never urgent. */
+        MERGE
+    }
+
+    /** Work that shares nothing mutable with the loop, unless that is thread-safe. */
+    interface Task<T> {
+        T run() throws IOException;
+    }
+
+    /** An {@link IOException} becomes a failed result. Any other exception is a bug, and ends the node. */
+    <T> void submit(Kind kind, Task<T> task, Consumer<Result<T>> then);
+}

@@ -1,0 +1,44 @@
+package dev.tidewater.engine.protocol;
+
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.Address;
+import java.util.List;
+
+/**
+ * The job as its controller sees it. Figures are as old as each worker's last heartbeat.
+ *
+ * @param running whether every range has an owner that has taken it up
+ * @param problems what an operator should know, one line each
+ */
+public record JobStatus(
+        String job,
+        Address controller,
+        int partitions,
+        int wantedWorkers,
+        boolean running,
+        Plan plan,
+        List<Worker> workers,
+        List<String> problems) {
+
+    /**
+     * The latest plan.
+     *
+     * @param finished whether its last byte has moved and the workers that it released have been dismissed
+     */
+    public record Plan(
+            long number, String reason, long startedMillis, boolean finished, int movingRanges, long bytesLeft) {}
+
+    /** What a worker is for. */
+    public enum Role {
+        /** Joined, and waiting to be needed. */
+        SPARE,
+        ACTIVE,
+        /** Released; it exits when nobody needs its state. */
+        LEAVING,
+        /** Being fenced. */
+        FAILED
+    }
+
+    /** A worker and the ranges that are now its own. */
+    public record Worker(WorkerInfo info, Term term, Role role, List<RangeStatus> ranges, Counters counters) {}
+}

@@ -1,0 +1,40 @@
+package dev.tidewater.engine.protocol;
+
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Range;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A range as its owner last reported it.
+ *
+ * @param offset the next input offset after its last commit
+ * @param lag how far its partition goes on beyond that
+ * @param load see {@link dev.tidewater.engine.placement.Holding#load}
+ * @param bytesLeft state that has yet to land
+ * @param problem why it makes no progress, if it does not
+ */
+public record RangeStatus(
+        Range range,
+        Epoch epoch,
+        Phase phase,
+        long offset,
+        long lag,
+        List<Long> load,
+        long bytes,
+        long bytesLeft,
+        Optional<String> problem) {
+
+    /** How far a range is through a move. */
+    public enum Phase {
+        /** The epoch before it is not closed yet. */
+        WAITING,
+        /** It is processing while its state arrives. */
+        LANDING,
+        SETTLED
+    }
+
+    public long eventsPerSecond() {
+        return load.stream().mapToLong(Long::longValue).sum();
+    }
+}

@@ -1,0 +1,46 @@
+package dev.tidewater.engine.protocol;
+
+import java.time.Duration;
+
+/**
+ * The engine's limits and intervals. They decide when it acts, never whether that is safe.
+ *
+ * @param commitInterval the least time between the starts of two commits
+ * @param commitBytes processing waits when a commit has grown this large
+ * @param cacheBytes a worker's memory for cells
+ * @param snapshotJournalBytes a range takes a snapshot when its replay would read this much journal
+ * @param snapshotAge a range takes a snapshot when its oldest change is this old, so that it never pins the journal
+ * @param blockBytes the size of a run's blocks
+ * @param transferChunkBytes the size of one piece of a background transfer
+ * @param moveDeadline background transfer never slows below the rate that ends a move in this time
+ * @param failureTimeout the silence after which a worker is fenced; other waits are derived from it
+ * @param collectionInterval how often the controller collects garbage
+ */
+public record Settings(
+        Duration commitInterval,
+        int commitBytes,
+        long cacheBytes,
+        long snapshotJournalBytes,
+        Duration snapshotAge,
+        int blockBytes,
+        int transferChunkBytes,
+        Duration moveDeadline,
+        Duration failureTimeout,
+        Duration collectionInterval) {
+
+    public static final Settings DEFAULTS = new Settings(
+            Duration.ofMillis(10),
+            2 << 20,
+            512L << 20,
+            32L << 20,
+            Duration.ofSeconds(30),
+            4096,
+            256 << 10,
+            Duration.ofSeconds(150),
+            Duration.ofMillis(1500),
+            Duration.ofSeconds(5));
+
+    public Duration heartbeatInterval() {
+        return failureTimeout.dividedBy(6);
+    }
+}
