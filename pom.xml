@@ -210,6 +210,9 @@
           <systemPropertyVariables>
             <tidewater.home>${maven.multiModuleProjectDirectory}</tidewater.home>
           </systemPropertyVariables>
+          <environmentVariables>
+            <TIDEWATER_NO_BUILD>1</TIDEWATER_NO_BUILD>
+          </environmentVariables>
         </configuration>
         <executions>
           <execution>
