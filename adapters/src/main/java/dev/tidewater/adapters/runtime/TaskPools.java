@@ -1,0 +1,72 @@
+package dev.tidewater.adapters.runtime;
+
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.Tasks;
+import java.io.IOException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ThreadFactory;
+import java.util.function.Consumer;
+
+/**
+ * A pool of threads for each kind of task, so that no kind waits behind another. The sizes follow from how many tasks
+ * may be blocked at once, not from the number of cores. They are platform threads because file I/O would pin a virtual
+ * thread's carrier, of which a one-core worker has one.
+ */
+public final class TaskPools implements Tasks, AutoCloseable {
+    private final Executor loop;
+    private final ExecutorService localReads = new GrowingPool(4, threads("local-read-"));
+    private final ExecutorService remoteReads = new GrowingPool(256, threads("remote-read-"));
+    private final ExecutorService upkeep = new GrowingPool(16, threads("upkeep-"));
+    private final ExecutorService merges = new GrowingPool(1, LowPriority.of(threads("merge-")));
+    private volatile boolean closed;
+
+    public TaskPools(Executor loop) {
+        this.loop = loop;
+    }
+
+    @Override
+    public <T> void submit(Kind kind, Task<T> task, Consumer<Result<T>> then) {
+        pool(kind).execute(() -> {
+            Runnable answer = run(kind, task, then);
+            if (!closed) {
+                loop.execute(answer);
+            }
+        });
+    }
+
+    /** Interrupts running tasks and drops waiting ones. Neither kind is answered. */
+    @Override
+    public void close() {
+        closed = true;
+        for (Kind kind : Kind.values()) {
+            pool(kind).shutdownNow();
+        }
+    }
+
+    private ExecutorService pool(Kind kind) {
+        return switch (kind) {
+            case LOCAL_READ -> localReads;
+            case REMOTE_READ -> remoteReads;
+            case UPKEEP -> upkeep;
+            case MERGE -> merges;
+        };
+    }
+
+    private static <T> Runnable run(Kind kind, Task<T> task, Consumer<Result<T>> then) {
+        try {
+            T value = task.run();
+            return () -> then.accept(Result.ok(value));
+        } catch (IOException e) {
+            return () -> then.accept(Result.failed(Result.Fault.UNAVAILABLE, e.toString()));
+        } catch (RuntimeException | Error bug) {
+            return () -> {
+                throw new IllegalStateException("a task of kind " + kind + " threw " + bug, bug);
+            };
+        }
+    }
+
+    private static ThreadFactory threads(String prefix) {
+        return Thread.ofPlatform().name(prefix, 0).daemon().factory();
+    }
+}

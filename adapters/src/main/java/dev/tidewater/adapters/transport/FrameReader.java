@@ -1,0 +1,99 @@
+package dev.tidewater.adapters.transport;
+
+import dev.tidewater.engine.port.Network;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The accepting end of a connection. It trusts nothing that it reads. */
+final class FrameReader extends ByteToMessageDecoder {
+    private static final Logger LOG = LoggerFactory.getLogger(FrameReader.class);
+    private static final long GREETING_SECONDS = 30;
+
+    /** A longer message's array grows as its bytes arrive, so a length alone cannot claim much memory. */
+    private static final int FIRST_ALLOCATION_BYTES = 256 << 10;
+
+    private final Function<Network.Lane, Inbox> inboxes;
+    private @Nullable Inbox inbox;
+    private byte @Nullable [] message;
+    private int length;
+    private int filled;
+
+    FrameReader(Function<Network.Lane, Inbox> inboxes) {
+        this.inboxes = inboxes;
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        var deadline =
+                context.executor().schedule(() -> closeUnlessGreeted(context), GREETING_SECONDS, TimeUnit.SECONDS);
+        var _ = context.channel().closeFuture().addListener(_ -> deadline.cancel(false));
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
+        try {
+            if (inbox != null) {
+                readMessage(context, in, inbox);
+            } else if (in.readableBytes() >= Frames.GREETING_BYTES) {
+                inbox = inboxes.apply(Frames.readGreeting(in));
+            }
+        } catch (ProtocolException e) {
+            LOG.warn("Closed the connection from {}: {}", context.channel().remoteAddress(), e.getMessage());
+            in.skipBytes(in.readableBytes());
+            var _ = context.close();
+        }
+    }
+
+    /** The base class would ask for more input after any read that it saw no output from, even while paused. */
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        discardSomeReadBytes();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (cause instanceof IOException) {
+            LOG.debug("Lost the connection from {}: {}", context.channel().remoteAddress(), cause.toString());
+        } else {
+            LOG.error("Could not read from {}", context.channel().remoteAddress(), cause);
+        }
+        var _ = context.close();
+    }
+
+    private void readMessage(ChannelHandlerContext context, ByteBuf in, Inbox inbox) throws ProtocolException {
+        if (message == null) {
+            if (in.readableBytes() < Integer.BYTES) {
+                return;
+            }
+            length = Frames.readLength(in);
+            filled = 0;
+            message = new byte[Math.min(length, FIRST_ALLOCATION_BYTES)];
+        }
+        int arrived = Math.min(in.readableBytes(), length - filled);
+        if (filled + arrived > message.length) {
+            message = Arrays.copyOf(message, (int) Math.min(length, 4L * (filled + arrived)));
+        }
+        in.readBytes(message, filled, arrived);
+        filled += arrived;
+        if (filled == length) {
+            inbox.receive(message, context.channel());
+            message = null;
+        }
+    }
+
+    private void closeUnlessGreeted(ChannelHandlerContext context) {
+        if (inbox == null) {
+            var _ = context.close();
+        }
+    }
+}

@@ -1,0 +1,185 @@
+package dev.tidewater.adapters.transport;
+
+import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.port.Network;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelConfig;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ConnectTimeoutException;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.Errors;
+import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.SocketException;
+import java.net.UnknownHostException;
+import java.nio.channels.ClosedChannelException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Owns the I/O thread, and opens and tunes sockets. Every connection, in or out, is set up by {@link #pipeline}. */
+final class Sockets implements AutoCloseable {
+    /** Enough to keep a connection busy between wake-ups. More would hide a slow peer from the sender's pacing. */
+    static final int UNSENT_BYTES = 128 << 10;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Sockets.class);
+    private static final boolean EPOLL = Epoll.isAvailable();
+    private static final int DIAL_TIMEOUT_MILLIS = 2_000;
+
+    /** Left to itself, TCP would back off for minutes, long after the network had healed. */
+    private static final int SILENCE_MILLIS = 4_000;
+
+    private static final int KEEPALIVE_IDLE_SECONDS = 30;
+
+    private final EventLoopGroup io = new MultiThreadIoEventLoopGroup(
+            1,
+            Thread.ofPlatform().name("network").daemon().factory(),
+            EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+
+    Sockets() {
+        if (!EPOLL) {
+            LOG.warn(
+                    "Without epoll, a connection to a silent peer can take minutes to be replaced: {}",
+                    String.valueOf(Epoll.unavailabilityCause()));
+        }
+    }
+
+    /** The I/O thread. */
+    ScheduledExecutorService thread() {
+        return io;
+    }
+
+    /** Blocks until bound, and returns the port. */
+    int listen(InetSocketAddress address, Supplier<ChannelHandler> handlers) throws IOException {
+        ChannelFuture bound = new ServerBootstrap()
+                .group(io)
+                .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childHandler(pipeline(handlers))
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            throw new IOException(
+                    "cannot listen on %s:%d (%s); choose another address, or stop what is using it"
+                            .formatted(
+                                    address.getHostString(),
+                                    address.getPort(),
+                                    bound.cause().getMessage()),
+                    bound.cause());
+        }
+        return ((InetSocketAddress) bound.channel().localAddress()).getPort();
+    }
+
+    /** Either the handler's channel becomes active or {@code onFailure} is called, on the I/O thread. */
+    void dial(Address peer, Network.Lane lane, ChannelHandler handler, Consumer<Throwable> onFailure) {
+        Bootstrap bootstrap = new Bootstrap()
+                .group(io)
+                .channel(EPOLL ? EpollSocketChannel.class : NioSocketChannel.class)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, DIAL_TIMEOUT_MILLIS)
+                .handler(pipeline(() -> handler));
+        if (EPOLL && lane == Network.Lane.BULK) {
+            bootstrap.option(EpollChannelOption.TCP_NOTSENT_LOWAT, (long) UNSENT_BYTES);
+        }
+        // Looking up a name blocks, and must not hold up the other connections.
+        Executor resolver = isNumeric(peer)
+                ? Runnable::run
+                : Thread.ofPlatform().name("lookup").daemon()::start;
+        resolver.execute(() -> {
+            try {
+                var _ = bootstrap.connect(resolve(peer)).addListener(dialled -> {
+                    if (!dialled.isSuccess()) {
+                        execute(() -> onFailure.accept(dialled.cause()));
+                    }
+                });
+            } catch (UnknownHostException e) {
+                execute(() -> onFailure.accept(e));
+            }
+        });
+    }
+
+    /** Runs an action on the I/O thread, or not at all once that is closed. */
+    void execute(Runnable action) {
+        try {
+            io.execute(action);
+        } catch (RejectedExecutionException _) {
+            // Messages may be lost, and those sent while closing are.
+        }
+    }
+
+    /** Whether the peer's host refused or reset the connection. Silence says nothing about the peer. */
+    static boolean isFromPeer(Throwable cause) {
+        return switch (cause) {
+            case ConnectTimeoutException _ -> false;
+            case Errors.NativeIoException e ->
+                e.expectedErr() == Errors.ERRNO_ECONNRESET_NEGATIVE || e.expectedErr() == Errors.ERRNO_EPIPE_NEGATIVE;
+            // Refusals and unreachable networks share exception types, so only the text tells them apart.
+            case SocketException e -> String.valueOf(e.getMessage()).matches(".*(refused|reset).*");
+            default -> cause instanceof ClosedChannelException;
+        };
+    }
+
+    @Override
+    public void close() {
+        var _ = io.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+
+    private static ChannelHandler pipeline(Supplier<ChannelHandler> handlers) {
+        return new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel channel) {
+                tune(channel.config());
+                channel.pipeline().addLast(handlers.get());
+            }
+        };
+    }
+
+    private static void tune(ChannelConfig config) {
+        config.setOption(ChannelOption.TCP_NODELAY, true);
+        config.setOption(ChannelOption.SO_KEEPALIVE, true);
+        config.setWriteBufferWaterMark(new WriteBufferWaterMark(UNSENT_BYTES / 2, UNSENT_BYTES));
+        if (EPOLL) {
+            config.setOption(EpollChannelOption.TCP_USER_TIMEOUT, SILENCE_MILLIS);
+            config.setOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
+            config.setOption(EpollChannelOption.TCP_KEEPINTVL, 1);
+        }
+    }
+
+    private static boolean isNumeric(Address peer) {
+        return NetUtil.createByteArrayFromIpAddressString(host(peer)) != null;
+    }
+
+    private static String host(Address peer) {
+        return peer.text().substring(0, Math.max(0, peer.text().lastIndexOf(':')));
+    }
+
+    private static InetSocketAddress resolve(Address peer) throws UnknownHostException {
+        try {
+            int port = Integer.parseInt(peer.text().substring(peer.text().lastIndexOf(':') + 1));
+            return new InetSocketAddress(InetAddress.getByName(host(peer)), port);
+        } catch (IllegalArgumentException e) {
+            throw new UnknownHostException("'" + peer + "' is not of the form host:port");
+        }
+    }
+}

@@ -1,0 +1,99 @@
+package dev.tidewater.adapters.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class EventLoopTest {
+    private final CompletableFuture<Throwable> crash = new CompletableFuture<>();
+    private final List<String> ran = new CopyOnWriteArrayList<>();
+
+    @AutoClose
+    private final EventLoop loop = new EventLoop("test-loop", crash::complete);
+
+    @Test
+    void runsWaitingMailThenTimersByDueTimeThenByOrderScheduled() {
+        loop.execute(() -> {
+            loop.execute(() -> ran.add("mail"));
+            loop.schedule(Long.MAX_VALUE, () -> ran.add("never"));
+            loop.schedule(0, () -> ran.add("first"));
+            loop.schedule(-5_000_000, () -> ran.add("second"));
+            loop.schedule(Duration.ofMillis(300), () -> ran.add("last"));
+            loop.schedule(Duration.ofMillis(1), () -> ran.add("third"));
+        });
+        await().until(() -> ran.contains("last"));
+        assertThat(ran).containsExactly("mail", "first", "second", "third", "last");
+    }
+
+    @Test
+    void neverRunsATimerEarly() throws Exception {
+        CompletableFuture<Long> ranAt = new CompletableFuture<>();
+        long start = loop.nanos();
+        loop.schedule(Duration.ofMillis(20), () -> ranAt.complete(loop.nanos()));
+        assertThat(ranAt.get() - start).isGreaterThanOrEqualTo(20_000_000);
+    }
+
+    @Test
+    void endlessMailAndEndlessTimersBothGetTurns() throws Exception {
+        CountDownLatch mail = new CountDownLatch(10_000);
+        CountDownLatch timers = new CountDownLatch(10_000);
+        repeat(loop::execute, mail);
+        repeat(action -> loop.schedule(0, action), timers);
+        mail.await();
+        timers.await();
+    }
+
+    @Test
+    void missesNoWakeUpAndParksWhenIdle() throws Exception {
+        Semaphore answered = new Semaphore(0);
+        for (int i = 0; i < 20_000; i++) {
+            loop.execute(answered::release);
+            answered.acquire();
+        }
+        Thread thread =
+                CompletableFuture.supplyAsync(Thread::currentThread, loop).get();
+        await().until(() -> thread.getState() == Thread.State.TIMED_WAITING);
+    }
+
+    @Test
+    void runsNothingAfterACrash() throws Exception {
+        Error bug = new AssertionError("bug");
+        loop.execute(() -> {
+            loop.execute(() -> ran.add("after"));
+            throw bug;
+        });
+        assertThat(crash.get()).isSameAs(bug);
+        loop.close();
+        assertThat(ran).isEmpty();
+    }
+
+    @Test
+    void countsAnActionThatHoldsTheThread() {
+        loop.execute(() -> {
+            long until = loop.nanos() + 250_000_000;
+            while (loop.nanos() < until) {
+                Thread.onSpinWait();
+            }
+        });
+        await().until(() -> loop.stalls().count() == 1);
+        assertThat(loop.stalls().longestNanos()).isGreaterThanOrEqualTo(250_000_000);
+    }
+
+    private static void repeat(Consumer<Runnable> post, CountDownLatch turns) {
+        post.accept(() -> {
+            turns.countDown();
+            repeat(post, turns);
+        });
+    }
+}

@@ -1,0 +1,89 @@
+package dev.tidewater.adapters.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.port.Tasks.Kind;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Phaser;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+
+@Timeout(60)
+class TaskPoolsTest {
+    private final BlockingQueue<Runnable> mail = new LinkedBlockingQueue<>();
+
+    @AutoClose
+    private final TaskPools tasks = new TaskPools(mail::add);
+
+    @Test
+    void anIoExceptionIsAFailedResult() throws Exception {
+        Result<String> result = answer(Kind.UPKEEP, () -> {
+            throw new IOException("disk full");
+        });
+        assertThat(result).isEqualTo(Result.failed(Result.Fault.UNAVAILABLE, "java.io.IOException: disk full"));
+    }
+
+    @Test
+    void anyOtherExceptionIsThrownOnTheLoop() {
+        RuntimeException bug = new NullPointerException();
+        assertThatThrownBy(() -> answer(Kind.LOCAL_READ, () -> {
+                    throw bug;
+                }))
+                .hasCause(bug);
+    }
+
+    @Test
+    void hundredsOfRemoteReadsBlockAtOnceAndHoldUpNoOtherKind() throws Exception {
+        Phaser together = new Phaser(201);
+        for (int i = 0; i < 200; i++) {
+            tasks.submit(Kind.REMOTE_READ, together::arriveAndAwaitAdvance, _ -> {});
+        }
+        assertThat(answer(Kind.LOCAL_READ, () -> "read")).isEqualTo(Result.ok("read"));
+        together.awaitAdvanceInterruptibly(together.arrive());
+    }
+
+    @Test
+    void tasksBeyondThePoolsSizeWaitTheirTurn() throws Exception {
+        Set<Result<Integer>> results = new HashSet<>();
+        IntStream.range(0, 1000).forEach(i -> tasks.submit(Kind.MERGE, () -> i, results::add));
+        for (int i = 0; i < 1000; i++) {
+            mail.take().run();
+        }
+        assertThat(results).hasSize(1000);
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void onlyMergesRunAtLowPriority() throws Exception {
+        int normal = niceness();
+        assertThat(answer(Kind.MERGE, TaskPoolsTest::niceness)).isIn(Result.ok(10), Result.ok(Math.max(10, normal)));
+        assertThat(answer(Kind.UPKEEP, TaskPoolsTest::niceness)).isEqualTo(Result.ok(normal));
+    }
+
+    private static int niceness() throws IOException {
+        String stat = Files.readString(Path.of("/proc/thread-self/stat"));
+        return Integer.parseInt(stat.substring(stat.lastIndexOf(')')).split(" ")[17]);
+    }
+
+    private <T> Result<T> answer(Kind kind, Tasks.Task<T> task) throws InterruptedException {
+        List<Result<T>> answers = new ArrayList<>();
+        tasks.submit(kind, task, answers::add);
+        mail.take().run();
+        return answers.getFirst();
+    }
+}
