@@ -5,6 +5,7 @@ import dev.tidewater.engine.wire.MalformedException;
 import java.util.Arrays;
 
 /** A reusable cursor over encoded cells. It starts before the first. */
+@SuppressWarnings("MissingImplementsComparable") // A cursor moves, so it has no lasting order.
 public final class CellReader {
     private final ByteReader in = new ByteReader(CellNames.FIRST);
     private byte[] name = new byte[32];

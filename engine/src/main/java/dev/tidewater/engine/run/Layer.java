@@ -3,4 +3,14 @@ package dev.tidewater.engine.run;
 import dev.tidewater.engine.keyspace.Slice;
 
 /** The part of a run that counts for a range. After a split, the run also holds keys that do not. */
-public record Layer(Run run, Slice slice) {}
+public record Layer(Run run, Slice slice) {
+    /** An estimate of this layer's share of the file, which takes keys to be spread evenly over hashes. */
+    public long bytes() {
+        if (!slice.overlaps(run.slice())) {
+            return 0;
+        }
+        double share =
+                (double) slice.intersect(run.slice()).width() / run.slice().width();
+        return (long) Math.ceil(run.size() * share);
+    }
+}

@@ -1,10 +1,19 @@
 package dev.tidewater.engine.run;
 
+import dev.tidewater.engine.keyspace.Slice;
+
 /**
  * An immutable sorted file of cells.
  *
  * @param name the same on every disk and in the store, and unique to its writer
  * @param size the file's length
  * @param rootSize the length of the index's root, which ends the file
+ * @param slice the hashes that the file may hold
  */
-public record Run(String name, long size, int rootSize) {}
+public record Run(String name, long size, int rootSize, Slice slice) {
+    public Run {
+        if (rootSize <= 0 || rootSize > size) {
+            throw new IllegalArgumentException("run " + name + " of " + size + " bytes has no root of " + rootSize);
+        }
+    }
+}

@@ -1,0 +1,57 @@
+package dev.tidewater.engine.run;
+
+import dev.tidewater.engine.cell.CellReader;
+import java.io.IOException;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives the newest cell or deletion of each name among some sources, in order. It can be used again once it has ended.
+ *
+ * <p>The leading source stays out of the heap. State mostly grows at one end, so a source leads for long stretches, in
+ * which a cell costs one comparison.
+ */
+final class CellMerge {
+    private final PriorityQueue<CellSource> waiting = new PriorityQueue<>(CellMerge::compare);
+    private @Nullable CellSource leader;
+    private boolean mayShadow;
+
+    /** Adds a source that stands on a cell. */
+    void add(CellSource source) {
+        waiting.add(source);
+    }
+
+    /** The next cell, valid until the next call; or null at the end. */
+    @Nullable
+    CellReader next() throws IOException {
+        if (leader != null) {
+            if (mayShadow) {
+                skipShadowedBy(leader.cell);
+            }
+            if (leader.nextCell()) {
+                if (waiting.isEmpty() || leader.cell.compareTo(waiting.element().cell) < 0) {
+                    mayShadow = false;
+                    return leader.cell;
+                }
+                waiting.add(leader);
+            }
+        }
+        leader = waiting.poll();
+        mayShadow = true;
+        return leader == null ? null : leader.cell;
+    }
+
+    private void skipShadowedBy(CellReader winner) throws IOException {
+        while (!waiting.isEmpty() && waiting.element().cell.compareTo(winner) == 0) {
+            CellSource older = waiting.remove();
+            if (older.nextCell()) {
+                waiting.add(older);
+            }
+        }
+    }
+
+    private static int compare(CellSource left, CellSource right) {
+        int order = left.cell.compareTo(right.cell);
+        return order != 0 ? order : Integer.compare(left.age, right.age);
+    }
+}

@@ -1,0 +1,107 @@
+package dev.tidewater.engine.run;
+
+import dev.tidewater.engine.run.BlockCache.Place;
+import dev.tidewater.engine.run.Directory.Parts;
+import dev.tidewater.engine.run.RunFiles.Extent;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Gives a layer's root, indexes and data blocks, from the cache or from whichever copy is good. */
+record LayerReader(Layer layer, Copies copies, BlockCache cache) {
+    /** Adjacent data blocks; at least one. */
+    private record Batch(List<Block> blocks) {}
+
+    Root root() throws IOException {
+        Run run = layer.run();
+        Extent extent = RunFiles.rootOf(run);
+        Place<Root> place = placeOf(extent.position(), Root.class);
+        return cache.get(place, () -> {
+            Root root = copies.read(layer, extent, bytes -> Root.decode(run, bytes));
+            cache.put(place, root, root.memoryBytes());
+            return root;
+        });
+    }
+
+    Index index(Root root, int segment) throws IOException {
+        Place<Index> place = placeOf(root.indexOf(segment).position(), Index.class);
+        return cache.get(place, () -> {
+            Index index = uncachedIndex(root, segment);
+            cache.put(place, index, index.memoryBytes());
+            return index;
+        });
+    }
+
+    Index uncachedIndex(Root root, int segment) throws IOException {
+        Extent extent = root.indexOf(segment);
+        return copies.read(layer, extent, bytes -> {
+            Block block = BlockFormat.read(bytes, layer.run().name(), extent.position());
+            return Index.decode(block, root.segments().position(segment), extent.position());
+        });
+    }
+
+    /**
+     * One or more data blocks from the first of these on, in at most one I/O of about the wanted size. Only blocks from
+     * the store are cached: the operating system caches the disk.
+     */
+    List<Block> blocks(Directory directory, Parts parts, int wantedBytes) throws IOException {
+        Parts batch = limit(directory, parts, wantedBytes);
+        Extent extent = extentOf(directory, batch);
+        Optional<List<Block>> local = copies.readLocal(layer, extent, bytes -> split(bytes, directory, batch));
+        if (local.isPresent()) {
+            return local.get();
+        }
+        return cache.get(placeOf(extent.position(), Batch.class), () -> fetch(directory, batch))
+                .blocks();
+    }
+
+    List<Block> uncachedBlocks(Directory directory, Parts parts, int wantedBytes) throws IOException {
+        Parts batch = limit(directory, parts, wantedBytes);
+        return copies.read(layer, extentOf(directory, batch), bytes -> split(bytes, directory, batch));
+    }
+
+    private Batch fetch(Directory directory, Parts batch) throws IOException {
+        List<Block> blocks =
+                copies.readStored(layer.run(), extentOf(directory, batch), bytes -> split(bytes, directory, batch));
+        for (int i = 0; i < blocks.size(); i++) {
+            Block block = blocks.get(i).detached();
+            cache.put(
+                    placeOf(directory.position(batch.from() + i), Batch.class),
+                    new Batch(List.of(block)),
+                    block.length());
+        }
+        return new Batch(blocks);
+    }
+
+    private List<Block> split(byte[] bytes, Directory directory, Parts batch) {
+        List<Block> blocks = new ArrayList<>(batch.until() - batch.from());
+        int offset = 0;
+        for (int part = batch.from(); part < batch.until(); part++) {
+            long position = directory.position(part);
+            int length = (int) (directory.position(part + 1) - position);
+            blocks.add(BlockFormat.read(bytes, offset, length, layer.run().name(), position));
+            offset += length;
+        }
+        return blocks;
+    }
+
+    /** What is wanted may start anywhere in the first block, so half of that block is taken to be of use. */
+    private static Parts limit(Directory directory, Parts parts, int wantedBytes) {
+        int until = parts.from() + 1;
+        long end = (directory.position(parts.from()) + directory.position(until)) / 2 + wantedBytes;
+        while (until < parts.until() && directory.position(until) < end) {
+            until++;
+        }
+        return new Parts(parts.from(), until);
+    }
+
+    private static Extent extentOf(Directory directory, Parts parts) {
+        long start = directory.position(parts.from());
+        return new Extent(start, (int) (directory.position(parts.until()) - start));
+    }
+
+    private <T> Place<T> placeOf(long position, Class<T> type) {
+        return new Place<>(layer.run().name(), position, type);
+    }
+}

@@ -1,0 +1,103 @@
+package dev.tidewater.engine.run;
+
+import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.run.Directory.Parts;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Reads all of a layer's groups in order, for a merge. It leaves the cache to the reads that events wait for. */
+final class LayerScan extends CellSource {
+    private static final int READ_BYTES = 256 << 10;
+
+    private final LayerReader reader;
+    private final BooleanSupplier cancelled;
+    private final Slice slice;
+    private final Root root;
+    private final Queue<Block> fetched = new ArrayDeque<>();
+    private Parts segmentsLeft;
+    private Parts blocksLeft = new Parts(0, 0);
+    private @Nullable Directory blocks;
+    private @Nullable Key key;
+    private boolean ended;
+
+    private LayerScan(LayerReader reader, int age, BooleanSupplier cancelled) throws IOException {
+        this.reader = reader;
+        this.age = age;
+        this.cancelled = cancelled;
+        this.slice = reader.layer().slice();
+        this.root = reader.root();
+        this.segmentsLeft = root.segments().partsOf(slice);
+    }
+
+    static void merge(List<LayerReader> newestFirst, RunWriter out, BooleanSupplier cancelled) throws IOException {
+        Queue<LayerScan> waiting = new PriorityQueue<>((left, right) -> Key.compare(left.group, right.group));
+        List<LayerScan> holders = new ArrayList<>();
+        for (LayerReader reader : newestFirst) {
+            LayerScan scan = new LayerScan(reader, holders.size(), cancelled);
+            scan.advance();
+            holders.add(scan);
+        }
+        while (true) {
+            for (LayerScan scan : holders) {
+                if (!scan.ended) {
+                    waiting.add(scan);
+                }
+            }
+            if (waiting.isEmpty()) {
+                return;
+            }
+            Key key = Key.of(waiting.element().group);
+            holders.clear();
+            while (!waiting.isEmpty() && key.compareTo(waiting.element().group) == 0) {
+                waiting.element().key = key;
+                holders.add(waiting.remove());
+            }
+            out.write(key, holders);
+        }
+    }
+
+    /** When this returns false, the scan has ended or stands on the first group of its next key. */
+    @Override
+    boolean nextGroup() throws IOException {
+        advance();
+        return !ended && key != null && key.compareTo(group) == 0;
+    }
+
+    private void advance() throws IOException {
+        do {
+            while (group.next()) {
+                if (slice.contains(group.hash())) {
+                    return;
+                }
+            }
+        } while (nextBlock());
+        ended = true;
+    }
+
+    private boolean nextBlock() throws IOException {
+        if (cancelled.getAsBoolean()) {
+            throw new IOException("a merge of run " + reader.layer().run().name() + " was cancelled");
+        }
+        while (fetched.isEmpty()) {
+            if (blocks != null && !blocksLeft.isEmpty()) {
+                fetched.addAll(reader.uncachedBlocks(blocks, blocksLeft, READ_BYTES));
+                blocksLeft = blocksLeft.skip(fetched.size());
+            } else if (!segmentsLeft.isEmpty()) {
+                blocks = reader.uncachedIndex(root, segmentsLeft.from()).blocks();
+                blocksLeft = blocks.partsOf(slice);
+                segmentsLeft = segmentsLeft.skip(1);
+            } else {
+                return false;
+            }
+        }
+        Block block = fetched.remove();
+        group.reset(block.bytes(), block.offset(), block.length());
+        return true;
+    }
+}

@@ -1,0 +1,96 @@
+package dev.tidewater.engine.run;
+
+import dev.tidewater.engine.cell.CellNames;
+import dev.tidewater.engine.cell.CellReader;
+import dev.tidewater.engine.cell.CellWriter;
+import dev.tidewater.engine.cell.Page;
+import dev.tidewater.engine.cell.PageQuery;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Answers one query from layers.
+ *
+ * @param stateMark the filters' mark for the state that is asked for; the key's own if the query spans states
+ * @param limit how far the answer may reach: layers that a filter ruled out say nothing about later states
+ */
+record Lookup(PageQuery query, Key key, long keyMark, long stateMark, byte[] limit) {
+    /** Deletions do not count towards a page's size, so something else has to bound the work. */
+    private static final int MOST_DELETIONS = 1 << 20;
+
+    static Lookup of(PageQuery query) {
+        byte[] from = query.from();
+        if (CellNames.compare(from, query.until()) >= 0) {
+            throw new IllegalArgumentException("a query must end after it starts");
+        }
+        Key key = Key.of(query.key());
+        long keyMark = Filter.markOf(key);
+        int stateLength = CellNames.stateLength(from, from.length);
+        if (stateLength > 0 && from[stateLength - 1] == 0) {
+            byte[] endOfState = CellNames.endOfState(from);
+            if (CellNames.compare(query.until(), endOfState) <= 0) {
+                return new Lookup(query, key, keyMark, Filter.markOf(keyMark, from, stateLength), endOfState);
+            }
+        }
+        return new Lookup(query, key, keyMark, keyMark, CellNames.LAST);
+    }
+
+    Page readFrom(List<LayerReader> newestFirst) throws IOException {
+        boolean oneCell = Arrays.equals(query.until(), CellNames.after(query.from()));
+        List<KeyScan> scans = new ArrayList<>(newestFirst.size());
+        CellMerge merge = new CellMerge();
+        for (LayerReader reader : newestFirst) {
+            if (!reader.layer().slice().contains(key.hash())) {
+                continue;
+            }
+            KeyScan scan = new KeyScan(reader, scans.size(), this);
+            if (scan.seek()) {
+                if (oneCell && scan.cell.compareTo(query.from()) == 0) {
+                    return pageOf(scan.cell);
+                }
+                merge.add(scan);
+            }
+            if (scan.mayHoldKey()) {
+                scans.add(scan);
+            }
+        }
+        return scans.isEmpty() ? Page.NOTHING : pageOf(merge, scans);
+    }
+
+    private Page pageOf(CellReader cell) {
+        CellWriter cells = new CellWriter();
+        if (!cell.isDeletion()) {
+            cells.add(cell);
+        }
+        return new Page(query.from(), query.until(), cells.toArray());
+    }
+
+    /** The page reaches up to the first cell that it leaves out, which often proves later names absent too. */
+    private Page pageOf(CellMerge merge, List<KeyScan> scans) throws IOException {
+        CellWriter cells = new CellWriter();
+        int deletions = 0;
+        CellReader cell = merge.next();
+        for (; cell != null && cell.compareTo(query.until()) < 0; cell = merge.next()) {
+            if (cell.isDeletion()) {
+                if (++deletions > MOST_DELETIONS) {
+                    break;
+                }
+            } else if (cells.size() > 0 && cells.size() >= query.wantedBytes()) {
+                break;
+            } else {
+                cells.add(cell);
+            }
+        }
+        byte[] until = cell == null ? limit : earlier(limit, cell.copyName());
+        for (KeyScan scan : scans) {
+            until = earlier(until, scan.frontier());
+        }
+        return new Page(query.from(), until, cells.toArray());
+    }
+
+    static byte[] earlier(byte[] left, byte[] right) {
+        return CellNames.compare(left, right) <= 0 ? left : right;
+    }
+}

@@ -1,0 +1,94 @@
+package dev.tidewater.engine.run;
+
+import dev.tidewater.engine.keyspace.Slice;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/**
+ * Says which of a range's layers to merge next.
+ *
+ * <p>A merge is judged by its <em>fan-in</em>: the factor by which it grows the layer of the average byte that it
+ * rewrites. Four equal layers have a fan-in of 4. A small layer with a huge one has little more than 1, as have layers
+ * whose slices do not overlap. A byte that only takes part in merges of fan-in f is written log_f(growth) times, so the
+ * best merge is taken once it is good, or at once if reads have too many layers to visit.
+ */
+public final class MergePolicy {
+    /** The layers from one index up to but not including another. */
+    public record Choice(int from, int until) {}
+
+    private static final int MOST_LAYERS_PER_HASH = 8;
+
+    /** Also bounds wasted space: local layers never rest at more than this many times the biggest of them. */
+    private static final double GOOD_FAN_IN = 4.9;
+
+    /** Each input takes a read buffer. */
+    private static final int MOST_INPUTS = 32;
+
+    private MergePolicy() {}
+
+    /** Which neighbouring local layers to merge next, if any. */
+    public static Optional<Choice> choose(List<Layer> newestFirst, Predicate<Layer> isLocal) {
+        Optional<Choice> best = Optional.empty();
+        double bestFanIn = depthOf(newestFirst) > MOST_LAYERS_PER_HASH ? 0 : GOOD_FAN_IN;
+        for (int from = 0; from < newestFirst.size(); from++) {
+            Candidate candidate = new Candidate();
+            int end = Math.min(newestFirst.size(), from + MOST_INPUTS);
+            for (int last = from; last < end && isLocal.test(newestFirst.get(last)); last++) {
+                double fanIn = candidate.add(newestFirst.get(last));
+                if (last > from && fanIn > bestFanIn) {
+                    bestFanIn = fanIn;
+                    best = Optional.of(new Choice(from, last + 1));
+                }
+            }
+        }
+        return best;
+    }
+
+    /** The most layers that any hash has. Such a hash starts a slice. */
+    private static int depthOf(List<Layer> layers) {
+        int deepest = 0;
+        for (Layer layer : layers) {
+            int depth = 0;
+            for (Layer other : layers) {
+                depth += other.slice().contains(layer.slice().from()) ? 1 : 0;
+            }
+            deepest = Math.max(deepest, depth);
+        }
+        return deepest;
+    }
+
+    /** A merge that takes in one layer after another. */
+    private static final class Candidate {
+        private final Slice[] slices = new Slice[MOST_INPUTS];
+        private final double[] bytes = new double[MOST_INPUTS];
+
+        /** For each input, the bytes that all inputs have within its slice. */
+        private final double[] mergedBytes = new double[MOST_INPUTS];
+
+        private int count;
+
+        /** Returns the fan-in with this layer added. */
+        double add(Layer layer) {
+            int added = count++;
+            slices[added] = layer.slice();
+            bytes[added] = (double) Math.max(layer.bytes(), 1);
+            mergedBytes[added] = bytes[added];
+            for (int i = 0; i < added; i++) {
+                if (slices[i].overlaps(slices[added])) {
+                    double shared = slices[i].intersect(slices[added]).width();
+                    mergedBytes[i] += bytes[added] * shared / slices[added].width();
+                    mergedBytes[added] += bytes[i] * shared / slices[i].width();
+                }
+            }
+            double growth = 0;
+            double total = 0;
+            for (int i = 0; i < count; i++) {
+                // StrictMath, so that a simulation's seed makes the same choices on every machine.
+                growth += bytes[i] * StrictMath.log(mergedBytes[i] / bytes[i]);
+                total += bytes[i];
+            }
+            return StrictMath.exp(growth / total);
+        }
+    }
+}

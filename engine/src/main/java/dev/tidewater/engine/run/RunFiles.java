@@ -1,0 +1,160 @@
+package dev.tidewater.engine.run;
+
+import dev.tidewater.engine.cell.Page;
+import dev.tidewater.engine.cell.PageQuery;
+import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.port.Disk;
+import dev.tidewater.engine.port.Store;
+import dev.tidewater.engine.run.Directory.Parts;
+import dev.tidewater.engine.wire.MalformedException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Writes runs to a worker's disk, and reads them from there or from the store. A local copy that fails a read is
+ * forgotten, and the store serves that read and all later ones.
+ *
+ * <p>Thread-safe. The instance methods that throw {@link IOException} block and belong in tasks; the rest do not block.
+ */
+public final class RunFiles {
+    /** A stretch of a file. */
+    public record Extent(long position, int length) {}
+
+    private interface Content {
+        void writeTo(RunWriter out) throws IOException;
+    }
+
+    private final Disk disk;
+    private final int blockBytes;
+    private final Copies copies;
+    private final BlockCache cache;
+
+    /** The cache holds roots, indexes, and data blocks that came from the store. */
+    public RunFiles(Disk disk, Store store, int blockBytes, long cacheBytes) {
+        this.disk = disk;
+        this.blockBytes = blockBytes;
+        this.copies = new Copies(disk, store);
+        this.cache = new BlockCache(cacheBytes);
+    }
+
+    /**
+     * Writes the newest cell or deletion of each name as a local run.
+     *
+     * @param slice other keys are dropped
+     * @param sections groups in any order of keys, where a key may recur; later sections and groups are newer
+     * @return empty, with no file written, if no cell is left
+     */
+    public Optional<Run> fold(String name, Slice slice, List<byte[]> sections) throws IOException {
+        return write(name, slice, false, out -> new Fold(sections, slice).writeTo(out));
+    }
+
+    /**
+     * Streams layers into one local run, whose slice is the narrowest that covers theirs.
+     *
+     * @param dropDeletions right only if no older layer holds any of these keys
+     * @param cancelled asked for each block; once it is true, the merge deletes its file and fails
+     * @return empty, with no file written, if no cell is left
+     */
+    public Optional<Run> merge(String name, List<Layer> newestFirst, boolean dropDeletions, BooleanSupplier cancelled)
+            throws IOException {
+        Slice slice =
+                newestFirst.stream().map(Layer::slice).reduce(Copies::hull).orElse(Slice.ALL);
+        return write(name, slice, dropDeletions, out -> LayerScan.merge(readersOf(newestFirst), out, cancelled));
+    }
+
+    /**
+     * Answers a query from the layers whose slice holds the key. A query for one name stops at the newest layer that has
+     * that cell or its deletion. The page always ends after the query's start.
+     */
+    public Page read(List<Layer> newestFirst, PageQuery query) throws IOException {
+        try {
+            return Lookup.of(query).readFrom(readersOf(newestFirst));
+        } catch (MalformedException e) {
+            List<String> names = newestFirst.stream().map(it -> it.run().name()).toList();
+            throw new IOException("one of the runs " + names + " was written malformed: " + e.getMessage(), e);
+        }
+    }
+
+    public static Extent rootOf(Run run) {
+        return new Extent(run.size() - run.rootSize(), run.rootSize());
+    }
+
+    /**
+     * The pieces that a sparse local copy needs, besides the root, to serve a layer. They are cut at multiples of the
+     * chunk size, so each piece of a narrower slice lies within one piece of a wider.
+     *
+     * @throws IOException if these bytes are not the run's root
+     */
+    public static List<Extent> extentsOf(Layer layer, byte[] root, int chunkBytes) throws IOException {
+        Directory segments;
+        try {
+            segments = Root.decode(layer.run(), root).segments();
+        } catch (MalformedException e) {
+            throw new IOException("a copy of the root of run " + layer.run().name() + " is bad: " + e.getMessage(), e);
+        }
+        Parts needed = segments.partsOf(layer.slice());
+        long end = segments.position(needed.until());
+        List<Extent> pieces = new ArrayList<>();
+        long position = segments.position(needed.from());
+        while (position < end) {
+            int length = (int) Math.min(chunkBytes - position % chunkBytes, end - position);
+            pieces.add(new Extent(position, length));
+            position += length;
+        }
+        return pieces;
+    }
+
+    /** Says that the disk holds the run's root and this layer's extents. */
+    public void markLocal(Layer layer) {
+        copies.markLocal(layer.run().name(), layer.slice());
+    }
+
+    /** Whether the slices that are marked for this run together cover the layer. */
+    public boolean isLocal(Layer layer) {
+        return copies.isLocal(layer);
+    }
+
+    /** Stops reading a run from the disk. It does not delete the file. */
+    public void forget(String name) {
+        copies.forget(name);
+    }
+
+    /** How many reads have gone to the store. */
+    public long storeReads() {
+        return copies.storeReads();
+    }
+
+    /** How many reads have found a copy damaged, on the disk or in the store. */
+    public long damagedReads() {
+        return copies.damagedReads();
+    }
+
+    private Optional<Run> write(String name, Slice slice, boolean dropDeletions, Content content) throws IOException {
+        try {
+            BlockWriter file = new BlockWriter(disk, name, blockBytes);
+            content.writeTo(new RunWriter(file, blockBytes, dropDeletions));
+            Optional<Run> run = file.finish(slice);
+            run.ifPresent(_ -> copies.markLocal(name, Slice.ALL));
+            return run;
+        } catch (IOException | MalformedException e) {
+            IOException failure = new IOException("run " + name + " was not written: " + e.getMessage(), e);
+            try {
+                disk.delete(name);
+            } catch (IOException notDeleted) {
+                failure.addSuppressed(notDeleted);
+            }
+            throw failure;
+        }
+    }
+
+    private List<LayerReader> readersOf(List<Layer> layers) {
+        List<LayerReader> readers = new ArrayList<>(layers.size());
+        for (Layer layer : layers) {
+            readers.add(new LayerReader(layer, copies, cache));
+        }
+        return readers;
+    }
+}

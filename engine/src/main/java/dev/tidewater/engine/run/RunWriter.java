@@ -1,0 +1,80 @@
+package dev.tidewater.engine.run;
+
+import dev.tidewater.engine.cell.CellReader;
+import dev.tidewater.engine.cell.CellWriter;
+import java.io.IOException;
+import java.util.List;
+
+/** Merges what several sources have for each key, and cuts the result into groups that fit a block. */
+final class RunWriter {
+    /** Enough for the three lengths of all but huge cells. */
+    private static final int CELL_OVERHEAD_BYTES = 6;
+
+    private final BlockWriter out;
+    private final int blockBytes;
+    private final boolean dropDeletions;
+    private final CellMerge merge = new CellMerge();
+    private final CellWriter pending = new CellWriter();
+
+    RunWriter(BlockWriter out, int blockBytes, boolean dropDeletions) {
+        this.out = out;
+        this.blockBytes = blockBytes;
+        this.dropDeletions = dropDeletions;
+    }
+
+    /** Writes a key that follows all before it. Each source stands on its first group of the key, and is used up. */
+    void write(Key key, List<? extends CellSource> sources) throws IOException {
+        out.startKey(key);
+        if (sources.size() == 1) {
+            copy(sources.getFirst());
+        } else {
+            for (CellSource source : sources) {
+                source.enterGroup();
+                if (source.nextCell()) {
+                    merge.add(source);
+                }
+            }
+            for (CellReader cell = merge.next(); cell != null; cell = merge.next()) {
+                add(cell);
+            }
+        }
+        flush();
+    }
+
+    private void copy(CellSource source) throws IOException {
+        do {
+            if (source.group.cellsLength() > blockBytes || (dropDeletions && holdsDeletion(source))) {
+                for (source.enterGroup(); source.cell.next(); ) {
+                    add(source.cell);
+                }
+            } else {
+                flush();
+                out.addGroup(source.group.array(), source.group.cellsStart(), source.group.cellsLength());
+            }
+        } while (source.nextGroup());
+    }
+
+    private static boolean holdsDeletion(CellSource source) {
+        for (source.enterGroup(); source.cell.next(); ) {
+            if (source.cell.isDeletion()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void add(CellReader cell) throws IOException {
+        if (dropDeletions && cell.isDeletion()) {
+            return;
+        }
+        if (pending.size() + cell.nameLength() + cell.valueLength() + CELL_OVERHEAD_BYTES > blockBytes) {
+            flush();
+        }
+        pending.add(cell);
+    }
+
+    private void flush() throws IOException {
+        out.addGroup(pending.array(), 0, pending.size());
+        pending.clear();
+    }
+}
