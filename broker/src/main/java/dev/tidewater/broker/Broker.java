@@ -1,0 +1,98 @@
+package dev.tidewater.broker;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.io.Writer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.concurrent.Callable;
+import kafka.server.KafkaConfig;
+import kafka.server.KafkaRaftServer;
+import kafka.tools.StorageTool;
+import org.apache.kafka.common.utils.Time;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** One Kafka node, both broker and KRaft controller, in this process. Prints one line once it serves clients. */
+@Command(name = "tidewater broker", description = "Runs one Kafka node, alone or as one of a few.", sortOptions = false)
+public final class Broker implements Callable<Integer> {
+    /** Fixed, so that nodes formatted apart from each other form one cluster. */
+    private static final String CLUSTER_ID = "dGlkZXdhdGVyLWxvY2FsIQ";
+
+    @Option(names = "--dir", required = true, description = "Holds the data. Start on it again to go on.")
+    private Path directory;
+
+    @Option(names = "--port", required = true, description = "Where clients connect.")
+    private int port;
+
+    @Option(names = "--controller-port", required = true, description = "Where Kafka's own quorum meets.")
+    private int controllerPort;
+
+    @Option(names = "--host", description = "The address to listen on and advertise. Default: ${DEFAULT-VALUE}.")
+    private String host = "127.0.0.1";
+
+    @Option(names = "--id", description = "This node's number among the voters. Default: ${DEFAULT-VALUE}.")
+    private int id = 1;
+
+    @Option(
+            names = "--voters",
+            split = ",",
+            paramLabel = "ID@HOST:PORT",
+            description = "The controller ports of the quorum. A node that is not among them is only a broker.")
+    private List<String> voters = new ArrayList<>();
+
+    @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Overrides a Kafka broker setting.")
+    private Map<String, String> overrides = new LinkedHashMap<>();
+
+    @Option(names = "--help", usageHelp = true, description = "Shows this text.")
+    boolean help;
+
+    private Broker() {}
+
+    public static void main(String[] args) {
+        System.exit(new CommandLine(new Broker())
+                .setExecutionExceptionHandler((failure, command, parsed) -> {
+                    command.getErr().println("The broker stopped: " + rootCause(failure));
+                    return 1;
+                })
+                .execute(args));
+    }
+
+    @Override
+    public Integer call() throws IOException {
+        Properties settings = new BrokerSettings(directory, id, host, port, controllerPort, voters).toProperties();
+        settings.putAll(overrides);
+        formatIfNew(settings);
+        KafkaRaftServer server = new KafkaRaftServer(KafkaConfig.fromProps(settings, false), Time.SYSTEM);
+        Runtime.getRuntime().addShutdownHook(new Thread(server::shutdown, "broker-shutdown"));
+        server.startup();
+        System.out.println("Kafka is listening on " + host + ":" + port);
+        server.awaitShutdown();
+        return 0;
+    }
+
+    private void formatIfNew(Properties settings) throws IOException {
+        Path file = Files.createDirectories(directory).resolve("server.properties");
+        try (Writer out = Files.newBufferedWriter(file)) {
+            settings.store(out, "Written at every start. Change a setting with --set.");
+        }
+        String[] format = {"format", "--ignore-formatted", "--cluster-id", CLUSTER_ID, "--config", file.toString()};
+        PrintStream silence = new PrintStream(OutputStream.nullOutputStream(), false, StandardCharsets.UTF_8);
+        if (StorageTool.execute(format, silence) != 0) {
+            throw new IOException("Kafka could not format " + directory + "; check that it is writable");
+        }
+    }
+
+    private static Throwable rootCause(Throwable failure) {
+        Throwable cause = failure.getCause();
+        return cause == null ? failure : rootCause(cause);
+    }
+}
