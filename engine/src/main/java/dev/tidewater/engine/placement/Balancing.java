@@ -1,0 +1,93 @@
+package dev.tidewater.engine.placement;
+
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.Term;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Evens out load, and then size as far as load allows. It starts only when a worker is well outside the band that it
+ * aims for, so that noise in the next measurement does not undo or redo its work.
+ */
+final class Balancing {
+    private static final double OVERLOADED = 1.11;
+    private static final double STARVED = 0.7;
+    private static final double OVERFULL = 1.5;
+
+    /** Even load needs one round. A spike needs more: its taker sheds other ranges to make room for it. */
+    private static final int MOST_ROUNDS = 6;
+
+    /** The least gain, in workers' shares, that is worth moving anything for. */
+    private static final double WORTHWHILE = 0.02;
+
+    private final Profile load;
+    private final Profile size;
+    private final List<Term> workers;
+    private final Comparator<Range> coldestFirst;
+
+    Balancing(List<Holding> holdings, List<Term> workers) {
+        this.load = Weights.ofLoad(holdings, workers.size());
+        this.size = Weights.ofSize(holdings);
+        this.workers = workers;
+        this.coldestFirst = Comparator.comparingLong(this::heat);
+    }
+
+    List<Placement> run(List<Placement> current) {
+        List<Placement> best = evenLoad(current);
+        for (int round = 0; round < MOST_ROUNDS; round++) {
+            Layout bySize = new Layout(size, workers, best);
+            double overfill = beyond(bySize, 0, OVERFULL);
+            if (overfill == 0) {
+                break;
+            }
+            List<Placement> next = evenLoad(level(bySize, Band.ofSize(bySize.share()), coldestFirst));
+            if (beyond(new Layout(size, workers, next), 0, OVERFULL) > 0.8 * overfill
+                    || strain(new Layout(load, workers, next)) > strain(new Layout(load, workers, best))) {
+                break;
+            }
+            best = next;
+        }
+        return best;
+    }
+
+    private List<Placement> evenLoad(List<Placement> start) {
+        List<Placement> best = start;
+        Layout layout = new Layout(load, workers, start);
+        double least = layout.hasLoose() ? Double.POSITIVE_INFINITY : strain(layout);
+        for (int round = 0; round < MOST_ROUNDS && least > 0; round++) {
+            List<Placement> next = level(layout, Band.ofLoad(layout.share()), coldestFirst.reversed());
+            layout = new Layout(load, workers, next);
+            double strain = strain(layout);
+            if (strain == 0 || strain < least - WORTHWHILE) {
+                least = strain;
+                best = next;
+            }
+        }
+        return best;
+    }
+
+    private static List<Placement> level(Layout layout, Band band, Comparator<Range> preference) {
+        new Shedding(layout, band, preference).run();
+        new Dealing(layout, band).run();
+        return Ranges.joinNeighbours(layout.placements());
+    }
+
+    private static double strain(Layout layout) {
+        return beyond(layout, STARVED, OVERLOADED);
+    }
+
+    /** How far the workers are outside the limits, in shares, summed. */
+    private static double beyond(Layout layout, double low, double high) {
+        double sum = 0;
+        for (Seat seat : layout.lightestFirst()) {
+            double shares = seat.weight / layout.share();
+            sum += Math.max(0, Math.max(low - shares, shares - high));
+        }
+        return sum;
+    }
+
+    /** Load for each byte against the job's mean, in steps so coarse that an evenly loaded job has only one. */
+    private long heat(Range range) {
+        return Math.round(Math.log(load.weight(range) / load.total() / (size.weight(range) / size.total())));
+    }
+}

@@ -1,0 +1,129 @@
+package dev.tidewater.engine.placement;
+
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.Term;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** A layout in the making: every hash is either with a worker or loose, waiting for one. */
+final class Layout {
+    /** Stands in for an owner that is gone. */
+    static final Term NOBODY = new Term(Long.MIN_VALUE);
+
+    private final Profile profile;
+    private final NavigableSet<Seat> seats = new TreeSet<>();
+    private final NavigableMap<Range, Seat> owners = new TreeMap<>();
+    private final NavigableMap<Range, Term> loose = new TreeMap<>();
+
+    /** Ranges whose owner is not one of the workers start out loose. */
+    Layout(Profile profile, List<Term> workers, List<Placement> placements) {
+        this.profile = profile;
+        Map<Term, Seat> byTerm = new TreeMap<>();
+        for (Term worker : workers) {
+            byTerm.put(worker, new Seat(worker));
+        }
+        for (Placement placement : placements) {
+            Seat seat = byTerm.get(placement.owner());
+            if (seat == null) {
+                loose.put(placement.range(), placement.owner());
+            } else {
+                own(seat, placement.range());
+            }
+        }
+        seats.addAll(byTerm.values());
+    }
+
+    Profile profile() {
+        return profile;
+    }
+
+    /** What each worker would carry if all carried the same. */
+    double share() {
+        return profile.total() / seats.size();
+    }
+
+    SortedSet<Seat> lightestFirst() {
+        return Collections.unmodifiableSortedSet(seats);
+    }
+
+    /** The worker that has the hashes just before the range, if any has. */
+    Optional<Seat> ownerBefore(Range range) {
+        Map.Entry<Range, Seat> entry = owners.lowerEntry(range);
+        return entry != null && Ranges.adjoin(entry.getKey(), range) ? Optional.of(entry.getValue()) : Optional.empty();
+    }
+
+    Optional<Seat> ownerAfter(Range range) {
+        Map.Entry<Range, Seat> entry = owners.higherEntry(range);
+        return entry != null && Ranges.adjoin(range, entry.getKey()) ? Optional.of(entry.getValue()) : Optional.empty();
+    }
+
+    boolean isLooseBefore(Range range) {
+        return range.slice().from() > 0 && ownerBefore(range).isEmpty();
+    }
+
+    boolean hasLoose() {
+        return !loose.isEmpty();
+    }
+
+    double looseWeight() {
+        double weight = 0;
+        for (Range range : loose.keySet()) {
+            weight += profile.weight(range);
+        }
+        return weight;
+    }
+
+    /** Hands over the loose ranges in order, each with its last owner. The caller must give them all to workers. */
+    List<Placement> takeLoose() {
+        List<Placement> taken = new ArrayList<>();
+        for (Map.Entry<Range, Term> entry : loose.entrySet()) {
+            taken.add(new Placement(entry.getKey(), entry.getValue()));
+        }
+        loose.clear();
+        return taken;
+    }
+
+    void give(Seat seat, Range range) {
+        seats.remove(seat);
+        own(seat, range);
+        seats.add(seat);
+    }
+
+    /** Sets loose a part, or all, of one of a worker's ranges. */
+    void loosen(Seat seat, Range range, Range part) {
+        seats.remove(seat);
+        seat.ranges.remove(range);
+        seat.weight -= profile.weight(range);
+        seat.spikeWeight -= profile.spikeWeight(range);
+        owners.remove(range);
+        for (Range kept : Ranges.without(range, part)) {
+            own(seat, kept);
+        }
+        loose.put(part, seat.term);
+        seats.add(seat);
+    }
+
+    /** The ranges that have a worker, in order. */
+    List<Placement> placements() {
+        List<Placement> placements = new ArrayList<>();
+        for (Map.Entry<Range, Seat> entry : owners.entrySet()) {
+            placements.add(new Placement(entry.getKey(), entry.getValue().term));
+        }
+        return placements;
+    }
+
+    private void own(Seat seat, Range range) {
+        seat.ranges.add(range);
+        seat.weight += profile.weight(range);
+        seat.spikeWeight += profile.spikeWeight(range);
+        owners.put(range, seat);
+    }
+}

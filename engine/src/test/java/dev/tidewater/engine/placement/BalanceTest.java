@@ -1,0 +1,176 @@
+package dev.tidewater.engine.placement;
+
+import static dev.tidewater.engine.placement.Fleet.RATE_PER_WORKER;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.Term;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BalanceTest {
+    static IntStream seeds() {
+        return IntStream.range(0, 20);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void fortyPartitionsGoFromFiveToEightWorkersAndBackWhole(int seed) {
+        Fleet fleet = new Fleet(40, 0, seed).withNoise();
+        Random random = new Random(seed);
+        for (int partition = 0; partition < 40; partition++) {
+            // With 100,000 keys, chance alone makes partitions differ by 2%.
+            double keys = 1 + 0.02 * random.nextGaussian();
+            fleet.withPartition(partition, 1875 * keys, 1e9 * keys);
+        }
+        fleet.rescale(5);
+        for (int workers : new int[] {8, 5}) {
+            assertThat(fleet.rescale(workers).changed()).hasSize(15);
+            assertThat(fleet.layout).hasSize(40);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "1,5,8",
+        "12,5,8",
+        "320,200,320",
+        "640,200,320",
+        "1600,200,320",
+        "320,600,960",
+        "640,600,960",
+        "1600,600,960"
+    })
+    void aRescaleUnderEvenLoadMovesTheMinimumAndLeavesNothingToDo(int partitions, int few, int many) {
+        Fleet fleet =
+                new Fleet(partitions, RATE_PER_WORKER * few, 1).withNoise().rescale(few);
+        for (int workers : new int[] {many, few}) {
+            fleet.rescaleFromTheEnd(workers);
+            assertThat(fleet.moved()).isLessThan(1.02 * 0.375);
+            assertThat(fleet.busiest()).isLessThan(1.1);
+            assertThat(fleet.owners()).isEqualTo(workers);
+            assertThat(fleet.mostSources()).isLessThanOrEqualTo(workers == many ? 6 : 10);
+            assertThat(fleet.readers()).isLessThanOrEqualTo(partitions > workers ? 1.5 * partitions : 2.25 * workers);
+            assertThat(fleet.balance().changed()).isEmpty();
+        }
+    }
+
+    @Test
+    void sourcesGiveEvenly() {
+        Fleet fleet = new Fleet(1600, 200 * RATE_PER_WORKER, 1).rescale(200).rescale(320);
+        Map<Term, Double> given = fleet.moves().stream()
+                .collect(Collectors.groupingBy(Fleet.Move::from, Collectors.summingDouble(Fleet.Move::share)));
+        assertThat(given.values())
+                .hasSize(200)
+                .allSatisfy(share -> assertThat(share).isCloseTo(0.375 / 200, within(0.1 * 0.375 / 200)));
+    }
+
+    @Test
+    void oneMoreWorkerDisturbsFewOfTheOthers() {
+        Fleet fleet = new Fleet(640, 320 * RATE_PER_WORKER, 1).rescale(320).rescale(321);
+        assertThat(fleet.owners()).isEqualTo(321);
+        assertThat(fleet.mostSources()).isLessThanOrEqualTo(15);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {320, 640, 1600})
+    void nightlyCyclesDoNotFragmentTheLayout(int partitions) {
+        Fleet fleet = new Fleet(partitions, 200 * RATE_PER_WORKER, 1).rescale(200);
+        for (int step = 0; step < 400; step++) {
+            fleet.rescale(step % 2 == 0 ? 320 : 200);
+            assertThat(fleet.layout).hasSizeLessThanOrEqualTo(partitions * 3 / 2);
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void anySequenceOfRescalesStaysBalancedAndCompact(int seed) {
+        Random random = new Random(seed);
+        int partitions = 1 + random.nextInt(100);
+        Fleet fleet = new Fleet(partitions, 60 * RATE_PER_WORKER, seed).withNoise();
+        for (int step = 0; step < 50; step++) {
+            int workers = 1 + random.nextInt(60);
+            fleet.rescale(workers);
+            assertThat(fleet.owners()).isEqualTo(workers);
+            assertThat(fleet.busiest()).isLessThan(1.15);
+            assertThat(fleet.layout).hasSizeLessThanOrEqualTo(partitions + 3 * 60);
+            assertThat(fleet.balance().changed()).isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void zipfLoadIsEvenedOutWhereSingleKeysAllow(int seed) {
+        Fleet fleet = new Fleet(40, 15_000, seed).withNoise();
+        for (int rank = 1; rank <= 10_000; rank++) {
+            fleet.withHotKey(6000.0 / rank);
+        }
+        for (int workers : new int[] {5, 8, 5}) {
+            assertThat(fleet.rescale(workers).busiest()).isLessThan(1.15);
+            assertThat(fleet.fullest()).isLessThan(2);
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aGiantKeyGetsAWorkerAlmostToItself(int seed) {
+        Fleet fleet = new Fleet(40, 40_000, seed).withHotKey(60_000).rescale(5).rescale(8);
+        double giantOverMean = 0.6 * 8;
+        assertThat(fleet.busiest()).isLessThan(1.02 * giantOverMean);
+        assertThat(fleet.owners()).isEqualTo(8);
+        assertThat(fleet.balance().changed()).isEmpty();
+    }
+
+    @Test
+    void idleStateIsSpreadAsWellAsLoad() {
+        Fleet fleet = new Fleet(40, 8 * RATE_PER_WORKER, 1).rescale(8);
+        IntStream.range(0, 40).forEach(partition -> fleet.withPartition(partition, partition < 20 ? 6000 : 0, 1e9));
+        assertThat(fleet.balance().busiest()).isLessThan(1.15);
+        assertThat(fleet.fullest()).isLessThan(1.55);
+    }
+
+    @Test
+    void withoutLoadBytesDecide() {
+        Fleet fleet = new Fleet(10, 0, 1).withPartition(3, 0, 20e9).rescale(4);
+        assertThat(fleet.fullest()).isLessThan(1.1);
+    }
+
+    @Test
+    void withoutLoadOrBytesWidthDecides() {
+        List<Holding> fresh = List.of(new Holding(Range.whole(0), Optional.empty(), List.of(), 0));
+        List<Placement> plan = Planner.balance(fresh, List.of(new Term(1), new Term(2), new Term(3), new Term(4)));
+        assertThat(plan)
+                .hasSize(4)
+                .allSatisfy(placement ->
+                        assertThat(placement.range().slice().width()).isCloseTo(1 << 28, within(8)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void noiseAndABurstOnAQuietJobMoveNothing(int seed) {
+        Fleet fleet = new Fleet(40, 1000, seed).withNoise().rescale(5);
+        assertThat(fleet.withHotKey(40).balance().changed()).isEmpty();
+    }
+
+    @Test
+    void theOrderOfTheArgumentsDoesNotMatter() {
+        Fleet fleet = new Fleet(30, 20 * RATE_PER_WORKER, 1).withNoise().rescale(20);
+        fleet.workers.subList(0, 7).clear();
+        List<Holding> holdings = new ArrayList<>(fleet.holdings());
+        List<Placement> plan = Planner.balance(holdings, fleet.workers);
+        Collections.shuffle(holdings, new Random(1));
+        assertThat(Planner.balance(holdings, fleet.workers.reversed())).isEqualTo(plan);
+    }
+}
