@@ -1,0 +1,117 @@
+package dev.tidewater.examples.metering;
+
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Context;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.JobProvider;
+import dev.tidewater.api.KeyState;
+import dev.tidewater.api.MapSpec;
+import dev.tidewater.api.Output;
+import dev.tidewater.api.ValueSpec;
+import dev.tidewater.api.ValueState;
+import dev.tidewater.examples.metering.Event.Profile;
+import dev.tidewater.examples.metering.Event.Reading;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The metering job: events from {@code readings}, results to {@code usage}, anomalies and bills to {@code notices}. */
+public final class Metering implements JobProvider {
+    private static final ValueSpec<Meter> METER = new ValueSpec<>("meter", Meter.CODEC);
+    private static final MapSpec<Long, Slot> SLOTS = new MapSpec<>("slots", Codecs.LONG, Slot.CODEC);
+
+    private static final Codec<String> METER_ID = new MeterIdCodec();
+    private static final Output<String, byte[]> USAGE = Output.upserts("usage", METER_ID, Codecs.BYTES);
+    private static final Output<String, byte[]> NOTICES = Output.appends("notices", METER_ID, Codecs.BYTES);
+
+    private static final int MIN_VOLTS = 207;
+    private static final int MAX_VOLTS = 253;
+    private static final int SPIKE_FACTOR = 4;
+
+    @Override
+    public String name() {
+        return "metering";
+    }
+
+    @Override
+    public Job<?, ?> job() {
+        return Job.reading("readings", METER_ID, new EventCodec())
+                .writing(USAGE, NOTICES)
+                .deadLetters("rejects")
+                .answering(Metering::read)
+                .process(Metering::process);
+    }
+
+    private static void process(String id, Event event, Context context) {
+        ValueState<Meter> state = context.state(METER);
+        Meter meter = Objects.requireNonNullElseGet(state.get(), Meter::new);
+        History history = new History(meter, context.state(SLOTS));
+
+        meter.events++;
+        meter.absorb(event.ts());
+        if (event instanceof Reading reading) {
+            onReading(id, reading, meter, history, context);
+        } else if (event instanceof Profile profile) {
+            history.addAll(Slot.of(profile.ts()), profile.wh());
+        } else {
+            context.emit(NOTICES, id, bill(meter, history.kept()));
+        }
+        state.set(meter);
+        context.emit(USAGE, id, usage(meter));
+    }
+
+    private static void onReading(String id, Reading reading, Meter meter, History history, Context context) {
+        long slot = Slot.of(reading.ts());
+        long before = history.add(slot, reading.wh());
+        long spikeWh = SPIKE_FACTOR * history.weekBefore(slot);
+
+        if (reading.ts() < meter.lastTs) {
+            meter.late++;
+            context.emit(NOTICES, id, notice("late", meter).finish());
+        }
+        meter.lastTs = Math.max(meter.lastTs, reading.ts());
+        if (reading.volts() < MIN_VOLTS || reading.volts() > MAX_VOLTS) {
+            meter.voltage++;
+            context.emit(NOTICES, id, notice("voltage", meter).finish());
+        }
+        if (spikeWh > 0 && before <= spikeWh && spikeWh < before + reading.wh()) {
+            meter.spike++;
+            context.emit(NOTICES, id, notice("spike", meter).finish());
+        }
+    }
+
+    private static byte @Nullable [] read(String id, KeyState state) {
+        Meter meter = state.state(METER).get();
+        return meter == null ? null : usage(meter);
+    }
+
+    static byte[] usage(Meter meter) {
+        return new JsonObject()
+                .number("events", meter.events)
+                .number("total_wh", meter.totalWh)
+                .number("day_wh", meter.dayWh)
+                .number("month_wh", meter.monthWh)
+                .number("late", meter.late)
+                .number("voltage", meter.voltage)
+                .number("spike", meter.spike)
+                .hex("digest", meter.digest)
+                .finish();
+    }
+
+    private static byte[] bill(Meter meter, List<Slot> slots) {
+        long seal = 0;
+        for (Slot slot : slots) {
+            seal ^= slot.seal();
+        }
+        return notice("bill", meter)
+                .number("slots", slots.size())
+                .number("wh", meter.monthWh)
+                .hex("seal", seal)
+                .finish();
+    }
+
+    private static JsonObject notice(String kind, Meter meter) {
+        return new JsonObject().word("kind", kind).number("event", meter.events);
+    }
+}
