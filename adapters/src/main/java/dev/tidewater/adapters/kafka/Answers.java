@@ -1,0 +1,45 @@
+package dev.tidewater.adapters.kafka;
+
+import dev.tidewater.engine.port.Result;
+import java.util.function.Consumer;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Makes and chains the port's results. */
+final class Answers {
+    static final Result<Result.Done> DONE = Result.ok(Result.Done.DONE);
+
+    private Answers() {}
+
+    /** Goes on to the next step if this one worked, and otherwise passes its failure to the caller. */
+    static <A, B> Consumer<Result<A>> onOk(Consumer<Result<B>> caller, Consumer<A> next) {
+        return result -> {
+            switch (result) {
+                case Result.Ok<A> ok -> next.accept(ok.value());
+                case Result.Failed<A> failed -> caller.accept(Result.failed(failed.fault(), failed.detail()));
+            }
+        };
+    }
+
+    static <T> Result<T> unavailable(String detail) {
+        return Result.failed(Result.Fault.UNAVAILABLE, detail);
+    }
+
+    static <T> Result<T> refused(String detail) {
+        return Result.failed(Result.Fault.REFUSED, detail);
+    }
+
+    /** A broker's error as a failure. {@code action} completes "Kafka could not". */
+    static <T> Result<T> failure(String action, Errors error) {
+        return Result.failed(fault(error), "Kafka could not " + action + ": " + error.message() + " (" + error + ")");
+    }
+
+    private static Result.Fault fault(Errors error) {
+        return switch (error) {
+            case OUT_OF_ORDER_SEQUENCE_NUMBER, UNKNOWN_PRODUCER_ID -> Result.Fault.OUT_OF_SEQUENCE;
+            case UNKNOWN_SERVER_ERROR, BROKER_NOT_AVAILABLE, OFFSET_OUT_OF_RANGE -> Result.Fault.UNAVAILABLE;
+            default ->
+                error.exception() instanceof RetriableException ? Result.Fault.UNAVAILABLE : Result.Fault.REFUSED;
+        };
+    }
+}

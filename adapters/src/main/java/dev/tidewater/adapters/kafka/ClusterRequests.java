@@ -1,0 +1,125 @@
+package dev.tidewater.adapters.kafka;
+
+import dev.tidewater.engine.port.Result;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
+import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.CreatePartitionsRequest;
+import org.apache.kafka.common.requests.CreatePartitionsResponse;
+import org.apache.kafka.common.requests.InitProducerIdRequest;
+import org.apache.kafka.common.requests.InitProducerIdResponse;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
+
+/** The calls that any broker can answer. */
+final class ClusterRequests {
+    private static final long RETRY_MILLIS = 25;
+    private static final long PATIENCE_MILLIS = 1500;
+
+    private final Brokers brokers;
+    private final Connections connections;
+    private final Timers timers;
+
+    ClusterRequests(Brokers brokers, Connections connections, Timers timers) {
+        this.brokers = brokers;
+        this.connections = connections;
+        this.timers = timers;
+    }
+
+    void countPartitions(String topic, Consumer<Result<Integer>> then) {
+        // A topic made a moment ago may not have reached this broker.
+        repeat(attempt -> askCount(topic, attempt), count -> count instanceof Result.Ok, then);
+    }
+
+    void growTopic(String topic, int partitions, Consumer<Result<Result.Done>> then) {
+        CreatePartitionsRequestData data =
+                new CreatePartitionsRequestData().setTimeoutMs(Connections.BROKER_TIMEOUT_MILLIS);
+        data.topics()
+                .add(new CreatePartitionsTopic()
+                        .setName(topic)
+                        .setCount(partitions)
+                        .setAssignments(null));
+        Consumer<Result<CreatePartitionsResponse>> answer = Answers.onOk(then, response -> {
+            Errors error = Errors.forCode(response.data().results().getFirst().errorCode());
+            switch (error) {
+                // "Invalid" is how Kafka says that the topic has this many or more; the count shows the rest.
+                case NONE, INVALID_PARTITIONS, UNKNOWN_TOPIC_OR_PARTITION -> awaitCount(topic, partitions, then);
+                default -> then.accept(Answers.failure("add partitions to " + topic, error));
+            }
+        });
+        connections.send(
+                brokers.any(),
+                Lane.ADMIN,
+                new CreatePartitionsRequest.Builder(data),
+                Connections.TIMEOUT_MILLIS,
+                CreatePartitionsResponse.class,
+                answer);
+    }
+
+    void newProducerId(Consumer<Result<Long>> then) {
+        // A broker turns the first request away while it fetches a block of ids. An id that is lost costs nothing.
+        repeat(this::askProducerId, id -> id instanceof Result.Ok, then);
+    }
+
+    private void awaitCount(String topic, int partitions, Consumer<Result<Result.Done>> then) {
+        this.<Integer>repeat(
+                attempt -> askCount(topic, attempt),
+                result -> result instanceof Result.Ok<Integer>(Integer count) && count >= partitions,
+                Answers.onOk(
+                        then,
+                        count -> then.accept(
+                                count >= partitions
+                                        ? Answers.DONE
+                                        : Answers.unavailable(topic + " has only " + count + " partitions so far"))));
+    }
+
+    private void askCount(String topic, Consumer<Result<Integer>> then) {
+        Consumer<Result<MetadataResponse>> answer = Answers.onOk(then, response -> {
+            MetadataResponseTopic found = response.data().topics().iterator().next();
+            then.accept(
+                    found.errorCode() == Errors.NONE.code()
+                            ? Result.ok(found.partitions().size())
+                            : Routes.topicFailure(found));
+        });
+        MetadataRequest.Builder request = MetadataRequest.Builder.forTopicNames(List.of(topic), false);
+        connections.send(
+                brokers.any(), Lane.QUERY, request, Connections.TIMEOUT_MILLIS, MetadataResponse.class, answer);
+    }
+
+    private void askProducerId(Consumer<Result<Long>> then) {
+        InitProducerIdRequest.Builder request = new InitProducerIdRequest.Builder(
+                new InitProducerIdRequestData().setTransactionalId(null).setTransactionTimeoutMs(Integer.MAX_VALUE));
+        Consumer<Result<InitProducerIdResponse>> answer = Answers.onOk(
+                then,
+                response -> then.accept(
+                        response.error() == Errors.NONE
+                                ? Result.ok(response.data().producerId())
+                                : Answers.failure("give out a producer id", response.error())));
+        connections.send(
+                brokers.any(), Lane.QUERY, request, Connections.TIMEOUT_MILLIS, InitProducerIdResponse.class, answer);
+    }
+
+    /** Asks a harmless question until the answer will do or patience runs out, and passes on the last answer. */
+    private <T> void repeat(Consumer<Consumer<Result<T>>> ask, Predicate<Result<T>> willDo, Consumer<Result<T>> then) {
+        repeatUntil(timers.nowMillis() + PATIENCE_MILLIS, ask, willDo, then);
+    }
+
+    private <T> void repeatUntil(
+            long deadlineMillis,
+            Consumer<Consumer<Result<T>>> ask,
+            Predicate<Result<T>> willDo,
+            Consumer<Result<T>> then) {
+        ask.accept(result -> {
+            if (willDo.test(result) || timers.nowMillis() >= deadlineMillis) {
+                then.accept(result);
+            } else {
+                timers.after(RETRY_MILLIS, () -> repeatUntil(deadlineMillis, ask, willDo, then));
+            }
+        });
+    }
+}

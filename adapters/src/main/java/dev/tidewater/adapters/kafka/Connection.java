@@ -1,0 +1,147 @@
+package dev.tidewater.adapters.kafka;
+
+import dev.tidewater.engine.port.Result;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.kafka.clients.ClientResponse;
+import org.apache.kafka.clients.NetworkClient;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.errors.AuthenticationException;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.jspecify.annotations.Nullable;
+
+/** One socket to one broker, dialled when needed. It carries one request at a time and never sends one twice. */
+final class Connection {
+    private static final long DIAL_CHECK_MILLIS = 10;
+
+    /** NetworkClient times requests by the time of day, which may jump, so the deadlines that count are ours. */
+    private static final int BACKSTOP_MILLIS = 60_000;
+
+    /** A request and who waits for its answer. */
+    record Call(
+            AbstractRequest.Builder<?> request,
+            long madeMillis,
+            long deadlineMillis,
+            Consumer<Result<AbstractResponse>> then) {}
+
+    private final NetworkClient client;
+    private final Timers timers;
+    private final Endpoint broker;
+    private final Node node;
+    private final Deque<Call> queue = new ArrayDeque<>();
+    private @Nullable Call inFlight;
+    private boolean dialling;
+
+    /** NetworkClient keeps one socket for each node id, so every connection poses as a node of its own. */
+    Connection(NetworkClient client, Timers timers, Endpoint broker, int id) {
+        this.client = client;
+        this.timers = timers;
+        this.broker = broker;
+        this.node = new Node(id, broker.host(), broker.port());
+    }
+
+    Endpoint broker() {
+        return broker;
+    }
+
+    boolean isIdle() {
+        return inFlight == null && queue.isEmpty();
+    }
+
+    /** How long its oldest call has gone unanswered. */
+    long waitedMillis() {
+        Call oldest = inFlight != null ? inFlight : queue.peek();
+        return oldest == null ? 0 : timers.nowMillis() - oldest.madeMillis();
+    }
+
+    void warm() {
+        client.ready(node, System.currentTimeMillis());
+    }
+
+    void add(Call call) {
+        queue.add(call);
+    }
+
+    /** Dials, sends or gives up, whichever is due. */
+    void advance() {
+        Call oldest = inFlight != null ? inFlight : queue.peek();
+        if (oldest == null) {
+            return;
+        }
+        if (timers.nowMillis() >= oldest.deadlineMillis()) {
+            abandon("did not answer within " + waitedMillis() + " ms");
+            return;
+        }
+        timers.wakeBy(oldest.deadlineMillis());
+        if (inFlight == null) {
+            dialAndSend();
+        }
+    }
+
+    private void dialAndSend() {
+        if (dialling && client.connectionFailed(node)) {
+            AuthenticationException denial = client.authenticationException(node);
+            failAll(
+                    denial == null
+                            ? Answers.unavailable(describe("cannot be reached"))
+                            : Answers.refused(describe("rejected this client's credentials: " + denial.getMessage())));
+            return;
+        }
+        long now = System.currentTimeMillis();
+        dialling |= client.connectionDelay(node, now) == 0;
+        if (client.ready(node, now)) {
+            dialling = false;
+            Call call = queue.remove();
+            inFlight = call;
+            client.send(
+                    client.newClientRequest(node.idString(), call.request(), now, true, BACKSTOP_MILLIS, null), now);
+        } else {
+            timers.wakeBy(timers.nowMillis() + DIAL_CHECK_MILLIS);
+        }
+    }
+
+    void complete(ClientResponse response) {
+        Call call = inFlight;
+        if (call == null) {
+            return;
+        }
+        if (response.hasResponse()) {
+            inFlight = null;
+            call.then().accept(Result.ok(response.responseBody()));
+        } else if (response.versionMismatch() != null) {
+            inFlight = null;
+            call.then()
+                    .accept(Answers.refused(
+                            describe("is too old: " + response.versionMismatch().getMessage())));
+        } else {
+            failAll(Answers.unavailable(describe("closed the connection")));
+        }
+    }
+
+    /** Closes the socket, so that a late answer cannot be taken for another call's. */
+    void abandon(String reason) {
+        client.close(node.idString());
+        failAll(Answers.unavailable(describe(reason)));
+    }
+
+    private void failAll(Result<AbstractResponse> failure) {
+        List<Call> calls = new ArrayList<>(queue);
+        if (inFlight != null) {
+            calls.addFirst(inFlight);
+        }
+        queue.clear();
+        inFlight = null;
+        dialling = false;
+        calls.forEach(call -> call.then().accept(failure));
+        // Whoever heard of the failure may have more to send.
+        timers.wakeBy(0);
+    }
+
+    private String describe(String what) {
+        return "the Kafka broker at " + broker + " " + what;
+    }
+}

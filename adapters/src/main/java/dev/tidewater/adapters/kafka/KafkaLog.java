@@ -1,0 +1,150 @@
+package dev.tidewater.adapters.kafka;
+
+import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.port.Result;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.apache.kafka.clients.admin.AdminClientConfig;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.utils.Utils;
+
+/**
+ * The {@link Log} on a Kafka cluster. Calls return at once, and their answers run on the loop. An array passed in must
+ * not change until its call is answered. Calls that are open when the log is closed get no answer.
+ */
+public final class KafkaLog implements Log, AutoCloseable {
+    private final Connections connections;
+    private final Routes routes;
+    private final Offsets offsets;
+    private final Reads reads;
+    private final Writes appends;
+    private final Writes publishes;
+    private final ClusterRequests cluster;
+    private final IoThread io;
+
+    private KafkaLog(AdminClientConfig config, Executor loop) {
+        List<Endpoint> bootstrap = bootstrapAddresses(config);
+        Timers timers = new Timers();
+        connections = new Connections(config, timers);
+        Brokers brokers = new Brokers(bootstrap, connections);
+        routes = new Routes(brokers, connections, timers);
+        offsets = new Offsets(routes, connections);
+        reads = new Reads(routes, offsets, connections, timers);
+        appends = new Writes(Lane.APPEND, routes, connections, timers);
+        publishes = new Writes(Lane.PUBLISH, routes, connections, timers);
+        cluster = new ClusterRequests(brokers, connections, timers);
+        io = new IoThread(loop, timers, connections, this::dispatch);
+    }
+
+    /**
+     * Starts connecting, without waiting for Kafka to be up.
+     *
+     * @param clientConfig {@code bootstrap.servers}, and any of Kafka's {@code client.id}, {@code security.protocol},
+     *     {@code ssl.*} and {@code sasl.*}
+     * @throws KafkaSetupException if the configuration is wrong
+     */
+    public static KafkaLog connect(Map<String, String> clientConfig, Executor loop) {
+        try {
+            KafkaLog log = new KafkaLog(new AdminClientConfig(clientConfig), loop);
+            log.io.start();
+            return log;
+        } catch (KafkaException | IllegalArgumentException e) {
+            throw KafkaSetupException.badConfig(e);
+        }
+    }
+
+    @Override
+    public void append(Partition partition, byte[] record, Consumer<Result<Long>> then) {
+        io.submit(() -> appends.add(partition, record.length, now -> Batches.ofOne(record, now), io.onLoop(then)));
+    }
+
+    @Override
+    public void read(Partition partition, long offset, int maxBytes, Consumer<Result<Records>> then) {
+        io.submitAfterStep(() -> reads.add(partition, offset, maxBytes, io.onLoop(then)));
+    }
+
+    @Override
+    public void extent(Partition partition, Consumer<Result<Extent>> then) {
+        io.submit(() -> offsets.extent(partition, io.onLoop(then)));
+    }
+
+    @Override
+    public void trim(Partition partition, long offset, Consumer<Result<Result.Done>> then) {
+        io.submit(() -> offsets.trim(partition, offset, io.onLoop(then)));
+    }
+
+    @Override
+    public void countPartitions(String topic, Consumer<Result<Integer>> then) {
+        io.submit(() -> cluster.countPartitions(topic, io.onLoop(then)));
+    }
+
+    @Override
+    public void growTopic(String topic, int partitions, Consumer<Result<Result.Done>> then) {
+        io.submit(() -> cluster.growTopic(topic, partitions, io.onLoop(then)));
+    }
+
+    @Override
+    public void newProducerId(Consumer<Result<Long>> then) {
+        io.submit(() -> cluster.newProducerId(io.onLoop(then)));
+    }
+
+    @Override
+    public void publish(
+            Partition partition,
+            long producerId,
+            int firstSequence,
+            int count,
+            byte[] records,
+            Consumer<Result<Result.Done>> then) {
+        Consumer<Result<Result.Done>> answer = io.onLoop(then);
+        io.submitAfterStep(() -> publishes.add(
+                partition,
+                records.length,
+                now -> Batches.ofOutputs(producerId, firstSequence, count, records, now),
+                Answers.onOk(answer, offset -> answer.accept(Answers.DONE))));
+    }
+
+    /** Takes as long as reading those records does. */
+    @Override
+    public void lastSequence(
+            Partition partition, long producerId, long sinceMillis, Consumer<Result<OptionalInt>> then) {
+        Consumer<Result<OptionalInt>> answer = routes.watching(io.onLoop(then));
+        Consumer<Leader> scan =
+                leader -> new SequenceScan(connections, leader, producerId, answer).start(offsets, sinceMillis);
+        io.submit(() -> routes.find(partition, Answers.onOk(answer, scan)));
+    }
+
+    @Override
+    public void close() {
+        io.close();
+    }
+
+    private void dispatch() {
+        appends.dispatch();
+        publishes.dispatch();
+        reads.dispatch();
+        routes.dispatch();
+    }
+
+    private static List<Endpoint> bootstrapAddresses(AdminClientConfig config) {
+        List<Endpoint> addresses = new ArrayList<>();
+        for (String server : config.getList(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG)) {
+            String host = Utils.getHost(server);
+            Integer port = Utils.getPort(server);
+            if (host == null || port == null) {
+                throw new IllegalArgumentException("the bootstrap server '" + server + "' is not host:port");
+            }
+            addresses.add(new Endpoint(host, port));
+        }
+        if (addresses.isEmpty()) {
+            throw new IllegalArgumentException("bootstrap.servers is not set");
+        }
+        return addresses;
+    }
+}

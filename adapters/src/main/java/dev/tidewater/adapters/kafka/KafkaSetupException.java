@@ -1,0 +1,20 @@
+package dev.tidewater.adapters.kafka;
+
+/** Kafka cannot be used as it stands. The message is one line, meant for the person who started the job. */
+public final class KafkaSetupException extends RuntimeException {
+    KafkaSetupException(String message) {
+        super(message);
+    }
+
+    KafkaSetupException(String message, Throwable cause) {
+        super(message, cause);
+    }
+
+    static KafkaSetupException badConfig(RuntimeException failure) {
+        Throwable root = failure;
+        while (root.getCause() != null) {
+            root = root.getCause();
+        }
+        return new KafkaSetupException("The Kafka client settings cannot be used: " + root.getMessage(), failure);
+    }
+}

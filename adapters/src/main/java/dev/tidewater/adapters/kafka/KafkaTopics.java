@@ -1,0 +1,142 @@
+package dev.tidewater.adapters.kafka;
+
+import dev.tidewater.engine.protocol.Topics;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AdminClientConfig;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+
+/** Creates and checks a job's topics before it starts. Every method blocks, and may throw {@link KafkaSetupException}. */
+public final class KafkaTopics implements AutoCloseable {
+    private static final int FIRST_JOURNAL_PARTITIONS = 16;
+    private static final int MOST_REPLICAS = 3;
+    private static final Duration TIMEOUT = Duration.ofSeconds(8);
+
+    /** How long a new topic may take to reach the broker that we ask. */
+    private static final Duration SPREAD_TIME = Duration.ofSeconds(2);
+
+    private final Admin admin;
+    private final String bootstrap;
+
+    private KafkaTopics(Admin admin, String bootstrap) {
+        this.admin = admin;
+        this.bootstrap = bootstrap;
+    }
+
+    /** Takes the settings of Kafka's own admin client. Whether Kafka can be reached shows at the first call. */
+    public static KafkaTopics connect(Map<String, String> clientConfig) {
+        Map<String, Object> config = new HashMap<>(clientConfig);
+        config.putIfAbsent(AdminClientConfig.DEFAULT_API_TIMEOUT_MS_CONFIG, (int) TIMEOUT.toMillis());
+        config.putIfAbsent(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG, (int) TIMEOUT.toMillis() / 2);
+        try {
+            return new KafkaTopics(
+                    Admin.create(config), clientConfig.getOrDefault(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG, ""));
+        } catch (KafkaException e) {
+            throw KafkaSetupException.badConfig(e);
+        }
+    }
+
+    /** Creates whichever topics do not exist, the job's with this many partitions, and then checks them all. */
+    public void createMissing(Topics topics, List<String> jobTopics, int partitions) {
+        int brokers = await("list its brokers", admin.describeCluster().nodes()).size();
+        short replicas = (short) Math.min(MOST_REPLICAS, brokers);
+        Map<String, String> internal = TopicSettings.forInternalTopic(replicas);
+        List<NewTopic> wanted = new ArrayList<>();
+        wanted.add(new NewTopic(topics.control(), 1, replicas).configs(internal));
+        wanted.add(new NewTopic(topics.journal(), FIRST_JOURNAL_PARTITIONS, replicas).configs(internal));
+        for (String name : new LinkedHashSet<>(jobTopics)) {
+            wanted.add(new NewTopic(name, partitions, replicas).configs(TopicSettings.forJobTopic(replicas)));
+        }
+        // Asking only for what is missing needs no right to create topics when nothing is.
+        Set<String> present = await("list its topics", admin.listTopics().names());
+        wanted.removeIf(topic -> present.contains(topic.name()));
+        admin.createTopics(wanted).values().forEach((name, created) -> {
+            try {
+                await("create topic " + name, created);
+            } catch (KafkaSetupException e) {
+                if (!(e.getCause() instanceof TopicExistsException)) {
+                    throw e;
+                }
+            }
+        });
+        requirePresent(topics, jobTopics);
+    }
+
+    /** Checks that every topic exists, and that the job's own are set up to keep what they acknowledge. */
+    public void requirePresent(Topics topics, List<String> jobTopics) {
+        jobTopics.forEach(this::describe);
+        for (String name : List.of(topics.control(), topics.journal())) {
+            int replicas = describe(name).partitions().getFirst().replicas().size();
+            ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, name);
+            Config config = awaitTopic(
+                    name, () -> admin.describeConfigs(List.of(resource)).all().thenApply(all -> all.get(resource)));
+            List<String> corrections = TopicSettings.corrections(config, replicas);
+            if (!corrections.isEmpty()) {
+                throw new KafkaSetupException("Topic " + name + " could lose or refuse the job's commits; set "
+                        + String.join(", ", corrections) + " on it");
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        admin.close(Duration.ZERO);
+    }
+
+    private TopicDescription describe(String name) {
+        return awaitTopic(
+                name, () -> admin.describeTopics(List.of(name)).allTopicNames().thenApply(all -> all.get(name)));
+    }
+
+    private <T> T awaitTopic(String name, Supplier<KafkaFuture<T>> question) {
+        long deadline = System.nanoTime() + SPREAD_TIME.toNanos();
+        while (true) {
+            try {
+                return await("describe topic " + name, question.get());
+            } catch (KafkaSetupException e) {
+                if (!(e.getCause() instanceof UnknownTopicOrPartitionException)) {
+                    throw e;
+                }
+                if (System.nanoTime() - deadline > 0) {
+                    throw new KafkaSetupException(
+                            "Kafka at " + bootstrap + " has no topic " + name + "; create it first", e);
+                }
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(50));
+            }
+        }
+    }
+
+    private <T> T await(String action, KafkaFuture<T> future) {
+        try {
+            return future.get();
+        } catch (ExecutionException e) {
+            Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
+            String what = cause instanceof TimeoutException
+                    ? " did not answer in time; check that it is running, and the address and security settings"
+                    : " could not " + action + ": " + cause.getMessage();
+            throw new KafkaSetupException("Kafka at " + bootstrap + what, cause);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new KafkaSetupException("Interrupted while waiting for Kafka to " + action, e);
+        }
+    }
+}

@@ -1,0 +1,27 @@
+package dev.tidewater.adapters.kafka;
+
+/**
+ * What a connection is for. A broker works through one connection's requests one at a time, so whatever may be slow is
+ * kept apart from whatever must be quick.
+ */
+enum Lane {
+    /** Journal and control records. */
+    APPEND(2),
+    /** Outputs. The second connection lets one commit's outputs leave while the last one's are being replicated. */
+    PUBLISH(2),
+    /** Fetches that wait at the end of the log. */
+    POLL(1),
+    /** Fetches that never wait. */
+    READ(1),
+    /** Metadata, offsets and producer ids. */
+    QUERY(1),
+    /** Trimming and growing, which wait for other brokers. */
+    ADMIN(1);
+
+    /** The most connections to one broker. */
+    final int width;
+
+    Lane(int width) {
+        this.width = width;
+    }
+}

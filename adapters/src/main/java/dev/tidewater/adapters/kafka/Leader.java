@@ -1,0 +1,16 @@
+package dev.tidewater.adapters.kafka;
+
+import dev.tidewater.engine.port.Partition;
+import org.apache.kafka.common.Uuid;
+
+/**
+ * Where a partition is served. Naming the epoch in a request makes a deposed leader refuse it.
+ *
+ * @param epoch the leader's epoch, or -1 if the broker does not tell
+ */
+record Leader(Partition partition, Uuid topicId, Endpoint broker, int epoch) {
+    /** Newer responses name a topic only by id, and older ones only by name. */
+    boolean leadsTopic(String name, Uuid id) {
+        return name.isEmpty() ? id.equals(topicId) : name.equals(partition.topic());
+    }
+}

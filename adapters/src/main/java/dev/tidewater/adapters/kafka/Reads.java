@@ -1,0 +1,39 @@
+package dev.tidewater.adapters.kafka;
+
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.port.Result;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Hands each read to the {@link BrokerReads} of its partition's leader. */
+final class Reads {
+    private final Routes routes;
+    private final Offsets offsets;
+    private final Connections connections;
+    private final Timers timers;
+    private final Map<Endpoint, BrokerReads> byBroker = new HashMap<>();
+
+    Reads(Routes routes, Offsets offsets, Connections connections, Timers timers) {
+        this.routes = routes;
+        this.offsets = offsets;
+        this.connections = connections;
+        this.timers = timers;
+    }
+
+    void add(Partition partition, long offset, int maxBytes, Consumer<Result<Records>> then) {
+        routes.find(
+                partition,
+                Answers.onOk(
+                        then,
+                        leader -> byBroker.computeIfAbsent(
+                                        leader.broker(),
+                                        broker -> new BrokerReads(broker, offsets, connections, timers))
+                                .add(leader, offset, maxBytes, routes.watching(then))));
+    }
+
+    void dispatch() {
+        byBroker.values().forEach(BrokerReads::dispatch);
+    }
+}

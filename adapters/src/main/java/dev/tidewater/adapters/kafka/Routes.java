@@ -1,0 +1,161 @@
+package dev.tidewater.adapters.kafka;
+
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Result;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
+
+/**
+ * Who leads each partition. It asks again when a call fails, while one is stalled (a paused broker gives no other
+ * sign), while one waits for a leader, and now and then regardless.
+ */
+final class Routes {
+    /** Also how long a new topic or partition has to reach the broker we ask before it counts as missing. */
+    private static final long LEADER_WAIT_MILLIS = 1500;
+
+    private static final int METADATA_TIMEOUT_MILLIS = 1000;
+    private static final long LEAST_INTERVAL_MILLIS = 100;
+    private static final long WATCH_INTERVAL_MILLIS = 250;
+    private static final long MAX_AGE_MILLIS = 30_000;
+
+    private record Waiter(Partition partition, long deadlineMillis, Consumer<Result<Leader>> then) {}
+
+    private final Brokers brokers;
+    private final Connections connections;
+    private final Timers timers;
+    private final Set<String> topics = new HashSet<>();
+    private final Map<Partition, Leader> leaders = new HashMap<>();
+    private final List<Waiter> waiters = new ArrayList<>();
+    private boolean asking;
+    private boolean doubted = true;
+    private long askedMillis = -MAX_AGE_MILLIS;
+
+    Routes(Brokers brokers, Connections connections, Timers timers) {
+        this.brokers = brokers;
+        this.connections = connections;
+        this.timers = timers;
+        timers.after(WATCH_INTERVAL_MILLIS, this::watch);
+    }
+
+    void find(Partition partition, Consumer<Result<Leader>> then) {
+        Leader leader = leaders.get(partition);
+        if (leader == null) {
+            findAfresh(partition, then);
+        } else {
+            then.accept(Result.ok(leader));
+        }
+    }
+
+    /** Like {@link #find}, but hears from a broker first. */
+    void findAfresh(Partition partition, Consumer<Result<Leader>> then) {
+        if (topics.add(partition.topic())) {
+            // Nothing has gone wrong, so there is no reason to hold back.
+            askedMillis = -MAX_AGE_MILLIS;
+        }
+        waiters.add(new Waiter(partition, timers.nowMillis() + LEADER_WAIT_MILLIS, then));
+    }
+
+    /** Wraps a callback so that a failure which may come of a stale route makes us ask again. */
+    <T> Consumer<Result<T>> watching(Consumer<Result<T>> then) {
+        return result -> {
+            doubted |= result instanceof Result.Failed<T> failed && failed.fault() == Result.Fault.UNAVAILABLE;
+            then.accept(result);
+        };
+    }
+
+    void dispatch() {
+        if (asking || (!doubted && waiters.isEmpty())) {
+            return;
+        }
+        long now = timers.nowMillis();
+        if (now < askedMillis + LEAST_INTERVAL_MILLIS) {
+            timers.wakeBy(askedMillis + LEAST_INTERVAL_MILLIS);
+            return;
+        }
+        if (now - askedMillis < 2 * WATCH_INTERVAL_MILLIS) {
+            brokers.rotate();
+        }
+        asking = true;
+        doubted = false;
+        askedMillis = now;
+        MetadataRequest.Builder request = MetadataRequest.Builder.forTopicNames(List.copyOf(topics), false);
+        connections.send(
+                brokers.any(), Lane.QUERY, request, METADATA_TIMEOUT_MILLIS, MetadataResponse.class, this::learn);
+    }
+
+    private void watch() {
+        doubted |= connections.isAnyStalled() || timers.nowMillis() - askedMillis > MAX_AGE_MILLIS;
+        timers.after(WATCH_INTERVAL_MILLIS, this::watch);
+    }
+
+    private void learn(Result<MetadataResponse> result) {
+        asking = false;
+        if (result instanceof Result.Ok<MetadataResponse>(MetadataResponse response)) {
+            Map<Integer, Endpoint> members = brokers.update(response.data());
+            response.data().topics().forEach(topic -> learnTopic(topic, members));
+        }
+        List<Waiter> waiting = List.copyOf(waiters);
+        waiters.clear();
+        for (Waiter waiter : waiting) {
+            Leader leader = leaders.get(waiter.partition());
+            if (leader != null && result instanceof Result.Ok) {
+                waiter.then().accept(Result.ok(leader));
+            } else if (timers.nowMillis() < waiter.deadlineMillis()) {
+                waiters.add(waiter);
+            } else {
+                Consumer<Result<Leader>> then = waiter.then();
+                Answers.<MetadataResponse, Leader>onOk(
+                                then, response -> then.accept(whyNone(waiter.partition(), response)))
+                        .accept(result);
+            }
+        }
+    }
+
+    private void learnTopic(MetadataResponseTopic topic, Map<Integer, Endpoint> members) {
+        if (topic.errorCode() != Errors.NONE.code()) {
+            leaders.keySet().removeIf(partition -> partition.topic().equals(topic.name()));
+        }
+        for (MetadataResponsePartition each : topic.partitions()) {
+            Partition partition = new Partition(topic.name(), each.partitionIndex());
+            Leader known = leaders.get(partition);
+            if (known != null && known.topicId().equals(topic.topicId()) && known.epoch() > each.leaderEpoch()) {
+                continue;
+            }
+            Endpoint broker = members.get(each.leaderId());
+            if (broker == null) {
+                leaders.remove(partition);
+            } else {
+                leaders.put(partition, new Leader(partition, topic.topicId(), broker, each.leaderEpoch()));
+            }
+        }
+    }
+
+    private static Result<Leader> whyNone(Partition partition, MetadataResponse response) {
+        MetadataResponseTopic topic = response.data().topics().find(partition.topic());
+        if (topic != null && topic.errorCode() != Errors.NONE.code()) {
+            return topicFailure(topic);
+        }
+        if (topic != null && partition.index() >= topic.partitions().size()) {
+            return Answers.refused("Kafka has no partition " + partition + ": the topic has "
+                    + topic.partitions().size());
+        }
+        return Answers.unavailable("Kafka has no leader for " + partition + " just now");
+    }
+
+    static <T> Result<T> topicFailure(MetadataResponseTopic topic) {
+        Errors error = Errors.forCode(topic.errorCode());
+        return error == Errors.UNKNOWN_TOPIC_OR_PARTITION
+                ? Answers.refused("Kafka has no topic " + topic.name() + "; create it")
+                : Answers.failure("describe topic " + topic.name(), error);
+    }
+}

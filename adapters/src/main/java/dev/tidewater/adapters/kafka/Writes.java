@@ -1,0 +1,147 @@
+package dev.tidewater.adapters.kafka;
+
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Result;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.requests.ProduceRequest;
+import org.apache.kafka.common.requests.ProduceResponse;
+
+/**
+ * One lane's writes. All that wait for a broker leave in one request as soon as a connection is free. None is ever sent
+ * twice: even "not the leader" can follow an append that survives, and only the engine knows whether a copy is harmless.
+ */
+final class Writes {
+    private static final short ALL_IN_SYNC_REPLICAS = -1;
+    private static final int REQUEST_BYTES = 8 << 20;
+
+    private record Write(
+            Leader leader,
+            int bytes,
+            LongFunction<MemoryRecords> batch,
+            long madeMillis,
+            Consumer<Result<Long>> then) {}
+
+    private final Lane lane;
+    private final Routes routes;
+    private final Connections connections;
+    private final Timers timers;
+    private final Map<Endpoint, Deque<Write>> waiting = new HashMap<>();
+
+    Writes(Lane lane, Routes routes, Connections connections, Timers timers) {
+        this.lane = lane;
+        this.routes = routes;
+        this.connections = connections;
+        this.timers = timers;
+    }
+
+    /**
+     * Answers with the batch's first offset.
+     *
+     * @param batch builds the batch, given the time of sending
+     */
+    void add(Partition partition, int bytes, LongFunction<MemoryRecords> batch, Consumer<Result<Long>> then) {
+        routes.find(partition, Answers.onOk(then, leader -> {
+            Write write = new Write(leader, bytes, batch, timers.nowMillis(), routes.watching(then));
+            waiting.computeIfAbsent(leader.broker(), unused -> new ArrayDeque<>())
+                    .add(write);
+        }));
+    }
+
+    void dispatch() {
+        waiting.forEach((broker, queue) -> {
+            expire(queue);
+            while (!queue.isEmpty() && connections.isFree(broker, lane)) {
+                send(broker, take(queue));
+            }
+        });
+        waiting.values().removeIf(Deque::isEmpty);
+    }
+
+    private void expire(Deque<Write> queue) {
+        while (!queue.isEmpty() && timers.nowMillis() - queue.element().madeMillis() > Connections.TIMEOUT_MILLIS) {
+            Write write = queue.remove();
+            write.then()
+                    .accept(Answers.unavailable(
+                            "the leader of " + write.leader().partition() + " is not keeping up"));
+        }
+    }
+
+    /** A request holds at most one batch for a partition. */
+    private static Map<Partition, Write> take(Deque<Write> queue) {
+        Map<Partition, Write> taken = new LinkedHashMap<>();
+        long bytes = 0;
+        for (Iterator<Write> each = queue.iterator(); each.hasNext() && bytes < REQUEST_BYTES; ) {
+            Write write = each.next();
+            if (taken.putIfAbsent(write.leader().partition(), write) == null) {
+                each.remove();
+                bytes += write.bytes();
+            }
+        }
+        return taken;
+    }
+
+    private void send(Endpoint broker, Map<Partition, Write> writes) {
+        ProduceRequestData data =
+                new ProduceRequestData().setAcks(ALL_IN_SYNC_REPLICAS).setTimeoutMs(Connections.BROKER_TIMEOUT_MILLIS);
+        Map<String, TopicProduceData> topics = new HashMap<>();
+        long now = System.currentTimeMillis();
+        long bytes = 0;
+        for (Write write : writes.values()) {
+            Leader leader = write.leader();
+            topics.computeIfAbsent(
+                            leader.partition().topic(),
+                            name -> new TopicProduceData().setName(name).setTopicId(leader.topicId()))
+                    .partitionData()
+                    .add(new PartitionProduceData()
+                            .setIndex(leader.partition().index())
+                            .setRecords(write.batch().apply(now)));
+            bytes += write.bytes();
+        }
+        data.topicData().addAll(topics.values());
+        connections.send(
+                broker,
+                lane,
+                ProduceRequest.builder(data),
+                Connections.timeoutMillis(bytes),
+                ProduceResponse.class,
+                result -> {
+                    for (Write write : writes.values()) {
+                        Answers.<ProduceResponse, Long>onOk(
+                                        write.then(),
+                                        response -> write.then().accept(outcome(write.leader(), response)))
+                                .accept(result);
+                    }
+                });
+    }
+
+    private static Result<Long> outcome(Leader leader, ProduceResponse response) {
+        for (TopicProduceResponse topic : response.data().responses()) {
+            if (!leader.leadsTopic(topic.name(), topic.topicId())) {
+                continue;
+            }
+            for (PartitionProduceResponse partition : topic.partitionResponses()) {
+                if (partition.index() == leader.partition().index()) {
+                    Errors error = Errors.forCode(partition.errorCode());
+                    return error == Errors.NONE || error == Errors.DUPLICATE_SEQUENCE_NUMBER
+                            ? Result.ok(partition.baseOffset())
+                            : Answers.failure("write to " + leader.partition(), error);
+                }
+            }
+        }
+        return Answers.unavailable("Kafka's answer to a write left out " + leader.partition());
+    }
+}
