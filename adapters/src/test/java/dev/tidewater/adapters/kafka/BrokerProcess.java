@@ -1,0 +1,122 @@
+package dev.tidewater.adapters.kafka;
+
+import static org.awaitility.Awaitility.await;
+
+import java.io.File;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A Kafka node in a process of its own. */
+final class BrokerProcess implements AutoCloseable {
+    private final Path directory;
+    private final int port;
+    private final List<String> arguments;
+    private Process process;
+
+    private BrokerProcess(Path directory, int port, List<String> arguments) {
+        this.directory = directory;
+        this.port = port;
+        this.arguments = arguments;
+    }
+
+    /** Starts a cluster whose nodes are numbered from 1, and waits until all serve. */
+    static List<BrokerProcess> startCluster(Path directory, int size, String... settings) throws IOException {
+        List<Integer> ports = freePorts(2 * size);
+        String voters = IntStream.range(0, size)
+                .mapToObj(index -> (index + 1) + "@127.0.0.1:" + ports.get(size + index))
+                .collect(Collectors.joining(","));
+        List<BrokerProcess> brokers = new ArrayList<>();
+        for (int index = 0; index < size; index++) {
+            List<String> arguments = new ArrayList<>(List.of(
+                    "--id=" + (index + 1), "--controller-port=" + ports.get(size + index), "--voters=" + voters));
+            Stream.of(settings).forEach(setting -> arguments.add("--set=" + setting));
+            brokers.add(new BrokerProcess(directory.resolve("broker-" + index), ports.get(index), arguments));
+        }
+        try {
+            for (BrokerProcess broker : brokers) {
+                broker.launch();
+            }
+            brokers.forEach(BrokerProcess::awaitServing);
+            return brokers;
+        } catch (IOException | RuntimeException e) {
+            brokers.forEach(BrokerProcess::close);
+            throw e;
+        }
+    }
+
+    static List<Integer> freePorts(int count) throws IOException {
+        List<ServerSocket> sockets = new ArrayList<>();
+        for (int index = 0; index < count; index++) {
+            sockets.add(new ServerSocket(0));
+        }
+        for (ServerSocket socket : sockets) {
+            socket.close();
+        }
+        return sockets.stream().map(ServerSocket::getLocalPort).toList();
+    }
+
+    String address() {
+        return "127.0.0.1:" + port;
+    }
+
+    void kill() {
+        process.destroyForcibly().onExit().join();
+    }
+
+    void restart() throws IOException {
+        launch();
+        awaitServing();
+    }
+
+    void signal(String name) throws IOException {
+        new ProcessBuilder("bash", "-c", "kill -" + name + " " + process.pid())
+                .start()
+                .onExit()
+                .join();
+    }
+
+    @Override
+    public void close() {
+        if (process != null) {
+            kill();
+        }
+    }
+
+    private void launch() throws IOException {
+        Path target = Path.of(System.getProperty("tidewater.home"), "broker", "target");
+        String classpath = target.resolve("classes")
+                + File.pathSeparator
+                + Files.readString(target.resolve("classpath.txt")).strip();
+        String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+        List<String> command = new ArrayList<>(List.of(java, "-Xmx768m", "-XX:TieredStopAtLevel=1", "-cp", classpath));
+        command.addAll(List.of("dev.tidewater.broker.Broker", "--dir=" + directory, "--port=" + port));
+        command.addAll(arguments);
+        Files.createDirectories(directory);
+        process = new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(output().toFile())
+                .start();
+    }
+
+    private void awaitServing() {
+        await().atMost(Duration.ofSeconds(90)).until(() -> {
+            String printed = Files.readString(output());
+            if (!process.isAlive()) {
+                throw new IllegalStateException("The broker exited:\n" + printed);
+            }
+            return printed.contains("Kafka is listening");
+        });
+    }
+
+    private Path output() {
+        return directory.resolve("output.log");
+    }
+}

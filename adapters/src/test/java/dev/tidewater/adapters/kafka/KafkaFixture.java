@@ -1,0 +1,63 @@
+package dev.tidewater.adapters.kafka;
+
+import dev.tidewater.adapters.runtime.EventLoop;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.serialization.StringSerializer;
+
+/** A Kafka cluster, a {@link KafkaLog} on it, and Kafka's own clients to compare with. */
+final class KafkaFixture implements AutoCloseable {
+    final List<BrokerProcess> brokers;
+    final Map<String, String> config;
+    final EventLoop loop = new EventLoop("loop", Throwable::printStackTrace);
+    final KafkaLog log;
+    final Admin admin;
+    private int topics;
+
+    KafkaFixture(Path directory, int size, String... settings) throws IOException {
+        brokers = BrokerProcess.startCluster(directory, size, settings);
+        config = Map.of(
+                "bootstrap.servers",
+                brokers.stream().map(BrokerProcess::address).collect(Collectors.joining(",")));
+        log = KafkaLog.connect(config, loop);
+        admin = Admin.create(new HashMap<String, Object>(config));
+    }
+
+    String createTopic(int partitions) {
+        return createTopic(partitions, TopicSettings.forInternalTopic(brokers.size()));
+    }
+
+    String createTopic(int partitions, Map<String, String> settings) {
+        NewTopic topic = new NewTopic("topic-" + topics++, partitions, (short) brokers.size()).configs(settings);
+        await(admin.createTopics(List.of(topic)).all().toCompletionStage().toCompletableFuture());
+        return topic.name();
+    }
+
+    KafkaProducer<String, String> producer(Map<String, String> settings) {
+        Map<String, Object> all = new HashMap<>(config);
+        all.putAll(settings);
+        return new KafkaProducer<>(all, new StringSerializer(), new StringSerializer());
+    }
+
+    static <T> T await(CompletableFuture<T> answer) {
+        return answer.orTimeout(10, TimeUnit.SECONDS).join();
+    }
+
+    @Override
+    public void close() {
+        admin.close(Duration.ZERO);
+        log.close();
+        loop.close();
+        brokers.forEach(BrokerProcess::close);
+    }
+}

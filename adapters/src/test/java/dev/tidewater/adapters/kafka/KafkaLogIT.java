@@ -1,0 +1,240 @@
+package dev.tidewater.adapters.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import dev.tidewater.api.Partitioner;
+import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.LogContract;
+import dev.tidewater.engine.port.OutputRecords;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.wire.ByteWriter;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The port's contract on a real broker, and what only Kafka's own clients can put in a topic or see in one. */
+@Timeout(120)
+class KafkaLogIT extends LogContract {
+    private static KafkaFixture kafka;
+
+    @BeforeAll
+    static void startKafka(@TempDir Path directory) throws IOException {
+        kafka = new KafkaFixture(directory, 1, "log.cleaner.backoff.ms=100");
+    }
+
+    @AfterAll
+    static void stopKafka() {
+        kafka.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"none", "gzip", "snappy", "lz4", "zstd"})
+    void readsWhatKafkasProducerWroteAmongUncompressedBatches(String compression) {
+        Partition partition = newPartition();
+        append(partition, "before");
+        List<Seen> sent = IntStream.range(1, 5000)
+                .mapToObj(n -> new Seen(
+                        n, 1_000_000 - n, n % 7 == 0 ? null : "key" + n, n % 11 == 0 ? null : "v".repeat(n % 900)))
+                .toList();
+        try (KafkaProducer<String, String> producer = kafka.producer(Map.of("compression.type", compression))) {
+            for (Seen each : sent) {
+                ProducerRecord<String, String> record =
+                        new ProducerRecord<>(partition.topic(), 0, each.timestamp(), each.key(), each.value());
+                record.headers().add("trace", new byte[3]);
+                producer.send(record);
+            }
+        }
+        append(partition, "after");
+
+        List<Seen> seen = new ArrayList<>();
+        for (long next = 0; next <= 5000; ) {
+            Records records = valueOf(read(partition, next, 20_000));
+            seen.addAll(decode(records));
+            next = records.nextOffset();
+        }
+
+        assertThat(seen.subList(1, seen.size() - 1)).isEqualTo(sent);
+        assertThat(List.of(seen.getFirst().value(), seen.getLast().value())).containsExactly("before", "after");
+        assertThat(readToEnd(partition, 1234).getFirst()).isEqualTo(sent.get(1233));
+    }
+
+    @Test
+    void leavesOutAbortedTransactionsAndStopsAtAnOpenOne() {
+        Partition partition = newPartition();
+        long producerId = newProducerId();
+        try (KafkaProducer<String, String> producer = kafka.producer(Map.of("transactional.id", partition.topic()))) {
+            producer.initTransactions();
+            beginWith(producer, partition, "aborted");
+            append(partition, "plain");
+            producer.send(new ProducerRecord<>(partition.topic(), "aborted too"));
+            producer.flush();
+            producer.abortTransaction();
+            beginWith(producer, partition, "committed");
+            producer.commitTransaction();
+            beginWith(producer, partition, "open");
+            valueOf(publish(partition, producerId, 0, "behind"));
+
+            Records stable = valueOf(read(partition, 0, READ_BYTES));
+            assertThat(decode(stable)).extracting(Seen::value).containsExactly("plain", "committed");
+            assertThat(valueOf(read(partition, stable.nextOffset(), READ_BYTES)).count())
+                    .isZero();
+            assertThat(lastSequence(partition, producerId, 0)).hasValue(0);
+
+            producer.commitTransaction();
+        }
+        assertThat(readToEnd(partition, 2)).extracting(Seen::value).containsExactly("committed", "open", "behind");
+    }
+
+    @Test
+    void readsAcrossTheGapsThatCompactionLeaves() {
+        String topic = kafka.createTopic(
+                1, Map.of("cleanup.policy", "compact", "segment.ms", "1000", "min.cleanable.dirty.ratio", "0"));
+        try (KafkaProducer<String, String> producer = kafka.producer(Map.of())) {
+            Stream.of("a", "b", "b", "b").forEach(key -> producer.send(new ProducerRecord<>(topic, 0, 1L, key, "old")));
+            producer.flush();
+            // Each of these is stamped so much later that it closes the segment before it.
+            producer.send(new ProducerRecord<>(topic, 0, 10_000L, "b", "new"));
+            producer.flush();
+            producer.send(new ProducerRecord<>(topic, 0, 20_000L, "c", "new"));
+        }
+        Partition partition = new Partition(topic, 0);
+
+        Awaitility.await()
+                .atMost(Duration.ofSeconds(60))
+                .untilAsserted(() -> assertThat(readToEnd(partition, 0))
+                        .extracting(Seen::offset, Seen::key)
+                        .containsExactly(tuple(0L, "a"), tuple(4L, "b"), tuple(5L, "c")));
+        assertThat(readToEnd(partition, 2)).extracting(Seen::offset).containsExactly(4L, 5L);
+    }
+
+    @Test
+    void givesTheBrokersStampWhereTheTopicAsksForIt() {
+        String topic = kafka.createTopic(1, Map.of("message.timestamp.type", "LogAppendTime"));
+        long before = nowMillis();
+        try (KafkaProducer<String, String> producer = kafka.producer(Map.of())) {
+            producer.send(new ProducerRecord<>(topic, 0, 5L, "k", "v"));
+        }
+
+        assertThat(readToEnd(new Partition(topic, 0), 0).getFirst().timestamp()).isBetween(before, nowMillis());
+    }
+
+    @Test
+    void kafkasConsumerSeesPublishedHeaders() {
+        Partition partition = newPartition();
+        long producerId = newProducerId();
+        ByteWriter out = new ByteWriter(64);
+        OutputRecords.write(
+                out,
+                new OutputRecords.Entry(
+                        null, "v".getBytes(UTF_8), List.of(new OutputRecords.Header("reason", "späť"))));
+        valueOf(this.<Result.Done>settle(then -> log().publish(partition, producerId, 0, 1, out.toArray(), then)));
+
+        Map<String, Object> config = new HashMap<>(kafka.config);
+        config.putAll(Map.of("isolation.level", "read_committed", "auto.offset.reset", "earliest"));
+        try (var consumer = new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer())) {
+            consumer.assign(List.of(new TopicPartition(partition.topic(), 0)));
+            ConsumerRecord<String, String> record =
+                    consumer.poll(Duration.ofSeconds(30)).iterator().next();
+
+            assertThat(record.value()).isEqualTo("v");
+            assertThat(record.headers().lastHeader("reason").value())
+                    .asString(UTF_8)
+                    .isEqualTo("späť");
+        }
+    }
+
+    @Test
+    void keysBelongWhereKafkasProducerPutsThem() {
+        List<Partition> partitions = newPartitions(7);
+        try (KafkaProducer<String, String> producer = kafka.producer(Map.of())) {
+            IntStream.range(0, 500)
+                    .forEach(n -> producer.send(
+                            new ProducerRecord<>(partitions.getFirst().topic(), n + "é".repeat(n % 9), "")));
+        }
+
+        int checked = 0;
+        for (Partition partition : partitions) {
+            for (Seen seen : readToEnd(partition, 0)) {
+                byte[] key = seen.key().getBytes(UTF_8);
+                assertThat(Keys.partition(Partitioner.MURMUR2, key, 0, key.length, 7))
+                        .isEqualTo(partition.index());
+                checked++;
+            }
+        }
+        assertThat(checked).isEqualTo(500);
+    }
+
+    @Test
+    void recordsAndSequencesOutliveABrokerThatIsKilled() throws IOException {
+        Partition partition = newPartition();
+        long producerId = newProducerId();
+        valueOf(publish(partition, producerId, 0, "a"));
+
+        kafka.brokers.getFirst().kill();
+        Result<Long> whileDown = await(start(then -> log().append(partition, new byte[1], then)));
+        kafka.brokers.getFirst().restart();
+
+        assertThat(faultOf(whileDown)).isEqualTo(Result.Fault.UNAVAILABLE);
+        assertThat(lastSequence(partition, producerId, 0)).hasValue(0);
+        valueOf(publish(partition, producerId, 0, "a"));
+        valueOf(publish(partition, producerId, 1, "b"));
+        assertThat(values(partition)).containsExactly("a", "b");
+    }
+
+    private static void beginWith(KafkaProducer<String, String> producer, Partition partition, String value) {
+        producer.beginTransaction();
+        producer.send(new ProducerRecord<>(partition.topic(), value));
+        producer.flush();
+    }
+
+    @Override
+    protected Log log() {
+        return kafka.log;
+    }
+
+    @Override
+    protected String createTopic(int partitions) {
+        return kafka.createTopic(partitions);
+    }
+
+    @Override
+    protected void onLoop(Runnable action) {
+        kafka.loop.execute(action);
+    }
+
+    @Override
+    protected <T> T await(CompletableFuture<T> answer) {
+        return KafkaFixture.await(answer);
+    }
+
+    @Override
+    protected long nowMillis() {
+        return System.currentTimeMillis();
+    }
+}
