@@ -14,6 +14,9 @@ final class Balancing {
     private static final double STARVED = 0.7;
     private static final double OVERFULL = 1.5;
 
+    /** Ranges for each partition, which bounds how many times over the input is read. */
+    private static final double MOST_READS = 1.5;
+
     /** Even load needs one round. A spike needs more: its taker sheds other ranges to make room for it. */
     private static final int MOST_ROUNDS = 6;
 
@@ -23,31 +26,57 @@ final class Balancing {
     private final Profile load;
     private final Profile size;
     private final List<Term> workers;
+    private final boolean frugal;
     private final Comparator<Range> coldestFirst;
 
-    Balancing(List<Holding> holdings, List<Term> workers) {
-        this.load = Weights.ofLoad(holdings, workers.size());
-        this.size = Weights.ofSize(holdings);
+    private Balancing(Profile load, Profile size, List<Term> workers, boolean frugal) {
+        this.load = load;
+        this.size = size;
         this.workers = workers;
+        this.frugal = frugal;
         this.coldestFirst = Comparator.comparingLong(this::heat);
     }
 
-    List<Placement> run(List<Placement> current) {
+    /** Prefers the evenest plan, unless it has the input read too often and a frugal one does better. */
+    static List<Placement> plan(List<Holding> holdings, List<Term> workers, List<Placement> current) {
+        Profile load = Weights.ofLoad(holdings, workers.size());
+        Profile size = Weights.ofSize(holdings);
+        List<Placement> even = new Balancing(load, size, workers, false).run(current);
+        int partitions = current.getLast().range().partition() + 1;
+        if (partitions <= workers.size() || even.size() <= MOST_READS * partitions) {
+            return even;
+        }
+        List<Placement> frugal = new Balancing(load, size, workers, true).run(current);
+        return frugal.size() < even.size() ? frugal : even;
+    }
+
+    private List<Placement> run(List<Placement> current) {
         List<Placement> best = evenLoad(current);
+        double overfull = OVERFULL * workers.size() / freeWorkers(best);
         for (int round = 0; round < MOST_ROUNDS; round++) {
             Layout bySize = new Layout(size, workers, best);
-            double overfill = beyond(bySize, 0, OVERFULL);
+            double overfill = beyond(bySize, 0, overfull);
             if (overfill == 0) {
                 break;
             }
             List<Placement> next = evenLoad(level(bySize, Band.ofSize(bySize.share()), coldestFirst));
-            if (beyond(new Layout(size, workers, next), 0, OVERFULL) > 0.8 * overfill
+            if (beyond(new Layout(size, workers, next), 0, overfull) > 0.8 * overfill
                     || strain(new Layout(load, workers, next)) > strain(new Layout(load, workers, best))) {
                 break;
             }
             best = next;
         }
         return best;
+    }
+
+    /** A worker that is busy with a giant key can hold next to no state, so the others must hold more. */
+    private int freeWorkers(List<Placement> placements) {
+        double half = load.total() / workers.size() / 2;
+        int free = workers.size();
+        for (Placement placement : placements) {
+            free -= load.spikeOver(half, placement.range()).isPresent() ? 1 : 0;
+        }
+        return Math.max(1, free);
     }
 
     private List<Placement> evenLoad(List<Placement> start) {
@@ -66,8 +95,8 @@ final class Balancing {
         return best;
     }
 
-    private static List<Placement> level(Layout layout, Band band, Comparator<Range> preference) {
-        new Shedding(layout, band, preference).run();
+    private List<Placement> level(Layout layout, Band band, Comparator<Range> preference) {
+        new Shedding(layout, band, preference, frugal).run();
         new Dealing(layout, band).run();
         return Ranges.joinNeighbours(layout.placements());
     }

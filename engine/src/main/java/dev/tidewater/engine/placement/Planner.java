@@ -23,7 +23,7 @@ public final class Planner {
         requireWorkers(workers);
         List<Holding> sorted = sorted(holdings);
         List<Placement> current = placements(sorted);
-        return keepUntouched(current, new Balancing(sorted, workers).run(Ranges.joinNeighbours(current)));
+        return keepUntouched(current, Balancing.plan(sorted, workers, Ranges.joinNeighbours(current)));
     }
 
     /** For failover: moves only the ranges that must move, cutting them if they are too few to spread evenly. */

@@ -18,10 +18,16 @@ final class Shedding {
     private final Layout layout;
     private final Profile profile;
     private final Band band;
+    private final boolean frugal;
     private final Comparator<Range> preference;
 
-    /** The preference puts first the ranges that a worker should rather give up. */
-    Shedding(Layout layout, Band band, Comparator<Range> preference) {
+    /**
+     * @param preference puts first the ranges that a worker should rather give up
+     * @param frugal whether to trade evenness for fewer cuts: workers that must cut keep all they may, which lets
+     *     others give a whole range that takes them down to the floor
+     */
+    Shedding(Layout layout, Band band, Comparator<Range> preference, boolean frugal) {
+        this.frugal = frugal;
         this.layout = layout;
         this.profile = layout.profile();
         this.band = band;
@@ -43,17 +49,20 @@ final class Shedding {
         double wanted = Math.clamp(lacking, 0, surplus);
         double shortfall = Math.max(SHORTFALL * wanted, band.slack());
         double owed = 0;
+        double unclaimed = wanted;
         for (Seat seat : givers.reversed()) {
             double excess = seat.weight - band.aim();
-            owed += excess * wanted / surplus;
+            owed += Math.min(excess, unclaimed);
+            unclaimed -= Math.min(excess, unclaimed);
             double due = seat.weight > band.ceiling() ? excess : 0;
-            double most = Math.clamp(owed + OVERSHOOT * wanted, due, excess + band.slack());
+            double leeway = frugal ? band.aim() - band.floor() : band.slack();
+            double most = wanted == 0 && due > 0
+                    ? excess + leeway
+                    : Math.clamp(owed + OVERSHOOT * wanted, due, excess + leeway);
             double least = Math.max(excess - band.slack(), Math.min(owed - shortfall, excess));
-            if (wanted == 0 && due > 0) {
-                most = excess + band.slack();
-            }
+            double aim = frugal ? least + band.sliver() / 4 : Math.clamp(owed, due, most);
             double before = seat.weight;
-            shed(seat, least, Math.clamp(owed, due, most), most);
+            shed(seat, least, aim, most);
             owed -= before - seat.weight;
         }
     }

@@ -21,6 +21,9 @@ final class Weights {
 
     private static final double NOISE_DEVIATIONS = 4;
 
+    /** So few hashes rarely hold more than one key, whatever they weigh. */
+    private static final int ONE_KEY_WIDTH = 256;
+
     private Weights() {}
 
     static Profile ofSize(List<Holding> holdings) {
@@ -62,7 +65,8 @@ final class Weights {
     private static void addSegments(Holding holding, double rate, double padding, List<Segment> segments) {
         double measured = rate(holding);
         if (isFlat(holding.load(), measured)) {
-            segments.add(new Segment(holding.range(), rate + padding, false));
+            segments.add(new Segment(
+                    holding.range(), rate + padding, holding.range().slice().width() < ONE_KEY_WIDTH));
             return;
         }
         Slice slice = holding.range().slice();
@@ -73,7 +77,8 @@ final class Weights {
             if (from < until) {
                 long count = holding.load().get(bucket);
                 double weight = rate * (double) count / measured + padding * (until - from) / slice.width();
-                boolean spike = (double) count > 2 * usual && !withinNoise((double) count, usual);
+                boolean spike = until - from < ONE_KEY_WIDTH
+                        || ((double) count > 2 * usual && !withinNoise((double) count, usual));
                 segments.add(
                         new Segment(new Range(holding.range().partition(), new Slice(from, until)), weight, spike));
             }

@@ -4,7 +4,9 @@ import static dev.tidewater.engine.placement.Fleet.RATE_PER_WORKER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.keyspace.Term;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -65,6 +67,47 @@ class BalanceTest {
             assertThat(fleet.readers()).isLessThanOrEqualTo(partitions > workers ? 1.5 * partitions : 2.25 * workers);
             assertThat(fleet.balance().changed()).isEmpty();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {400, 450})
+    void littleMoreThanOnePartitionForEachWorkerIsStillReadAtMostOneAndAHalfTimes(int partitions) {
+        Fleet fleet =
+                new Fleet(partitions, 200 * RATE_PER_WORKER, 1).rescale(200).rescale(320);
+        assertThat(fleet.readers()).isLessThanOrEqualTo(1.5 * partitions);
+        assertThat(fleet.moved()).isLessThan(1.02 * 0.375);
+        assertThat(fleet.busiest()).isLessThan(1.1);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void wildMeasurementsOfTinyRangesStillGiveALayout(int seed) {
+        Random random = new Random(seed);
+        for (int trial = 0; trial < 100; trial++) {
+            int partitions = 1 + random.nextInt(5);
+            Fleet fleet = new Fleet(partitions, 0, seed).rescale(1 + random.nextInt(30));
+            List<Holding> holdings = new ArrayList<>();
+            for (int partition = 0; partition < partitions; partition++) {
+                for (int from = 0; from < Keys.HASH_LIMIT; ) {
+                    int until = Math.min(Keys.HASH_LIMIT, from + (1 << random.nextInt(31)));
+                    holdings.add(wildlyMeasured(new Range(partition, new Slice(from, until)), random));
+                    from = until;
+                }
+            }
+            fleet.adopt(Planner.rehome(holdings, fleet.workers));
+            fleet.adopt(Planner.balance(holdings, fleet.workers));
+            assertThat(fleet.owners()).isEqualTo(fleet.workers.size());
+        }
+    }
+
+    private static Holding wildlyMeasured(Range range, Random random) {
+        List<Long> load = new ArrayList<>(Collections.nCopies(Holding.LOAD_BUCKETS, 0L));
+        for (int key = random.nextInt(4); key > 0; key--) {
+            int hash = random.nextInt(range.slice().from(), range.slice().until());
+            load.set(Holding.bucketOf(range.slice(), hash), 1L << random.nextInt(20));
+        }
+        Optional<Term> owner = Optional.of(new Term(random.nextInt(10))).filter(_ -> random.nextInt(10) > 0);
+        return new Holding(range, owner, random.nextInt(5) == 0 ? List.of() : load, 1L << random.nextInt(35));
     }
 
     @Test

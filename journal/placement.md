@@ -1,0 +1,45 @@
+# Placement: cut as little as the tolerance allows
+
+**Problem.** A rescale should move the minimum, leave the busiest worker within 15% of the mean, and have the input read at
+most 1.5 times over. These pull apart: perfectly even workers need a cut between nearly every two of them, and each cut adds a reader.
+
+**Choice.** Spend the tolerance on keeping ranges whole. Nothing moves until a worker is over 111% or under 70% of its share;
+a plan then aims for 78% to 108%. Heavy workers give up fragments first. Loose neighbours are joined, and go to a worker next to them,
+or whole to one worker, or are shared among the smallest group of workers that they fill. Bytes are a second pass, which moves
+cold ranges off any worker over 1.5 times the mean and is dropped if load suffers. A rate is believed only where it is
+four Poisson deviations from what the range's size predicts. A bucket far above its range's median counts as one key: it is never
+cut, and weighs at most one worker's share.
+
+**Measured** on the tests' `Fleet` model, not on a cluster: even load of 15,000 events/s for each worker of the smaller fleet, with noise.
+Shrinking removes the workers that joined last. Every row moves 37.50%, the minimum.
+
+| partitions | workers | busiest / mean | times read | ranges | changed | most sources of a worker |
+| --- | --- | --- | --- | --- | --- | --- |
+| 40 | 5 → 8 | 1.00 | 1.00 | 40 | 15 | 3 |
+| 40 | 8 → 5 | 1.00 | 1.00 | 40 | 15 | 2 |
+| 320 | 200 → 320 | 1.00 | 1.00 | 320 | 120 | 2 |
+| 320 | 320 → 200 | 1.04 | 1.38 | 440 | 240 | 2 |
+| 640 | 200 → 320 | 1.00 | 1.00 | 640 | 240 | 4 |
+| 640 | 320 → 200 | 1.04 | 1.13 | 720 | 320 | 2 |
+| 1,600 | 200 → 320 | 1.00 | 1.00 | 1,600 | 600 | 3 |
+| 1,600 | 320 → 200 | 1.00 | 1.00 | 1,600 | 600 | 2 |
+| 320 | 600 → 960 | 1.07 | 4.20 (1.40 partitions a worker) | 1,348 | 1,308 | 4 |
+| 640 | 600 → 960 | 1.00 | 2.00 (1.33 partitions a worker) | 1,280 | 1,280 | 6 |
+| 1,600 | 600 → 960 | 1.00 | 1.40 | 2,240 | 840 | 3 |
+
+A hundred cycles of 200 → 320 → 200, removing workers at random, never exceeded the range counts above. The first call in a fresh JVM,
+for 3,200 ranges and 625 → 1,000 workers, took 138 to 163 ms in six runs on a shared machine.
+
+**Wrong guesses.**
+- Cutting every old worker down to exactly its share read 400 partitions 1.70 times over on 320 workers. A second, frugal attempt, in which
+  most keep 108% so that some can give a whole partition, reads them 1.40 times and moves 37.80%. It runs only when the first plan is over 1.5.
+- One limit on bytes for all workers made repeated rebalances under Zipf load each move another 8% of the state: workers that are busy
+  with a giant key can hold next to nothing. The limit now leaves them out.
+
+**Misses.**
+- The input can be read more than 1.5 times although partitions outnumber workers. A fresh layout with 1.2 to 1.4 partitions a worker reached 1.54.
+  Shrinking 960 → 600 by removing workers *at random* gave 2.05 with 640 partitions (2.76 at worst in 100 cycles; 1.52 with 1,600), because the
+  survivors keep their fragments. Removing those that joined last gives 1.38.
+- Adding one worker and removing a random one, over and over (640 partitions, 320 workers), levels off near 2,100 ranges, read 3.2 times over,
+  after 1,500 cycles. Such small plans move too little to repair anything; that takes `repartition merge PARTITION`.
+- One measurement cannot tell a short burst from a lasting hot key. A burst of over about a tenth of a worker's load counts as real.
