@@ -81,7 +81,7 @@ final class BlockFormat {
         return new Block(content, 0, length);
     }
 
-    private static int checksum(String run, long position, byte[] bytes, int offset, int length) {
+    static int checksum(String run, long position, byte[] bytes, int offset, int length) {
         CRC32C crc = new CRC32C();
         crc.update(run.getBytes(StandardCharsets.UTF_8));
         crc.update(ByteBuffer.allocate(Long.BYTES).putLong(position).array());

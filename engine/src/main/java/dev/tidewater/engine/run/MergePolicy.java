@@ -22,6 +22,9 @@ public final class MergePolicy {
     /** Also bounds wasted space: local layers never rest at more than this many times the biggest of them. */
     private static final double GOOD_FAN_IN = 4.9;
 
+    /** When a merge is forced, one that is a thousand times as big needs twice the fan-in to be preferred. */
+    private static final double SIZE_PENALTY = 0.1;
+
     /** Each input takes a read buffer. */
     private static final int MOST_INPUTS = 32;
 
@@ -30,14 +33,16 @@ public final class MergePolicy {
     /** Which neighbouring local layers to merge next, if any. */
     public static Optional<Choice> choose(List<Layer> newestFirst, Predicate<Layer> isLocal) {
         Optional<Choice> best = Optional.empty();
-        double bestFanIn = depthOf(newestFirst) > MOST_LAYERS_PER_HASH ? 0 : GOOD_FAN_IN;
+        boolean forced = depthOf(newestFirst) > MOST_LAYERS_PER_HASH;
+        double bestScore = forced ? 0 : GOOD_FAN_IN;
         for (int from = 0; from < newestFirst.size(); from++) {
             Candidate candidate = new Candidate();
             int end = Math.min(newestFirst.size(), from + MOST_INPUTS);
             for (int last = from; last < end && isLocal.test(newestFirst.get(last)); last++) {
                 double fanIn = candidate.add(newestFirst.get(last));
-                if (last > from && fanIn > bestFanIn) {
-                    bestFanIn = fanIn;
+                double score = forced ? fanIn / StrictMath.pow(candidate.totalBytes, SIZE_PENALTY) : fanIn;
+                if (last > from && score > bestScore) {
+                    bestScore = score;
                     best = Optional.of(new Choice(from, last + 1));
                 }
             }
@@ -67,6 +72,7 @@ public final class MergePolicy {
         private final double[] mergedBytes = new double[MOST_INPUTS];
 
         private int count;
+        private double totalBytes;
 
         /** Returns the fan-in with this layer added. */
         double add(Layer layer) {
@@ -74,6 +80,7 @@ public final class MergePolicy {
             slices[added] = layer.slice();
             bytes[added] = (double) Math.max(layer.bytes(), 1);
             mergedBytes[added] = bytes[added];
+            totalBytes += bytes[added];
             for (int i = 0; i < added; i++) {
                 if (slices[i].overlaps(slices[added])) {
                     double shared = slices[i].intersect(slices[added]).width();
@@ -82,13 +89,11 @@ public final class MergePolicy {
                 }
             }
             double growth = 0;
-            double total = 0;
             for (int i = 0; i < count; i++) {
                 // StrictMath, so that a simulation's seed makes the same choices on every machine.
                 growth += bytes[i] * StrictMath.log(mergedBytes[i] / bytes[i]);
-                total += bytes[i];
             }
-            return StrictMath.exp(growth / total);
+            return StrictMath.exp(growth / totalBytes);
         }
     }
 }

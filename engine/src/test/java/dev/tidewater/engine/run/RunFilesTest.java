@@ -1,0 +1,184 @@
+package dev.tidewater.engine.run;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import dev.tidewater.engine.cell.CellNames;
+import dev.tidewater.engine.cell.Page;
+import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.run.RunFiles.Extent;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** What reads cost and how much they say. {@link RunModelTest} checks that what they say is true. */
+class RunFilesTest {
+    private static final int KEYS = 200;
+    private static final int SLOTS = 1000;
+
+    private final MemoryDisk disk = new MemoryDisk();
+    private final MemoryStore store = new MemoryStore();
+    private final RunFiles files = new RunFiles(disk, store, 1024, 1 << 20);
+    private final Random random = new Random(1);
+
+    @Test
+    void aColdReadCostsRootIndexAndBlockAndIsThenCached() throws IOException {
+        List<Layer> layers = List.of(foldAllKeys("history", "slots", SLOTS));
+        files.forget("history");
+        for (int round = 0; round < 2; round++) {
+            Page page = files.read(layers, Cells.point("key-7", Cells.name("slots", 500)));
+            assertThat(Cells.describe(page)).hasSize(1);
+            assertThat(files.storeReads()).isEqualTo(3);
+        }
+    }
+
+    @Test
+    void aSmallCacheForgetsTheOldestBlocks() throws IOException {
+        List<Layer> layers = List.of(foldAllKeys("history", "slots", SLOTS));
+        RunFiles remote = new RunFiles(new MemoryDisk(), store, 1024, 16 << 10);
+        for (int key = 0; key < KEYS; key++) {
+            remote.read(layers, Cells.point("key-" + key, Cells.name("slots", 500)));
+        }
+        long before = remote.storeReads();
+        remote.read(layers, Cells.point("key-" + (KEYS - 1), Cells.name("slots", 500)));
+        assertThat(remote.storeReads()).isEqualTo(before);
+        remote.read(layers, Cells.point("key-0", Cells.name("slots", 500)));
+        assertThat(remote.storeReads()).isGreaterThan(before);
+    }
+
+    @Test
+    void layersWithoutTheStateCostNoRead() throws IOException {
+        List<Layer> layers = List.of(foldAllKeys("heads", "head", 1), foldAllKeys("history", "slots", SLOTS));
+        assertThat(readsOfEachKey(layers, Cells.name("slots", 500))).isBetween(KEYS, KEYS + 5);
+    }
+
+    @Test
+    void aPointReadStopsAtTheNewestLayerThatHasTheCell() throws IOException {
+        List<Layer> layers = List.of(foldAllKeys("new", "head", 1), foldAllKeys("old", "head", 1));
+        assertThat(readsOfEachKey(layers, Cells.name("head", 0))).isEqualTo(KEYS);
+    }
+
+    @Test
+    void aWholeKeyIsOneRead() throws IOException {
+        List<Layer> layers = List.of(fold("big", List.of(Cells.group("key", randomCells("slots", SLOTS)))));
+        files.read(layers, Cells.point("key", Cells.name("slots", 0)));
+        int before = disk.reads();
+        Page page = files.read(layers, Cells.restOfState("key", CellNames.startOf("slots"), 1 << 20));
+        assertThat(Cells.describe(page)).hasSize(SLOTS);
+        assertThat(disk.reads() - before).isOne();
+    }
+
+    @Test
+    void anUnknownKeyHasNothing() throws IOException {
+        List<Layer> layers = List.of(foldAllKeys("heads", "head", 1));
+        assertThat(files.read(layers, Cells.point("unknown", Cells.name("head", 0))))
+                .isSameAs(Page.NOTHING);
+    }
+
+    @Test
+    void aMissPastTheLastCellProvesTheRestOfTheStateAbsent() throws IOException {
+        List<Layer> layers = List.of(foldAllKeys("history", "slots", SLOTS));
+        byte[] name = Cells.name("slots", SLOTS);
+        assertThat(files.read(layers, Cells.point("key-7", name)).until()).isEqualTo(CellNames.endOfState(name));
+    }
+
+    @Test
+    void aLongStretchOfDeletionsIsOneStep() throws IOException {
+        Layer old = fold("old", List.of(Cells.group("key", randomCells("slots", 50_001))));
+        Layer deletions = fold("new", List.of(Cells.group("key", Cells.filled("slots", 0, 50_000, null))));
+        int before = disk.reads();
+        Page page = files.read(List.of(deletions, old), Cells.restOfState("key", CellNames.startOf("slots"), 128));
+        assertThat(Cells.describe(page)).hasSize(1);
+        assertThat(disk.reads() - before).isLessThan(50);
+    }
+
+    @Test
+    void aMergeThatDropsEverythingWritesNoFile() throws IOException {
+        Layer old = fold("old", List.of(Cells.group("key", randomCells("slots", 9))));
+        Layer deletions = fold("new", List.of(Cells.group("key", Cells.filled("slots", 0, 9, null))));
+        assertThat(files.merge("merged", List.of(deletions, old), true, () -> false))
+                .isEmpty();
+        assertThat(files.merge("merged", List.of(deletions), true, () -> false)).isEmpty();
+        assertThat(disk.list()).containsExactly("new", "old");
+    }
+
+    @Test
+    void aCancelledMergeLeavesNoFile() throws IOException {
+        List<Layer> layers = List.of(foldAllKeys("history", "slots", SLOTS));
+        assertThatIOException()
+                .isThrownBy(() ->
+                        files.merge("merged", layers, false, () -> disk.list().contains("merged")))
+                .withMessageContaining("cancelled");
+        assertThat(disk.list()).containsExactly("history");
+    }
+
+    @Test
+    void halfASliceNeedsAboutHalfOfTheFile() throws IOException {
+        Run run = foldAllKeys("history", "slots", SLOTS).run();
+        Layer half = new Layer(run, new Slice(0, Keys.HASH_LIMIT / 2));
+        Extent root = RunFiles.rootOf(run);
+        long needed = RunFiles.extentsOf(half, disk.read("history", root.position(), root.length()), 4096).stream()
+                .mapToLong(Extent::length)
+                .sum();
+        assertThat(needed).isBetween(run.size() * 4 / 10, run.size() * 6 / 10);
+        assertThat(half.bytes()).isBetween(run.size() / 2, run.size() / 2 + 1);
+    }
+
+    @Test
+    void markedSlicesCoverALayerTogether() {
+        Run run = new Run("run", 100, 10, Slice.ALL);
+        files.markLocal(new Layer(run, new Slice(0, 10)));
+        files.markLocal(new Layer(run, new Slice(20, 30)));
+        assertThat(files.isLocal(new Layer(run, new Slice(5, 25)))).isFalse();
+        files.markLocal(new Layer(run, new Slice(10, 20)));
+        assertThat(files.isLocal(new Layer(run, new Slice(5, 25)))).isTrue();
+        assertThat(files.isLocal(new Layer(run, new Slice(5, 31)))).isFalse();
+    }
+
+    @Test
+    void repetitiveValuesAreCompressed() throws IOException {
+        Layer layer = fold("zeros", List.of(Cells.group("key", Cells.filled("slots", 0, 1000, new byte[100]))));
+        assertThat(layer.run().size()).isLessThan(30_000);
+    }
+
+    /** The disk reads for one cell of each key, once the indexes are cached. */
+    private int readsOfEachKey(List<Layer> layers, byte[] name) throws IOException {
+        int before = 0;
+        for (int round = 0; round < 2; round++) {
+            before = disk.reads();
+            for (int key = 0; key < KEYS; key++) {
+                assertThat(Cells.describe(files.read(layers, Cells.point("key-" + key, name))))
+                        .hasSize(1);
+            }
+        }
+        return disk.reads() - before;
+    }
+
+    private Layer foldAllKeys(String name, String state, int count) throws IOException {
+        List<byte[]> sections = new ArrayList<>();
+        for (int key = 0; key < KEYS; key++) {
+            sections.add(Cells.group("key-" + key, randomCells(state, count)));
+        }
+        return fold(name, sections);
+    }
+
+    private NavigableMap<byte[], byte[]> randomCells(String state, int count) {
+        NavigableMap<byte[], byte[]> cells = Cells.none();
+        for (int subKey = 0; subKey < count; subKey++) {
+            byte[] value = new byte[10];
+            random.nextBytes(value);
+            cells.put(Cells.name(state, subKey), value);
+        }
+        return cells;
+    }
+
+    private Layer fold(String name, List<byte[]> sections) throws IOException {
+        Run run = files.fold(name, Slice.ALL, sections).orElseThrow();
+        store.upload(name, disk, run.size());
+        return new Layer(run, Slice.ALL);
+    }
+}
