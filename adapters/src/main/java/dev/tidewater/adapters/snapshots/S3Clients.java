@@ -1,0 +1,44 @@
+package dev.tidewater.adapters.snapshots;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import java.net.URI;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+
+/** Builds S3 clients. Credentials, and a region unless one is given, come from the SDK's usual chain. */
+final class S3Clients {
+    /** More than there are threads to use them, so that a read never waits for a connection. */
+    private static final int MAX_CONNECTIONS = 320;
+
+    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
+
+    /** Long, because a server may join a large object's parts in silence. Reads have far shorter limits of their own. */
+    private static final Duration SILENCE_TIMEOUT = Duration.ofMinutes(2);
+
+    private S3Clients() {}
+
+    static S3Client build(@Nullable URI endpoint, @Nullable String region) {
+        S3ClientBuilder builder = S3Client.builder()
+                .httpClientBuilder(Apache5HttpClient.builder()
+                        .maxConnections(MAX_CONNECTIONS)
+                        .connectionTimeout(CONNECT_TIMEOUT)
+                        .socketTimeout(SILENCE_TIMEOUT));
+        if (endpoint != null) {
+            // Many servers other than Amazon's lack chunked uploads and trailing checksums. Runs carry their own.
+            builder.endpointOverride(endpoint)
+                    .region(Region.US_EAST_1)
+                    .serviceConfiguration(s3 -> s3.pathStyleAccessEnabled(true).chunkedEncodingEnabled(false))
+                    .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+                    .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED);
+        }
+        if (region != null) {
+            builder.region(Region.of(region));
+        }
+        return builder.build();
+    }
+}

@@ -1,0 +1,195 @@
+package dev.tidewater.adapters.snapshots;
+
+import java.util.ArrayList;
+import dev.tidewater.engine.port.Disk;
+import java.time.Duration;
+import java.io.IOException;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
+import java.io.UncheckedIOException;
+import java.io.EOFException;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.UploadPartRequest;
+
+/**
+ * Objects under one prefix of an S3 bucket. The parts of a large upload whose node died are left for the bucket's
+ * lifecycle rule ({@code AbortIncompleteMultipartUpload}) to remove.
+ */
+final class S3Store implements OpenStore {
+    private static final Logger LOG = LoggerFactory.getLogger(S3Store.class);
+    private static final long PART_BYTES = 32 << 20;
+    private static final int MAX_PARTS = 10_000;
+
+    /** An event may be waiting, and a second try at a slow read is usually quick. */
+    private static final Duration READ_PATIENCE = Duration.ofSeconds(3);
+
+    private static final Duration WRITE_PATIENCE = Duration.ofSeconds(30);
+    private static final long SLOWEST_BYTES_PER_MILLI = 500;
+
+    private final S3Client s3;
+    private final String bucket;
+    private final String keyPrefix;
+    private final String server;
+
+    private S3Store(S3Location location, @Nullable URI endpoint) {
+        this.s3 = S3Clients.build(endpoint, location.region());
+        this.bucket = location.bucket();
+        this.keyPrefix = location.prefix();
+        this.server = endpoint == null ? "" : " at " + endpoint;
+    }
+
+    /** Fails if the bucket is missing or forbidden. An outage may pass, so it is only logged. */
+    static S3Store connect(S3Location location, @Nullable URI endpoint) throws IOException {
+        S3Store store;
+        try {
+            store = new S3Store(location, endpoint);
+        } catch (SdkException e) {
+            throw new IOException("cannot set up a client for bucket " + location.bucket() + ": " + e.getMessage(), e);
+        }
+        store.probe();
+        return store;
+    }
+
+    @Override
+    public void upload(String name, Disk disk, long size) throws IOException {
+        call("upload", name, () -> size <= PART_BYTES ? uploadWhole(name, disk, size) : uploadInParts(name, disk, size));
+    }
+
+    @Override
+    public byte[] read(String name, long position, int length) throws IOException {
+        if (length == 0) {
+            // HTTP cannot ask for an empty range.
+            return new byte[0];
+        }
+        GetObjectRequest request = GetObjectRequest.builder()
+                .bucket(bucket)
+                .key(keyPrefix + name)
+                .range("bytes=" + position + "-" + (position + length - 1))
+                .overrideConfiguration(within(READ_PATIENCE, length))
+                .build();
+        byte[] bytes = call("read", name, () -> s3.getObjectAsBytes(request).asByteArrayUnsafe());
+        if (bytes.length != length) {
+            throw new EOFException(
+                    "%s gave %d bytes from position %d, not %d".formatted(describe(name), bytes.length, position, length));
+        }
+        return bytes;
+    }
+
+    @Override
+    public void delete(String name) throws IOException {
+        call("delete", name, () -> s3.deleteObject(request ->
+                request.bucket(bucket).key(keyPrefix + name).overrideConfiguration(within(WRITE_PATIENCE, 0))));
+    }
+
+    @Override
+    public List<String> list(String prefix) throws IOException {
+        // The delimiter hides the objects of another store whose prefix lies under ours.
+        var pages = s3.listObjectsV2Paginator(request -> request.bucket(bucket)
+                .prefix(keyPrefix + prefix)
+                .delimiter("/")
+                .overrideConfiguration(within(WRITE_PATIENCE, 0)));
+        return call("list", prefix, () -> pages.contents().stream()
+                .map(object -> object.key().substring(keyPrefix.length()))
+                .filter(name -> !name.isEmpty())
+                .toList());
+    }
+
+    @Override
+    public void close() {
+        s3.close();
+    }
+
+    /** Also loads the SDK's classes now, rather than during a failover. */
+    private void probe() throws IOException {
+        try {
+            s3.listObjectsV2(request ->
+                    request.bucket(bucket).prefix(keyPrefix).maxKeys(1).overrideConfiguration(within(READ_PATIENCE, 0)));
+        } catch (SdkException e) {
+            if (e instanceof S3Exception answer
+                    && (answer.statusCode() == HttpURLConnection.HTTP_NOT_FOUND
+                            || answer.statusCode() == HttpURLConnection.HTTP_FORBIDDEN)) {
+                close();
+                throw new IOException(
+                        "cannot use %s: %s; create the bucket, or check the credentials"
+                                .formatted(describe(""), e.getMessage()),
+                        e);
+            }
+            LOG.warn("Cannot reach {} yet, and snapshots will wait for it: {}", describe(""), e.getMessage());
+        }
+    }
+
+    private String uploadWhole(String name, Disk disk, long size) {
+        return s3.putObject(
+                        request -> request.bucket(bucket)
+                                .key(keyPrefix + name)
+                                .overrideConfiguration(within(WRITE_PATIENCE, size)),
+                        body(disk, name, 0, size))
+                .eTag();
+    }
+
+    private String uploadInParts(String name, Disk disk, long size) {
+        String key = keyPrefix + name;
+        String id = s3.createMultipartUpload(request -> request.bucket(bucket).key(key)).uploadId();
+        try {
+            long partBytes = Math.max(PART_BYTES, Math.ceilDiv(size, MAX_PARTS));
+            List<CompletedPart> parts = new ArrayList<>();
+            for (long start = 0; start < size; start += partBytes) {
+                long length = Math.min(partBytes, size - start);
+                UploadPartRequest part = UploadPartRequest.builder()
+                        .bucket(bucket)
+                        .key(key)
+                        .uploadId(id)
+                        .partNumber(parts.size() + 1)
+                        .overrideConfiguration(within(WRITE_PATIENCE, length))
+                        .build();
+                String tag = s3.uploadPart(part, body(disk, name, start, length)).eTag();
+                parts.add(CompletedPart.builder().partNumber(part.partNumber()).eTag(tag).build());
+            }
+            return s3.completeMultipartUpload(request ->
+                            request.bucket(bucket).key(key).uploadId(id).multipartUpload(upload -> upload.parts(parts)))
+                    .eTag();
+        } catch (RuntimeException failure) {
+            try {
+                s3.abortMultipartUpload(request -> request.bucket(bucket).key(key).uploadId(id));
+            } catch (SdkException e) {
+                failure.addSuppressed(e);
+            }
+            throw failure;
+        }
+    }
+
+    private <T> T call(String verb, String name, Supplier<T> request) throws IOException {
+        try {
+            return request.get();
+        } catch (SdkException | UncheckedIOException e) {
+            throw new IOException("cannot " + verb + " " + describe(name) + ": " + e.getMessage(), e);
+        }
+    }
+
+    private String describe(String name) {
+        return "s3://" + bucket + "/" + keyPrefix + name + server;
+    }
+
+    private static RequestBody body(Disk disk, String name, long start, long length) {
+        return RequestBody.fromContentProvider(
+                () -> new DiskStream(disk, name, start, length), length, "application/octet-stream");
+    }
+
+    /** Limits each attempt, since a socket's own timeout does not cover a blocked write or a trickling answer. */
+    private static AwsRequestOverrideConfiguration within(Duration patience, long bytes) {
+        return AwsRequestOverrideConfiguration.builder()
+                .apiCallAttemptTimeout(patience.plusMillis(bytes / SLOWEST_BYTES_PER_MILLI))
+                .build();
+    }
+}

@@ -1,0 +1,78 @@
+package dev.tidewater.adapters.snapshots;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class S3StoreTest extends StoreContract {
+    @AutoClose
+    private final S3Server server;
+
+    S3StoreTest(@TempDir Path data) throws Exception {
+        server = new S3Server(data);
+    }
+
+    @Override
+    String location() {
+        return "s3://state/jobs/one?region=eu-west-1&endpoint=" + server.url();
+    }
+
+    @Test
+    void storesUnderOtherPrefixesSeeNothingOfIt() throws IOException {
+        upload("a", 10);
+        for (String prefix : List.of("", "/jobs", "/jobs/on")) {
+            try (OpenStore other = Stores.open("s3://state" + prefix + "?endpoint=" + server.url())) {
+                assertThat(other.list("")).isEmpty();
+            }
+        }
+    }
+
+    @Test
+    void aMissingBucketFailsAtOnce() {
+        assertThatIOException()
+                .isThrownBy(() -> Stores.open("s3://absent?endpoint=" + server.url()))
+                .withMessageContainingAll("s3://absent/", "create the bucket");
+    }
+
+    @Test
+    void anOutageFailsEachCallButNotTheOpening() throws Exception {
+        String location = location();
+        server.close();
+        try (OpenStore down = Stores.open(location)) {
+            assertThatIOException().isThrownBy(() -> down.read("a", 0, 1));
+            assertThatIOException().isThrownBy(() -> down.list(""));
+        }
+    }
+
+    @Test
+    void spreadsObjectsOverEndpointsInWhicheverOrderTheyAreGiven() throws Exception {
+        try (S3Server second = new S3Server(directory.resolve("second"));
+                OpenStore writer = Stores.open(location() + "," + second.url());
+                OpenStore reader = Stores.open("s3://state/jobs/one/?endpoint=" + second.url() + "," + server.url())) {
+            for (byte i = 0; i < 20; i++) {
+                disk.write("run-" + i, 0, new byte[] {i}, 1);
+                writer.upload("run-" + i, disk, 1);
+                assertThat(reader.read("run-" + i, 0, 1)).containsExactly(i);
+            }
+            assertThat(reader.list("run-")).hasSize(20);
+            assertThat(store.list("run-")).hasSizeBetween(5, 15);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"gs://state", "s3:///jobs", "s3://state?endpont=http://a", "s3://state?endpoint=a:9000"})
+    void explainsAMalformedLocation(String location) {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> Stores.open(location))
+                .withMessageContainingAll(location, "s3://bucket/prefix");
+    }
+}
