@@ -1,8 +1,8 @@
 package dev.tidewater.adapters.snapshots;
 
+import java.net.URI;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
-import java.net.URI;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;

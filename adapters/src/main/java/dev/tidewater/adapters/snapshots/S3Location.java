@@ -1,9 +1,9 @@
 package dev.tidewater.adapters.snapshots;
 
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
 import java.net.URI;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A parsed {@code s3://} location.
@@ -11,7 +11,11 @@ import java.net.URI;
  * @param prefix empty, or ending in a slash
  * @param endpoints sorted, so that nodes which list them differently agree on where an object is
  */
-record S3Location(String bucket, String prefix, List<URI> endpoints, @Nullable String region) {
+record S3Location(
+        String bucket,
+        String prefix,
+        List<URI> endpoints,
+        @Nullable String region) {
     static S3Location parse(String location) {
         URI uri = URI.create(location);
         if (!"s3".equals(uri.getScheme()) || uri.getAuthority() == null) {
@@ -19,7 +23,8 @@ record S3Location(String bucket, String prefix, List<URI> endpoints, @Nullable S
         }
         List<URI> endpoints = List.of();
         String region = null;
-        for (String option : uri.getQuery() == null ? new String[0] : uri.getQuery().split("&", -1)) {
+        for (String option :
+                uri.getQuery() == null ? new String[0] : uri.getQuery().split("&", -1)) {
             String value = option.substring(option.indexOf('=') + 1);
             if (option.startsWith("endpoint=")) {
                 endpoints = Stream.of(value.split(",", -1))

@@ -1,18 +1,18 @@
 package dev.tidewater.adapters.snapshots;
 
-import java.util.ArrayList;
 import dev.tidewater.engine.port.Disk;
-import java.time.Duration;
-import java.io.IOException;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
-import java.io.UncheckedIOException;
 import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
@@ -63,7 +63,10 @@ final class S3Store implements OpenStore {
 
     @Override
     public void upload(String name, Disk disk, long size) throws IOException {
-        call("upload", name, () -> size <= PART_BYTES ? uploadWhole(name, disk, size) : uploadInParts(name, disk, size));
+        call(
+                "upload",
+                name,
+                () -> size <= PART_BYTES ? uploadWhole(name, disk, size) : uploadInParts(name, disk, size));
     }
 
     @Override
@@ -80,16 +83,19 @@ final class S3Store implements OpenStore {
                 .build();
         byte[] bytes = call("read", name, () -> s3.getObjectAsBytes(request).asByteArrayUnsafe());
         if (bytes.length != length) {
-            throw new EOFException(
-                    "%s gave %d bytes from position %d, not %d".formatted(describe(name), bytes.length, position, length));
+            throw new EOFException("%s gave %d bytes from position %d, not %d"
+                    .formatted(describe(name), bytes.length, position, length));
         }
         return bytes;
     }
 
     @Override
     public void delete(String name) throws IOException {
-        call("delete", name, () -> s3.deleteObject(request ->
-                request.bucket(bucket).key(keyPrefix + name).overrideConfiguration(within(WRITE_PATIENCE, 0))));
+        call(
+                "delete",
+                name,
+                () -> s3.deleteObject(request ->
+                        request.bucket(bucket).key(keyPrefix + name).overrideConfiguration(within(WRITE_PATIENCE, 0))));
     }
 
     @Override
@@ -99,10 +105,13 @@ final class S3Store implements OpenStore {
                 .prefix(keyPrefix + prefix)
                 .delimiter("/")
                 .overrideConfiguration(within(WRITE_PATIENCE, 0)));
-        return call("list", prefix, () -> pages.contents().stream()
-                .map(object -> object.key().substring(keyPrefix.length()))
-                .filter(name -> !name.isEmpty())
-                .toList());
+        return call(
+                "list",
+                prefix,
+                () -> pages.contents().stream()
+                        .map(object -> object.key().substring(keyPrefix.length()))
+                        .filter(name -> !name.isEmpty())
+                        .toList());
     }
 
     @Override
@@ -113,8 +122,10 @@ final class S3Store implements OpenStore {
     /** Also loads the SDK's classes now, rather than during a failover. */
     private void probe() throws IOException {
         try {
-            s3.listObjectsV2(request ->
-                    request.bucket(bucket).prefix(keyPrefix).maxKeys(1).overrideConfiguration(within(READ_PATIENCE, 0)));
+            s3.listObjectsV2(request -> request.bucket(bucket)
+                    .prefix(keyPrefix)
+                    .maxKeys(1)
+                    .overrideConfiguration(within(READ_PATIENCE, 0)));
         } catch (SdkException e) {
             if (e instanceof S3Exception answer
                     && (answer.statusCode() == HttpURLConnection.HTTP_NOT_FOUND
@@ -140,7 +151,8 @@ final class S3Store implements OpenStore {
 
     private String uploadInParts(String name, Disk disk, long size) {
         String key = keyPrefix + name;
-        String id = s3.createMultipartUpload(request -> request.bucket(bucket).key(key)).uploadId();
+        String id = s3.createMultipartUpload(request -> request.bucket(bucket).key(key))
+                .uploadId();
         try {
             long partBytes = Math.max(PART_BYTES, Math.ceilDiv(size, MAX_PARTS));
             List<CompletedPart> parts = new ArrayList<>();
@@ -153,15 +165,20 @@ final class S3Store implements OpenStore {
                         .partNumber(parts.size() + 1)
                         .overrideConfiguration(within(WRITE_PATIENCE, length))
                         .build();
-                String tag = s3.uploadPart(part, body(disk, name, start, length)).eTag();
-                parts.add(CompletedPart.builder().partNumber(part.partNumber()).eTag(tag).build());
+                String tag =
+                        s3.uploadPart(part, body(disk, name, start, length)).eTag();
+                parts.add(CompletedPart.builder()
+                        .partNumber(part.partNumber())
+                        .eTag(tag)
+                        .build());
             }
             return s3.completeMultipartUpload(request ->
                             request.bucket(bucket).key(key).uploadId(id).multipartUpload(upload -> upload.parts(parts)))
                     .eTag();
         } catch (RuntimeException failure) {
             try {
-                s3.abortMultipartUpload(request -> request.bucket(bucket).key(key).uploadId(id));
+                s3.abortMultipartUpload(
+                        request -> request.bucket(bucket).key(key).uploadId(id));
             } catch (SdkException e) {
                 failure.addSuppressed(e);
             }

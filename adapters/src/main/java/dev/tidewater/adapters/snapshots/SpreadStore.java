@@ -1,12 +1,12 @@
 package dev.tidewater.adapters.snapshots;
 
-import java.util.zip.CRC32C;
 import dev.tidewater.engine.port.Disk;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Set;
-import java.nio.charset.StandardCharsets;
 import java.util.TreeSet;
+import java.util.zip.CRC32C;
 
 /** Several independent stores as one. An object's name decides which of them holds it; nothing is replicated. */
 final class SpreadStore implements OpenStore {

@@ -1,9 +1,9 @@
 package dev.tidewater.adapters.snapshots;
 
-import java.util.ArrayList;
 import java.io.IOException;
-import java.util.List;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Opens a snapshot store by its location. */
 public final class Stores {

@@ -14,7 +14,8 @@ final class S3Server implements AutoCloseable {
     S3Server(Path directory) throws Exception {
         System.setProperty("aws.accessKeyId", "test-id");
         System.setProperty("aws.secretAccessKey", "test-secret");
-        var blobs = new FilesystemNio2BlobStore(Files.createDirectories(directory).toString());
+        var blobs =
+                new FilesystemNio2BlobStore(Files.createDirectories(directory).toString());
         blobs.createContainer("state");
         proxy = S3Proxy.builder()
                 .blobStore(blobs)

@@ -1,9 +1,10 @@
 package dev.tidewater.adapters.transport;
 
-import java.util.stream.IntStream;
-import java.util.List;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 class BacklogTest {
     private static final byte[] MIB = new byte[1 << 20];
@@ -19,7 +20,8 @@ class BacklogTest {
     void stuckPeersLeaveRoomForABurstToAHealthyOne() {
         IntStream.range(0, 4).forEach(_ -> fill(new Backlog(total)));
         Backlog healthy = new Backlog(total);
-        assertThat(IntStream.range(0, 100).allMatch(_ -> healthy.offer(new byte[1000]))).isTrue();
+        assertThat(IntStream.range(0, 100).allMatch(_ -> healthy.offer(new byte[1000])))
+                .isTrue();
     }
 
     @Test

@@ -12,7 +12,6 @@ import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.examples.metering.Event.Profile;
 import dev.tidewater.examples.metering.Event.Reading;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -55,10 +54,10 @@ public final class Metering implements JobProvider {
         } else if (event instanceof Profile profile) {
             history.addAll(Slot.of(profile.ts()), profile.wh());
         } else {
-            context.emit(NOTICES, id, bill(meter, history.kept()));
+            context.emit(NOTICES, id, Results.bill(meter, history.kept()));
         }
         state.set(meter);
-        context.emit(USAGE, id, usage(meter));
+        context.emit(USAGE, id, Results.usage(meter));
     }
 
     private static void onReading(String id, Reading reading, Meter meter, History history, Context context) {
@@ -68,50 +67,21 @@ public final class Metering implements JobProvider {
 
         if (reading.ts() < meter.lastTs) {
             meter.late++;
-            context.emit(NOTICES, id, notice("late", meter).finish());
+            context.emit(NOTICES, id, Results.anomaly("late", meter));
         }
         meter.lastTs = Math.max(meter.lastTs, reading.ts());
         if (reading.volts() < MIN_VOLTS || reading.volts() > MAX_VOLTS) {
             meter.voltage++;
-            context.emit(NOTICES, id, notice("voltage", meter).finish());
+            context.emit(NOTICES, id, Results.anomaly("voltage", meter));
         }
         if (spikeWh > 0 && before <= spikeWh && spikeWh < before + reading.wh()) {
             meter.spike++;
-            context.emit(NOTICES, id, notice("spike", meter).finish());
+            context.emit(NOTICES, id, Results.anomaly("spike", meter));
         }
     }
 
     private static byte @Nullable [] read(String id, KeyState state) {
         Meter meter = state.state(METER).get();
-        return meter == null ? null : usage(meter);
-    }
-
-    static byte[] usage(Meter meter) {
-        return new JsonObject()
-                .number("events", meter.events)
-                .number("total_wh", meter.totalWh)
-                .number("day_wh", meter.dayWh)
-                .number("month_wh", meter.monthWh)
-                .number("late", meter.late)
-                .number("voltage", meter.voltage)
-                .number("spike", meter.spike)
-                .hex("digest", meter.digest)
-                .finish();
-    }
-
-    private static byte[] bill(Meter meter, List<Slot> slots) {
-        long seal = 0;
-        for (Slot slot : slots) {
-            seal ^= slot.seal();
-        }
-        return notice("bill", meter)
-                .number("slots", slots.size())
-                .number("wh", meter.monthWh)
-                .hex("seal", seal)
-                .finish();
-    }
-
-    private static JsonObject notice(String kind, Meter meter) {
-        return new JsonObject().word("kind", kind).number("event", meter.events);
+        return meter == null ? null : Results.usage(meter);
     }
 }

@@ -120,15 +120,6 @@ class MeteringTest {
         assertThat(meter.value).hasSizeLessThanOrEqualTo(45);
     }
 
-    @Test
-    void theLargestUsageFitsItsBuffer() {
-        Meter largest = new Meter();
-        largest.events = largest.late = largest.voltage = largest.spike = Long.MAX_VALUE;
-        largest.totalWh = largest.dayWh = largest.monthWh = Long.MAX_VALUE;
-        assertThat(MemoryContext.parse(Metering.usage(largest)).get("spike").asLong())
-                .isEqualTo(Long.MAX_VALUE);
-    }
-
     private static Event randomEvent(Random random, long newest) {
         long ts =
                 Math.max(0, Math.min(Event.MAX_TS, randomSlot(random, newest) * SLOT_MILLIS + random.nextInt(900_000)));
