@@ -1,0 +1,87 @@
+package dev.tidewater.bench.check;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.HdrHistogram.Histogram;
+
+/** The events of one sender thread and one receiver thread, by the second in which they were scheduled. */
+public final class Timeline {
+    public static final long MICROS_PER_SECOND = 1_000_000;
+
+    private final Map<Long, Second> seconds = new ConcurrentHashMap<>();
+    private final AtomicLong sent = new AtomicLong();
+    private final AtomicLong answered = new AtomicLong();
+
+    /** A histogram of latencies in microseconds, exact to 8 µs or 0.1%. */
+    public static Histogram newHistogram() {
+        Histogram histogram = new Histogram(8, 100_000, 3);
+        histogram.setAutoResize(true);
+        return histogram;
+    }
+
+    public long sent() {
+        return sent.get();
+    }
+
+    public long answered() {
+        return answered.get();
+    }
+
+    /** Whether every event sent so far that was scheduled up to this second has all its results. */
+    public boolean answeredThrough(long epochSecond) {
+        return seconds.entrySet().stream()
+                .allMatch(entry ->
+                        entry.getKey() > epochSecond || entry.getValue().complete());
+    }
+
+    /** Adds the latencies of one second's events to a histogram. */
+    public void addTo(Histogram latencies, long epochSecond) {
+        Second second = seconds.get(epochSecond);
+        if (second != null) {
+            second.addTo(latencies);
+        }
+    }
+
+    /** The furthest that the sender fell behind its schedule in this second. */
+    public long senderLagMicros(long epochSecond) {
+        Second second = seconds.get(epochSecond);
+        return second == null ? 0 : second.senderLagMicros.get();
+    }
+
+    void noteSent(long scheduledMicros, long nowMicros) {
+        Second second = secondOf(scheduledMicros);
+        second.sent.incrementAndGet();
+        if (nowMicros - scheduledMicros > second.senderLagMicros.get()) {
+            second.senderLagMicros.set(nowMicros - scheduledMicros);
+        }
+        sent.incrementAndGet();
+    }
+
+    void noteAnswered(long scheduledMicros, long nowMicros) {
+        secondOf(scheduledMicros).add(nowMicros - scheduledMicros);
+        answered.incrementAndGet();
+    }
+
+    private Second secondOf(long micros) {
+        return seconds.computeIfAbsent(micros / MICROS_PER_SECOND, _ -> new Second());
+    }
+
+    private static final class Second {
+        final AtomicLong sent = new AtomicLong();
+        final AtomicLong senderLagMicros = new AtomicLong();
+        private final Histogram latencies = newHistogram();
+
+        synchronized void add(long latencyMicros) {
+            latencies.recordValue(latencyMicros);
+        }
+
+        synchronized void addTo(Histogram sum) {
+            sum.add(latencies);
+        }
+
+        synchronized boolean complete() {
+            return latencies.getTotalCount() == sent.get();
+        }
+    }
+}

@@ -1,0 +1,42 @@
+package dev.tidewater.bench.engine;
+
+import java.net.URI;
+import java.util.List;
+import java.util.Optional;
+
+/** A stream processor that runs the metering job. One thread calls it, except that any may call {@link #stop}. */
+public interface Engine {
+    /** Returns once a new, empty job is running on its four topics, and the spares are ready. */
+    void start(int workers, int spares) throws InterruptedException;
+
+    String bootstrap();
+
+    /** The URL under which a meter's key gives its usage, if the engine offers reads. It ends with a slash. */
+    Optional<URI> keys();
+
+    /** Gives the command, and returns without waiting for its effect. The clock runs from the call. */
+    void rescale(int workers) throws InterruptedException;
+
+    /** Takes a worker away without warning, disk and all, and returns its name. In a move, it takes a source. */
+    String fail(Failure failure) throws InterruptedException;
+
+    /** How far the last rescale or failure has been dealt with. Called up to ten times a second. */
+    Progress progress() throws InterruptedException;
+
+    /** The processes on this machine that do the job's work, spares included. */
+    List<ProcessHandle> workerProcesses();
+
+    /** The brokers on this machine that the engine started. */
+    List<ProcessHandle> brokerProcesses();
+
+    /** Ends every process that it started, even in the middle of {@link #start}. */
+    void stop() throws InterruptedException;
+
+    /** How a worker fails. */
+    enum Failure {
+        /** {@code kill -9}: its connections close at once. */
+        KILLED,
+        /** {@code kill -STOP}: like a machine that has lost power, it just never answers again. */
+        SILENT
+    }
+}

@@ -1,0 +1,64 @@
+package dev.tidewater.bench.engine;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** What the bench does to processes and their files. */
+public final class Processes {
+    private Processes() {}
+
+    /** Runs a command to its end. If it fails, its last line is the error. */
+    public static String run(List<String> command) throws InterruptedException {
+        try {
+            Process process =
+                    new ProcessBuilder(command).redirectErrorStream(true).start();
+            String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8).strip();
+            if (process.waitFor() != 0) {
+                String lastLine = output.substring(output.lastIndexOf('\n') + 1);
+                throw new BenchException("'" + String.join(" ", command) + "' failed: " + lastLine);
+            }
+            return output;
+        } catch (IOException e) {
+            throw new BenchException("cannot run " + command.getFirst() + ": " + e.getMessage(), e);
+        }
+    }
+
+    public static void fail(ProcessHandle process, Engine.Failure failure) throws InterruptedException {
+        switch (failure) {
+            case KILLED -> process.destroyForcibly();
+            case SILENT -> run(List.of("sh", "-c", "kill -STOP " + process.pid()));
+        }
+    }
+
+    /** Whether it has yet to exit. One that has exited but was never reaped, as in many containers, has no command. */
+    public static boolean running(ProcessHandle process) {
+        return process.isAlive() && process.info().command().isPresent();
+    }
+
+    /** Confines each process to a core of its own, as far as there are cores, starting from the last. */
+    public static void pinEach(List<ProcessHandle> processes) throws InterruptedException {
+        String allowed = run(
+                List.of("taskset", "-cp", Long.toString(ProcessHandle.current().pid())));
+        List<Integer> cores = new ArrayList<>();
+        for (String span : allowed.substring(allowed.lastIndexOf(' ') + 1).split(",", -1)) {
+            String[] ends = span.split("-", -1);
+            IntStream.rangeClosed(Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1]))
+                    .forEach(cores::addFirst);
+        }
+        for (int i = 0; i < processes.size(); i++) {
+            run(List.of(
+                    "taskset",
+                    "-acp",
+                    cores.get(i % cores.size()).toString(),
+                    Long.toString(processes.get(i).pid())));
+        }
+    }
+
+    public static void deleteTree(Path root) throws InterruptedException {
+        run(List.of("rm", "-rf", "--", root.toString()));
+    }
+}

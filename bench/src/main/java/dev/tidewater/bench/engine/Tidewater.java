@@ -1,0 +1,213 @@
+package dev.tidewater.bench.engine;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.tidewater.bench.engine.TidewaterApi.Status;
+import dev.tidewater.bench.engine.TidewaterApi.Worker;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Drives Tidewater as an operator would: the launcher to start and stop it, and HTTP for the rest. */
+final class Tidewater implements Engine {
+    private static final List<Map.Entry<String, String>> COUNTER_LABELS = List.of(
+            Map.entry("moved_bytes", "moved bytes"),
+            Map.entry("first_touch_fetches", "first-touch fetches"),
+            Map.entry("commits_before_landing", "commits before landing"),
+            Map.entry("twin_reads", "twin reads"));
+
+    private final EngineSpec spec;
+    /** Counters start again in each term and vanish with it, so the last seen of every term are kept. */
+    private final Map<Long, Map<String, Long>> countersByTerm = new HashMap<>();
+
+    private final Map<String, ProcessHandle> processes = new LinkedHashMap<>();
+    private final Set<String> failed = new HashSet<>();
+    private @Nullable TidewaterApi api;
+    private @Nullable Status status;
+    private List<Worker> beforeRescale = List.of();
+    private int wantedWorkers;
+    private long plan;
+
+    Tidewater(EngineSpec spec) {
+        this.spec = spec;
+    }
+
+    @Override
+    public void start(int workers, int spares) throws InterruptedException {
+        wantedWorkers = workers;
+        try {
+            api = new TidewaterApi(spec.url().isPresent() ? spec.url().get() : up(workers, spares));
+            refresh();
+        } catch (IOException e) {
+            throw new BenchException("cannot get the job's status: " + e, e);
+        }
+    }
+
+    @Override
+    public String bootstrap() {
+        return spec.bootstrap().orElseGet(() -> status().bootstrap());
+    }
+
+    @Override
+    public Optional<URI> keys() {
+        return Optional.of(api().keys());
+    }
+
+    @Override
+    public void rescale(int workers) throws InterruptedException {
+        beforeRescale = status().active();
+        wantedWorkers = workers;
+        try {
+            plan = api().rescale(workers);
+        } catch (IOException e) {
+            throw new BenchException("the rescale to " + workers + " workers was not accepted: " + e, e);
+        }
+    }
+
+    @Override
+    public String fail(Failure failure) throws InterruptedException {
+        Map<String, Long> bytesNow = new HashMap<>();
+        status().active().forEach(worker -> bytesNow.put(worker.id(), worker.bytes()));
+        // The worst one to lose: the source of most of a move, or else the owner of most state.
+        Worker victim = status().plan().finished() || beforeRescale.isEmpty()
+                ? Collections.max(status().active(), Comparator.comparingLong(Worker::bytes))
+                : Collections.max(
+                        beforeRescale,
+                        Comparator.comparingLong(worker -> worker.bytes() - bytesNow.getOrDefault(worker.id(), 0L)));
+        ProcessHandle process = processes.get(victim.id());
+        if (process == null) {
+            throw new BenchException("the bench fails only workers that it started; leave out --url");
+        }
+        Processes.fail(process, failure);
+        failed.add(victim.id());
+        Processes.deleteTree(Path.of(victim.dir()));
+        return victim.id();
+    }
+
+    @Override
+    public Progress progress() throws InterruptedException {
+        try {
+            refresh();
+        } catch (IOException e) {
+            return new Progress(status().active().size(), false, false, 0, counters(), List.of("no status: " + e));
+        }
+        Status now = status();
+        List<Worker> active = now.active();
+        boolean carrying = now.running()
+                && now.plan().number() >= plan
+                && active.size() == Math.min(wantedWorkers, now.everyone().size())
+                && active.stream().noneMatch(worker -> failed.contains(worker.id()))
+                && active.stream()
+                        .flatMap(worker -> worker.ranges().stream())
+                        .noneMatch(range -> range.phase().equals("waiting"));
+        boolean finished = carrying && now.plan().finished() && releasedHaveExited(now);
+        return new Progress(active.size(), carrying, finished, now.plan().bytesLeft(), counters(), now.problems());
+    }
+
+    @Override
+    public List<ProcessHandle> workerProcesses() {
+        return List.copyOf(processes.values());
+    }
+
+    @Override
+    public List<ProcessHandle> brokerProcesses() {
+        if (spec.url().isPresent()) {
+            return List.of();
+        }
+        try {
+            JsonNode cluster = TidewaterApi.JSON.readTree(clusterFile().toFile());
+            return cluster.path("processes")
+                    .valueStream()
+                    .filter(process -> process.path("kind").asText().equals("broker"))
+                    .flatMap(broker -> ProcessHandle.of(broker.path("pid").asLong()).stream())
+                    .toList();
+        } catch (IOException e) {
+            throw new BenchException("cannot read " + clusterFile() + ": " + e, e);
+        }
+    }
+
+    @Override
+    public void stop() throws InterruptedException {
+        // An `up` that is still at work takes its own processes with it.
+        for (ProcessHandle child : ProcessHandle.current().children().toList()) {
+            child.destroy();
+            child.onExit().join();
+        }
+        if (Files.exists(clusterFile())) {
+            Processes.run(command("down"));
+        }
+    }
+
+    private URI up(int workers, int spares) throws IOException, InterruptedException {
+        List<String> up = command("up", "--job=metering", "--workers=" + workers, "--spares=" + spares);
+        up.add("--partitions=" + spec.partitions());
+        spec.bootstrap().ifPresent(bootstrap -> up.add("--bootstrap=" + bootstrap));
+        spec.store().ifPresent(store -> up.add("--store=" + store));
+        spec.workerHeap().ifPresent(heap -> up.add("--worker-heap=" + heap));
+        spec.settings().forEach(setting -> up.add("--set=" + setting));
+        spec.workerJvmOptions().forEach(option -> up.add("--worker-jvm-option=" + option));
+        Processes.run(up);
+        String json = Processes.run(command("status", "--json"));
+        return URI.create(TidewaterApi.JSON.readValue(json, Status.class).http());
+    }
+
+    private void refresh() throws IOException, InterruptedException {
+        status = api().status();
+        for (Worker worker : status.everyone()) {
+            Map<String, Long> counters = countersByTerm.computeIfAbsent(worker.term(), _ -> new HashMap<>());
+            worker.counters().forEach((name, value) -> counters.merge(name, value, Math::max));
+            if (spec.url().isEmpty() && !processes.containsKey(worker.id())) {
+                ProcessHandle.of(worker.pid()).ifPresent(process -> processes.put(worker.id(), process));
+            }
+        }
+    }
+
+    private boolean releasedHaveExited(Status now) {
+        Set<String> staying = new HashSet<>(failed);
+        Stream.concat(now.active().stream(), now.spares().stream()).forEach(worker -> staying.add(worker.id()));
+        return processes.entrySet().stream()
+                .allMatch(worker -> staying.contains(worker.getKey()) || !Processes.running(worker.getValue()));
+    }
+
+    private Map<String, Long> counters() {
+        Map<String, Long> totals = new LinkedHashMap<>();
+        for (Map.Entry<String, String> label : COUNTER_LABELS) {
+            countersByTerm
+                    .values()
+                    .forEach(term -> totals.merge(label.getValue(), term.getOrDefault(label.getKey(), 0L), Long::sum));
+        }
+        return totals;
+    }
+
+    private List<String> command(String... words) {
+        List<String> command = new ArrayList<>(List.of(spec.launcher().toString()));
+        command.addAll(List.of(words));
+        command.add("--dir=" + spec.directory());
+        return command;
+    }
+
+    private Path clusterFile() {
+        return spec.directory().resolve("cluster.json");
+    }
+
+    private TidewaterApi api() {
+        return Objects.requireNonNull(api, "not started");
+    }
+
+    private Status status() {
+        return Objects.requireNonNull(status, "not started");
+    }
+}

@@ -1,0 +1,88 @@
+package dev.tidewater.bench.engine;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** The little of Tidewater's HTTP API that the bench uses. */
+final class TidewaterApi {
+    static final ObjectMapper JSON = new ObjectMapper()
+            .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+
+    private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+    private final HttpClient http =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final URI base;
+
+    record Status(
+            String bootstrap,
+            String http,
+            boolean running,
+            List<String> problems,
+            Plan plan,
+            List<Worker> workers,
+            List<Worker> spares) {
+
+        List<Worker> active() {
+            return workers.stream()
+                    .filter(worker -> worker.role().equals("active"))
+                    .toList();
+        }
+
+        List<Worker> everyone() {
+            return Stream.concat(workers.stream(), spares.stream()).toList();
+        }
+    }
+
+    record Plan(long number, boolean finished, long bytesLeft) {}
+
+    record Worker(
+            String id, long pid, String dir, long term, String role, Map<String, Long> counters, List<Range> ranges) {
+        long bytes() {
+            return ranges.stream().mapToLong(Range::bytes).sum();
+        }
+    }
+
+    record Range(String phase, long bytes) {}
+
+    TidewaterApi(URI base) {
+        this.base = base;
+    }
+
+    URI keys() {
+        return base.resolve("/v1/keys/");
+    }
+
+    Status status() throws IOException, InterruptedException {
+        return JSON.readValue(send(HttpRequest.newBuilder(base.resolve("/v1/status"))), Status.class);
+    }
+
+    /** Returns the number of the plan. */
+    long rescale(int workers) throws IOException, InterruptedException {
+        HttpRequest.Builder request = HttpRequest.newBuilder(base.resolve("/v1/rescale"))
+                .header("Content-Type", "application/json")
+                .POST(HttpRequest.BodyPublishers.ofString("{\"workers\":" + workers + "}"));
+        return JSON.readTree(send(request)).path("plan").asLong();
+    }
+
+    private String send(HttpRequest.Builder request) throws IOException, InterruptedException {
+        HttpResponse<String> response =
+                http.send(request.timeout(TIMEOUT).build(), HttpResponse.BodyHandlers.ofString());
+        if (response.statusCode() != 200) {
+            throw new IOException(response.uri() + " answered " + response.statusCode() + " "
+                    + response.body().strip());
+        }
+        return response.body();
+    }
+}

@@ -1,0 +1,77 @@
+package dev.tidewater.bench.load;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+
+/** What the bench asks of Kafka's admin API. */
+final class Brokers {
+    private final Admin admin;
+
+    Brokers(Kafka kafka) {
+        this.admin = kafka.admin();
+    }
+
+    int partitionCount() throws InterruptedException {
+        var topics = Kafka.await(admin.describeTopics(List.of(Kafka.READINGS)).allTopicNames());
+        return topics.values().iterator().next().partitions().size();
+    }
+
+    Map<TopicPartition, Long> endOffsets(List<TopicPartition> partitions) throws InterruptedException {
+        Map<TopicPartition, OffsetSpec> request = new HashMap<>();
+        partitions.forEach(partition -> request.put(partition, OffsetSpec.latest()));
+        Map<TopicPartition, Long> ends = new HashMap<>();
+        Kafka.await(admin.listOffsets(request, new ListOffsetsOptions(IsolationLevel.READ_COMMITTED))
+                        .all())
+                .forEach((partition, end) -> ends.put(partition, end.offset()));
+        return ends;
+    }
+
+    /** Kafka frees disk by whole segments, which are 1 GiB each unless told otherwise. */
+    void useSmallSegments(String... topics) throws InterruptedException {
+        Collection<AlterConfigOp> changes = List.of(
+                new AlterConfigOp(new ConfigEntry("segment.bytes", "16777216"), AlterConfigOp.OpType.SET),
+                new AlterConfigOp(new ConfigEntry("file.delete.delay.ms", "1000"), AlterConfigOp.OpType.SET));
+        Map<ConfigResource, Collection<AlterConfigOp>> request = new HashMap<>();
+        for (String topic : topics) {
+            request.put(new ConfigResource(ConfigResource.Type.TOPIC, topic), changes);
+        }
+        Kafka.await(admin.incrementalAlterConfigs(request).all());
+    }
+
+    void deleteBefore(Map<TopicPartition, Long> offsets) throws InterruptedException {
+        Map<TopicPartition, RecordsToDelete> request = new HashMap<>();
+        offsets.forEach((partition, offset) -> request.put(partition, RecordsToDelete.beforeOffset(offset)));
+        Kafka.await(admin.deleteRecords(request).all());
+    }
+
+    /** The size of one replica of every partition of every topic, the engine's own included. */
+    Map<TopicPartition, Long> sizes() throws InterruptedException {
+        List<Integer> brokers = Kafka.await(admin.describeCluster().nodes()).stream()
+                .map(Node::id)
+                .toList();
+        Map<TopicPartition, Long> sizes = new HashMap<>();
+        Kafka.await(admin.describeLogDirs(brokers).allDescriptions()).values().stream()
+                .flatMap(directories -> directories.values().stream())
+                .forEach(directory -> directory
+                        .replicaInfos()
+                        .forEach((partition, replica) -> sizes.merge(partition, replica.size(), Math::max)));
+        return sizes;
+    }
+
+    void close() {
+        admin.close(Duration.ZERO);
+    }
+}

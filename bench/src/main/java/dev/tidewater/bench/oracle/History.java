@@ -1,0 +1,55 @@
+package dev.tidewater.bench.oracle;
+
+/** Every meter's stored load profile: {@code slots} quarter hours from {@code firstSlot}, a function of the seed. */
+public record History(long seed, long firstSlot, int slots) {
+    public static final long SLOT_MILLIS = 900_000;
+    public static final int DAY_SLOTS = 96;
+    public static final int KEPT_SLOTS = 3360;
+
+    private static final int LEAST_WH = 100;
+    private static final int MOST_WH = 500;
+
+    /** How many profiles carry one meter's history. */
+    public int days() {
+        return Math.ceilDiv(slots, DAY_SLOTS);
+    }
+
+    public Event.Profile profile(int meter, int day) {
+        int first = day * DAY_SLOTS;
+        int[] energies = new int[Math.min(DAY_SLOTS, slots - first)];
+        for (int i = 0; i < energies.length; i++) {
+            energies[i] = wh(meter, first + i);
+        }
+        return new Event.Profile(startMillis(first), energies);
+    }
+
+    int wh(int meter, int index) {
+        long random = Mix.mix(seed, (long) meter << 32 | index) >>> 32;
+        return LEAST_WH + (int) ((random * (MOST_WH - LEAST_WH + 1)) >>> 32);
+    }
+
+    /** The seal of one slot as the history left it. */
+    long seal(int meter, int index) {
+        return xorOfSeals(meter, index, index + 1);
+    }
+
+    /** A seal depends on everything before it, so this replays from the start: microseconds, and rarely needed. */
+    long xorOfSeals(int meter, int fromIndex, int untilIndex) {
+        long digest = 0;
+        long xor = 0;
+        for (int index = 0; index < untilIndex; index++) {
+            if (index % DAY_SLOTS == 0) {
+                digest = Mix.mix(digest, startMillis(index));
+            }
+            digest = Mix.mix(digest, wh(meter, index));
+            if (index >= fromIndex) {
+                xor ^= Mix.mix(0, digest);
+            }
+        }
+        return xor;
+    }
+
+    private long startMillis(int index) {
+        return (firstSlot + index) * SLOT_MILLIS;
+    }
+}

@@ -1,0 +1,29 @@
+package dev.tidewater.bench.report;
+
+/** What has been done and spent, either since a run began or within a stretch. CPU is that of this machine only. */
+public record Cost(
+        double seconds,
+        long events,
+        double workerCpuSeconds,
+        double brokerCpuSeconds,
+        double benchCpuSeconds,
+        long brokerBytes) {
+
+    public Cost since(Cost earlier) {
+        return new Cost(
+                seconds - earlier.seconds,
+                events - earlier.events,
+                workerCpuSeconds - earlier.workerCpuSeconds,
+                brokerCpuSeconds - earlier.brokerCpuSeconds,
+                benchCpuSeconds - earlier.benchCpuSeconds,
+                brokerBytes - earlier.brokerBytes);
+    }
+
+    public double eventsPerSecond() {
+        return events / seconds;
+    }
+
+    public double workerCores() {
+        return workerCpuSeconds / seconds;
+    }
+}

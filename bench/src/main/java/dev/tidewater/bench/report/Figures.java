@@ -1,0 +1,177 @@
+package dev.tidewater.bench.report;
+
+import static dev.tidewater.bench.report.Words.format;
+
+import dev.tidewater.bench.check.Answers;
+import dev.tidewater.bench.report.Stretch.Kind;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
+
+/**
+ * The main job's figures for one run. Each is also a line {@code name: number unit}, with no separators in the number,
+ * for scripts to pick out.
+ */
+public final class Figures {
+    /** The promise for an added p99, and the limit for a steady one. */
+    public static final double PROMISE_MILLIS = 500;
+
+    private static final double LONGEST_MILLIS = 2000;
+    private static final double CARRY_SECONDS = 5;
+    private static final double MOVE_SECONDS = 180;
+
+    private final Recording recording;
+    private final List<String> lines = new ArrayList<>();
+    private final Map<String, Double> numbers = new LinkedHashMap<>();
+
+    public Figures(Recording recording) {
+        this.recording = recording;
+        lines.add(recording.title());
+        recording.stretches(Kind.STEADY).forEach(this::addAgainst);
+        recording.stretches(Kind.BACKLOG, Kind.HOLD).forEach(this::addThroughput);
+        lines.addAll(recording.notes());
+        addAnswers(recording.answers());
+    }
+
+    public List<String> lines() {
+        return lines;
+    }
+
+    /** By name, with the unit last: {@code added_p99_ms}. */
+    public Map<String, Double> numbers() {
+        return numbers;
+    }
+
+    private void addAgainst(Stretch steady) {
+        Recording.Second calm = recording.sum(List.of(steady));
+        double steadyP99 = calm.millisAt(99);
+        List<Stretch> rescales = recording.stretches(Kind.RESCALE);
+        recording.stretches(Kind.RESCALE, Kind.FAILOVER).forEach(stretch -> describe(stretch, steadyP99));
+        if (!rescales.isEmpty()) {
+            add("added p99", most(rescales, stretch -> worstP99(stretch) - steadyP99), "ms", "");
+        }
+        for (Stretch control : recording.stretches(Kind.CONTROL)) {
+            add(
+                    "control",
+                    worstP99(control) - steadyP99,
+                    "ms",
+                    format("the same over %d s with no rescale", control.seconds()));
+        }
+        add("steady p99", steadyP99, "ms", format("p50 %.1f ms, over %d s", calm.millisAt(50), steady.seconds()));
+        Recording.Second all =
+                recording.sum(recording.stretches(Kind.STEADY, Kind.RESCALE, Kind.FAILOVER, Kind.CONTROL));
+        double warmUpMillis = recording.sum(recording.stretches(Kind.WARM_UP)).millisAt(100);
+        add("longest latency", all.millisAt(100), "ms", format("%.0f ms in the warm-up", warmUpMillis));
+        if (!rescales.isEmpty()) {
+            add("new shares carried after", most(rescales, Stretch::secondsToCarry), "s", "");
+            add("rescale duration", most(rescales, Stretch::secondsToFinish), "s", "");
+            lines.add("promise: " + promise(rescales, steadyP99, all.millisAt(100)));
+        }
+        for (Stretch failover : recording.stretches(Kind.FAILOVER)) {
+            add(
+                    "longest wait after the failure",
+                    recording.sum(List.of(failover)).millisAt(100),
+                    "ms",
+                    "");
+        }
+        addCost(steady.cost(), calm.latencies().getTotalCount() * steady.cost().seconds() / steady.seconds());
+        add("sender lag", all.senderLagMicros() / 1000.0, "ms", "at worst; it counts as latency");
+    }
+
+    private void describe(Stretch stretch, double steadyP99) {
+        long worstSecond = recording
+                .secondsOf(stretch)
+                .max(Comparator.comparingDouble(second -> second.millisAt(99)))
+                .map(second -> second.epochSecond() - stretch.fromSecond())
+                .orElse(0L);
+        lines.add(format(
+                "%s: %+.1f ms p99 in second %d of %d; carried in %.2f s, done in %.1f s",
+                stretch.name(),
+                worstP99(stretch) - steadyP99,
+                worstSecond,
+                stretch.seconds(),
+                stretch.secondsToCarry(),
+                stretch.secondsToFinish()));
+        List<String> details = new ArrayList<>();
+        stretch.counters()
+                .forEach((name, count) -> details.add(
+                        name.endsWith(" bytes")
+                                ? Words.bytes(count) + " " + name.replace(" bytes", "")
+                                : count + " " + name));
+        details.add(format("%.1f worker cores", stretch.cost().workerCores()));
+        lines.add("  " + String.join(", ", details));
+    }
+
+    private String promise(List<Stretch> rescales, double steadyP99, double longestMillis) {
+        Map<String, Boolean> conditions = new LinkedHashMap<>();
+        conditions.put("every answer right", recording.answers().wrong() == 0);
+        conditions.put("added p99 under 500 ms", most(rescales, this::worstP99) - steadyP99 < PROMISE_MILLIS);
+        conditions.put("steady p99 under 500 ms", steadyP99 < PROMISE_MILLIS);
+        conditions.put("no event over 2 s", longestMillis <= LONGEST_MILLIS);
+        conditions.put("shares carried within 5 s", most(rescales, Stretch::secondsToCarry) <= CARRY_SECONDS);
+        conditions.put("moved within 3 minutes", most(rescales, Stretch::secondsToFinish) <= MOVE_SECONDS);
+        conditions.values().removeIf(held -> held);
+        return conditions.isEmpty()
+                ? "kept, with all its conditions"
+                : "BROKEN; wanted " + String.join(", ", conditions.keySet());
+    }
+
+    private void addThroughput(Stretch stretch) {
+        Cost cost = stretch.cost();
+        double p99 = recording.sum(List.of(stretch)).millisAt(99);
+        String rate = format("%.0f events/s for %d s", cost.eventsPerSecond(), stretch.seconds());
+        if (stretch.kind() == Kind.HOLD && p99 >= PROMISE_MILLIS) {
+            lines.add(format("not held: %s, p99 %.0f ms", stretch.name(), p99));
+        } else if (stretch.kind() == Kind.HOLD) {
+            add("held", perCpuSecond(cost), "events per worker CPU-second", format("%s, p99 %.1f ms", rate, p99));
+            addCost(cost, (double) cost.events());
+        } else {
+            add("draining", perCpuSecond(cost), "events per worker CPU-second", rate);
+            addCost(cost, (double) cost.events());
+        }
+    }
+
+    private void addCost(Cost cost, double events) {
+        String others = format(
+                "workers; brokers %.2f, bench %.2f",
+                cost.brokerCpuSeconds() / cost.seconds(), cost.benchCpuSeconds() / cost.seconds());
+        add("cores", cost.workerCores(), "", others);
+        add("broker bytes an event", cost.brokerBytes() / Math.max(1, events), "", "");
+    }
+
+    private void addAnswers(Answers answers) {
+        lines.add(format(
+                "checked too: %d rejects, %d HTTP reads (%d more got no answer)",
+                answers.badRecords(), answers.reads(), answers.failedReads()));
+        lines.add(
+                answers.wrong() == 0
+                        ? format("answers: all %d right", answers.events())
+                        : format("answers: %d WRONG of %d, so no figure counts", answers.wrong(), answers.events()));
+    }
+
+    private void add(String name, double value, String unit, String remark) {
+        numbers.put((name + " " + unit).strip().toLowerCase(Locale.ROOT).replaceAll("\\W+", "_"), value);
+        String number = unit.equals("s") || name.equals("cores") ? format("%.2f", value) : format("%.1f", value);
+        lines.add((name + ": " + number + " " + unit).strip() + (remark.isEmpty() ? "" : " (" + remark + ")"));
+    }
+
+    private double worstP99(Stretch stretch) {
+        return recording
+                .secondsOf(stretch)
+                .mapToDouble(second -> second.millisAt(99))
+                .max()
+                .orElse(0);
+    }
+
+    private static double perCpuSecond(Cost cost) {
+        return cost.events() / cost.workerCpuSeconds();
+    }
+
+    private static double most(List<Stretch> stretches, ToDoubleFunction<Stretch> figure) {
+        return stretches.stream().mapToDouble(figure).max().orElseThrow();
+    }
+}

@@ -1,0 +1,116 @@
+package dev.tidewater.bench.report;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.JsonSerializer;
+import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import com.fasterxml.jackson.databind.annotation.JsonSerialize;
+import dev.tidewater.bench.check.Answers;
+import dev.tidewater.bench.check.Timeline;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import java.util.zip.DataFormatException;
+import org.HdrHistogram.Histogram;
+
+/**
+ * All that one shard measured, or several together.
+ *
+ * @param notes what else the scenario has to say, one line each
+ */
+public record Recording(
+        String title, List<Stretch> stretches, List<Second> seconds, Answers answers, List<String> notes) {
+
+    /** The events scheduled in one second of the wall clock. Latencies are in microseconds. */
+    public record Second(
+            long epochSecond,
+            long senderLagMicros,
+
+            @JsonSerialize(using = Packer.class) @JsonDeserialize(using = Unpacker.class)
+            Histogram latencies) {
+
+        public static Second of(List<Timeline> timelines, long epochSecond) {
+            Histogram latencies = Timeline.newHistogram();
+            long lagMicros = 0;
+            for (Timeline timeline : timelines) {
+                timeline.addTo(latencies, epochSecond);
+                lagMicros = Math.max(lagMicros, timeline.senderLagMicros(epochSecond));
+            }
+            return new Second(epochSecond, lagMicros, latencies);
+        }
+
+        public double millisAt(double percentile) {
+            return latencies.getValueAtPercentile(percentile) / 1000.0;
+        }
+
+        /** Both as one, under this one's second. */
+        public Second plus(Second other) {
+            Histogram sum = Timeline.newHistogram();
+            sum.add(latencies);
+            sum.add(other.latencies);
+            return new Second(epochSecond, Math.max(senderLagMicros, other.senderLagMicros), sum);
+        }
+    }
+
+    /** Joins two shards of a run. The one that gave the commands, and so has the stretches, names the result. */
+    public Recording plus(Recording other) {
+        if (stretches.isEmpty() && !other.stretches.isEmpty()) {
+            return other.plus(this);
+        }
+        Map<Long, Second> merged = new TreeMap<>();
+        Stream.concat(seconds.stream(), other.seconds.stream())
+                .forEach(second -> merged.merge(second.epochSecond(), second, Second::plus));
+        return new Recording(title, stretches, List.copyOf(merged.values()), answers.plus(other.answers), notes);
+    }
+
+    /** Whether events were answered in every second of these stretches. */
+    public boolean hasTrafficThroughout(List<Stretch> some) {
+        return some.stream()
+                .allMatch(stretch -> secondsOf(stretch)
+                                .filter(second -> second.latencies().getTotalCount() > 0)
+                                .count()
+                        == stretch.seconds());
+    }
+
+    List<Stretch> stretches(Stretch.Kind... kinds) {
+        return stretches.stream()
+                .filter(stretch -> List.of(kinds).contains(stretch.kind()))
+                .toList();
+    }
+
+    Stream<Second> secondsOf(Stretch stretch) {
+        return seconds.stream()
+                .filter(second ->
+                        second.epochSecond() >= stretch.fromSecond() && second.epochSecond() < stretch.untilSecond());
+    }
+
+    /** All the events of these stretches as one. */
+    Second sum(List<Stretch> some) {
+        return some.stream().flatMap(this::secondsOf).reduce(new Second(0, 0, Timeline.newHistogram()), Second::plus);
+    }
+
+    static final class Packer extends JsonSerializer<Histogram> {
+        @Override
+        public void serialize(Histogram histogram, JsonGenerator json, SerializerProvider provider) throws IOException {
+            ByteBuffer buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
+            json.writeBinary(buffer.array(), 0, histogram.encodeIntoCompressedByteBuffer(buffer));
+        }
+    }
+
+    static final class Unpacker extends JsonDeserializer<Histogram> {
+        @Override
+        public Histogram deserialize(JsonParser json, DeserializationContext context) throws IOException {
+            try {
+                return Histogram.decodeFromCompressedByteBuffer(ByteBuffer.wrap(json.getBinaryValue()), 0);
+            } catch (DataFormatException e) {
+                throw new IOException("a histogram is damaged", e);
+            }
+        }
+    }
+}

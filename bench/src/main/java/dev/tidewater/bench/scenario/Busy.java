@@ -1,0 +1,47 @@
+package dev.tidewater.bench.scenario;
+
+import dev.tidewater.bench.engine.BenchException;
+import dev.tidewater.bench.load.WallClock;
+import dev.tidewater.bench.report.Stretch;
+import java.time.Duration;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "busy",
+        description = "Rescale at the rate that keeps each worker's core 70%% busy; --pin leaves it no other.")
+final class Busy extends Scenario {
+    private static final int ROUNDS = 8;
+    private static final Duration ROUND = Duration.ofSeconds(4);
+    private static final double LARGEST_STEP = 2;
+
+    @Option(names = "--cpu", defaultValue = "0.7", description = "Cores that a worker should use before growing.")
+    double coresPerWorker;
+
+    @Override
+    Map<String, String> defaults() {
+        return Map.of("--lanes", "4");
+    }
+
+    @Override
+    void play(Run run) throws InterruptedException {
+        run.goLive(options.warmUp.plus(ROUND.multipliedBy(ROUNDS)).plus(options.steady));
+        run.announce("Warming up, then looking for the rate that keeps the workers busy");
+        run.watch("warm-up", Stretch.Kind.WARM_UP, options.warmUp);
+        double rate = options.rate;
+        for (int round = 0; round < ROUNDS; round++) {
+            double cores =
+                    run.watch("calibration", Stretch.Kind.WARM_UP, ROUND).cost().workerCores();
+            if (cores == 0) {
+                throw new BenchException("the workers' CPU time cannot be read from here; leave out --url");
+            }
+            rate *= Math.clamp(coresPerWorker * options.workers / cores, 1 / LARGEST_STEP, LARGEST_STEP);
+            run.load().sendLive(WallClock.micros(), rate);
+        }
+        run.steady(rate);
+        run.rescale(options.workers, options.peak);
+        run.rescale(options.peak, options.workers);
+        run.control();
+    }
+}

@@ -1,0 +1,37 @@
+package dev.tidewater.bench.scenario;
+
+import java.util.Map;
+import picocli.CommandLine.Command;
+
+@Command(
+        name = "demo",
+        description = "Starts a small cluster, grows and shrinks it under load, and checks every answer.")
+final class Demo extends Everyday {
+    @Override
+    Map<String, String> defaults() {
+        return Map.ofEntries(
+                Map.entry("--meters", "4000"),
+                Map.entry("--rate", "2000"),
+                Map.entry("--workers", "2"),
+                Map.entry("--peak", "3"),
+                Map.entry("--partitions", "6"),
+                Map.entry("--worker-heap", "768m"),
+                Map.entry("--warm-up", "15s"),
+                Map.entry("--steady", "15s"),
+                Map.entry("--window", "15s"),
+                Map.entry("--tail", "5s"),
+                Map.entry("--control", "0s"),
+                Map.entry("--bill", "1000"),
+                Map.entry("--progress", "2s"));
+    }
+
+    @Override
+    void play(Run run) throws InterruptedException {
+        run.settleIn();
+        run.announce("Evening comes. New workers take over their keys at once, and the state follows them.");
+        run.rescale(options.workers, options.peak);
+        run.announce("Night falls. Released workers exit as soon as their last byte has moved.");
+        run.rescale(options.peak, options.workers);
+        run.control();
+    }
+}

@@ -1,0 +1,96 @@
+package dev.tidewater.bench.scenario;
+
+import static dev.tidewater.bench.report.Words.format;
+
+import dev.tidewater.bench.engine.Progress;
+import dev.tidewater.bench.load.Load;
+import dev.tidewater.bench.load.WallClock;
+import dev.tidewater.bench.report.Figures;
+import dev.tidewater.bench.report.Recording;
+import dev.tidewater.bench.report.Words;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.LongStream;
+
+/** Prints a line of progress now and then, and each new problem or wrong answer at once. */
+final class Display {
+    private static final int BAR_WIDTH = 20;
+    private static final int MOST_DOTS = 12;
+
+    private final Load load;
+    private final long intervalSeconds;
+    private final long startSecond = WallClock.second();
+    private final Set<String> said = new HashSet<>();
+    private long printedSecond = startSecond;
+    private long printedAnswered;
+    private long printedMicros = WallClock.micros();
+    private long historyEvents;
+
+    Display(Load load, Duration interval) {
+        this.load = load;
+        this.intervalSeconds = Math.max(1, interval.toSeconds());
+    }
+
+    void announce(String text) {
+        System.out.println(format("%n%4d s  %s", WallClock.second() - startSecond, text));
+    }
+
+    /** Until so many events are answered, progress is a bar rather than a latency. */
+    void expectHistory(long events) {
+        historyEvents = events;
+    }
+
+    void update(Progress progress) {
+        load.findings().examples().forEach(finding -> sayOnce("WRONG: " + finding));
+        if (WallClock.second() < printedSecond + intervalSeconds) {
+            return;
+        }
+        progress.problems().forEach(problem -> sayOnce("problem: " + problem));
+        long answered = load.answered();
+        long nowMicros = WallClock.micros();
+        double rate = (answered - printedAnswered) * 1e6 / (nowMicros - printedMicros);
+        String workers =
+                progress.workers() <= MOST_DOTS ? "●".repeat(progress.workers()) : progress.workers() + " workers";
+        String detail = answered < historyEvents
+                ? format("%s %3d%%", bar((double) answered / historyEvents), 100 * answered / historyEvents)
+                : latency() + backlog(rate) + moving(progress);
+        System.out.println(
+                format("%4d s  %-8s %,9.0f events/s  %s", WallClock.second() - startSecond, workers, rate, detail)
+                        .stripTrailing());
+        printedSecond = WallClock.second();
+        printedAnswered = answered;
+        printedMicros = nowMicros;
+    }
+
+    /** Of the worst second since the last line. The second that has just ended is left to be answered first. */
+    private String latency() {
+        Recording.Second worst = LongStream.range(printedSecond - 1, WallClock.second() - 1)
+                .mapToObj(second -> Recording.Second.of(load.timelines(), second))
+                .max(Comparator.comparingDouble(second -> second.millisAt(99)))
+                .orElseThrow();
+        double p99 = worst.millisAt(99);
+        return format("p50 %6.1f ms  p99 %6.1f ms %s", worst.millisAt(50), p99, bar(p99 / Figures.PROMISE_MILLIS));
+    }
+
+    private String backlog(double rate) {
+        long waiting = load.sent() - load.answered();
+        return waiting > rate / 2 ? format("  %,d unanswered", waiting) : "";
+    }
+
+    private static String moving(Progress progress) {
+        return progress.bytesLeft() > 0 ? "  " + Words.bytes(progress.bytesLeft()) + " to move" : "";
+    }
+
+    private static String bar(double fraction) {
+        int filled = Math.clamp((long) Math.ceil(fraction * BAR_WIDTH), 0, BAR_WIDTH);
+        return "█".repeat(filled) + "·".repeat(BAR_WIDTH - filled);
+    }
+
+    private void sayOnce(String line) {
+        if (said.add(line)) {
+            System.out.println("        " + line);
+        }
+    }
+}

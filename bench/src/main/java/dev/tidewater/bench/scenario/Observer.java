@@ -1,0 +1,104 @@
+package dev.tidewater.bench.scenario;
+
+import dev.tidewater.bench.engine.BenchException;
+import dev.tidewater.bench.engine.Engine;
+import dev.tidewater.bench.engine.Progress;
+import dev.tidewater.bench.load.Load;
+import dev.tidewater.bench.load.WallClock;
+import dev.tidewater.bench.report.Cost;
+import dev.tidewater.bench.report.Words;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+
+/** Waits on a scenario's behalf, and meanwhile follows the engine, adds up CPU time and prints progress. */
+final class Observer {
+    private static final long BUSY_POLL_MICROS = 50_000;
+    private static final long IDLE_POLL_MICROS = 250_000;
+
+    private final Engine engine;
+    private final Load load;
+    private final Display display;
+    private final Duration patience;
+    private final List<ProcessHandle> brokers;
+    /** The last reading of each process, which outlives it. */
+    private final Map<ProcessHandle, Duration> cpu = new HashMap<>();
+
+    private Progress progress;
+
+    Observer(Engine engine, Load load, Display display, Duration patience) throws InterruptedException {
+        this.engine = engine;
+        this.load = load;
+        this.display = display;
+        this.patience = patience;
+        this.brokers = engine.brokerProcesses();
+        this.progress = engine.progress();
+    }
+
+    Progress progress() {
+        return progress;
+    }
+
+    Cost cost() {
+        return new Cost(
+                WallClock.micros() / 1e6,
+                load.answered(),
+                cpuSeconds(engine.workerProcesses()),
+                cpuSeconds(brokers),
+                cpuSeconds(List.of(ProcessHandle.current())),
+                load.brokerBytes());
+    }
+
+    /** Returns on time, by not looking at the engine just before. */
+    void pauseUntil(long micros) throws InterruptedException {
+        while (micros - WallClock.micros() > IDLE_POLL_MICROS) {
+            look();
+            TimeUnit.MICROSECONDS.sleep(Math.min(IDLE_POLL_MICROS, micros - WallClock.micros()));
+        }
+        while (WallClock.micros() < micros) {
+            TimeUnit.MICROSECONDS.sleep(micros - WallClock.micros());
+        }
+    }
+
+    /** Gives up once {@code advance} has stood still for too long. */
+    void await(String what, BooleanSupplier condition, LongSupplier advance) throws InterruptedException {
+        long lastAdvance = advance.getAsLong();
+        long lastSecond = WallClock.second();
+        for (look(); !condition.getAsBoolean(); look()) {
+            if (advance.getAsLong() != lastAdvance) {
+                lastAdvance = advance.getAsLong();
+                lastSecond = WallClock.second();
+            } else if (WallClock.second() - lastSecond > patience.toSeconds()) {
+                throw new BenchException(Words.format(
+                        "waited %d s in vain for %s; the engine's problems: %s",
+                        patience.toSeconds(), what, progress.problems()));
+            }
+            TimeUnit.MICROSECONDS.sleep(
+                    progress.carrying() && !progress.finished() ? IDLE_POLL_MICROS : BUSY_POLL_MICROS);
+        }
+    }
+
+    void look() throws InterruptedException {
+        load.requireHealthy();
+        progress = engine.progress();
+        engine.workerProcesses().forEach(this::readCpu);
+        display.update(progress);
+    }
+
+    private double cpuSeconds(List<ProcessHandle> processes) {
+        processes.forEach(this::readCpu);
+        return processes.stream()
+                        .mapToLong(process ->
+                                cpu.getOrDefault(process, Duration.ZERO).toMillis())
+                        .sum()
+                / 1000.0;
+    }
+
+    private void readCpu(ProcessHandle process) {
+        process.info().totalCpuDuration().ifPresent(used -> cpu.put(process, used));
+    }
+}

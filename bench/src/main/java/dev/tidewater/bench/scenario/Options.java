@@ -1,0 +1,215 @@
+package dev.tidewater.bench.scenario;
+
+import dev.tidewater.bench.check.MeterKeys;
+import dev.tidewater.bench.engine.BenchException;
+import dev.tidewater.bench.engine.EngineSpec;
+import dev.tidewater.bench.load.LoadSpec;
+import dev.tidewater.bench.load.Shard;
+import dev.tidewater.bench.load.Traffic;
+import dev.tidewater.bench.oracle.History;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that every scenario takes. The defaults here are those of "one machine, every day". */
+final class Options {
+    private static final int EVENTS_PER_SECOND_PER_LANE = 200_000;
+
+    @Option(names = "--meters", defaultValue = "100000", description = "Meters, in all shards together.")
+    int meters;
+
+    @Option(
+            names = "--history",
+            paramLabel = "SLOTS",
+            defaultValue = "3360",
+            description = "Quarter hours of history a meter; 24 is short.")
+    int historySlots;
+
+    @Option(names = "--rate", defaultValue = "75000", description = "Events a second, in all shards together.")
+    int rate;
+
+    @Option(
+            names = "--traffic",
+            defaultValue = "uniform",
+            description = "uniform, zipf[:EXPONENT], or hot (a few meters, ever changing).")
+    Traffic traffic;
+
+    @Option(names = "--seed", description = "Default: a new one.")
+    long seed = new SplittableRandom().nextLong(1_000_000_000_000L);
+
+    @Option(names = "--workers", defaultValue = "5", description = "Workers before growing and after shrinking.")
+    int workers;
+
+    @Option(names = "--peak", defaultValue = "8", description = "Workers after growing.")
+    int peak;
+
+    @Option(names = "--spares", description = "Idle workers at the start. Default: what the scenario needs.")
+    @Nullable
+    Integer spares;
+
+    @Option(names = "--warm-up", defaultValue = "15s", description = "Live traffic before anything is measured.")
+    Duration warmUp;
+
+    @Option(names = "--steady", defaultValue = "60s", description = "The steady stretch before the first rescale.")
+    Duration steady;
+
+    @Option(names = "--window", defaultValue = "30s", description = "The least time that a rescale is watched.")
+    Duration window;
+
+    @Option(names = "--tail", defaultValue = "10s", description = "How long a rescale is watched after it ends.")
+    Duration tail;
+
+    @Option(names = "--control", defaultValue = "30s", description = "The stretch with no rescale, at the end.")
+    Duration control;
+
+    @Option(
+            names = "--quarter-hour-at",
+            paramLabel = "TIME",
+            defaultValue = "1s",
+            description = "A quarter hour begins this long after the first command or failure.")
+    Duration quarterHourAt;
+
+    @Option(names = "--avoid-quarter-hour", description = "Start at the beginning of one instead.")
+    boolean avoidQuarterHour;
+
+    @Option(
+            names = "--bill",
+            paramLabel = "METERS",
+            defaultValue = "5000",
+            description = "Meters billed at the end, to show lost history.")
+    int billed;
+
+    @Option(names = "--bill-all", description = "Bill every meter at the end.")
+    boolean billAll;
+
+    @Option(
+            names = "--patience",
+            defaultValue = "5m",
+            description = "Give up when a wait has seen no progress for this long.")
+    Duration patience;
+
+    @Option(names = "--engine", defaultValue = "tidewater", description = "The stream processor to measure.")
+    String engine;
+
+    @Option(names = "--partitions", defaultValue = "40", description = "Of each of the job's topics.")
+    int partitions;
+
+    @Option(
+            names = "--dir",
+            description = "A new directory for the cluster, deleted afterwards. Default: a temporary one.")
+    @Nullable
+    Path directory;
+
+    @Option(
+            names = "--bootstrap",
+            paramLabel = "HOST:PORT",
+            description = "A Kafka on which the job has never run. Default: start one.")
+    @Nullable
+    String bootstrap;
+
+    @Option(
+            names = "--store",
+            paramLabel = "LOCATION",
+            description = "For snapshots. Default: in the cluster's directory.")
+    @Nullable
+    String store;
+
+    @Option(names = "--url", description = "Use the new job that runs there, with its spares, instead of starting one.")
+    @Nullable
+    URI url;
+
+    @Option(names = "--set", paramLabel = "NAME=VALUE", description = "A setting of the engine; repeatable.")
+    List<String> settings = new ArrayList<>();
+
+    @Option(names = "--worker-heap", paramLabel = "SIZE", description = "Each worker's heap, such as 2g.")
+    @Nullable
+    String workerHeap;
+
+    @Option(names = "--worker-jvm-option", paramLabel = "OPTION", description = "For each worker's JVM; repeatable.")
+    List<String> workerJvmOptions = new ArrayList<>();
+
+    @Option(names = "--pin", description = "Once the history is in, confine each worker to one core with taskset.")
+    boolean pin;
+
+    @Option(
+            names = "--lanes",
+            description = "Pairs of sender and checker threads. Default: one for each 200,000 events/s.")
+    @Nullable
+    Integer lanes;
+
+    @Option(
+            names = "--linger",
+            defaultValue = "2ms",
+            description = "The producer's linger.ms, which counts as latency.")
+    Duration linger;
+
+    @Option(
+            names = "--shard",
+            paramLabel = "I/N",
+            defaultValue = "0/1",
+            description = "This process's part of the partitions; see 'bench load'.")
+    Shard shard;
+
+    @Option(
+            names = "--start-at",
+            paramLabel = "EPOCH_SECOND",
+            description = "When live traffic starts. Default: once the history is in.")
+    @Nullable
+    Long startAt;
+
+    @Option(names = "--progress", paramLabel = "TIME", defaultValue = "5s", description = "Between lines of progress.")
+    Duration progressInterval;
+
+    @Option(names = "--out", description = "For report.json, seconds.csv and logs. Default: under .run/bench.")
+    @Nullable
+    Path out;
+
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            description = "Show this help.")
+    boolean help;
+
+    static Path home() {
+        return Path.of(System.getProperty("tidewater.home", ".")).toAbsolutePath();
+    }
+
+    void validate() {
+        require(meters > 0 && meters <= MeterKeys.MOST_METERS, "--meters must be from 1 to " + MeterKeys.MOST_METERS);
+        require(historySlots >= 0 && historySlots <= History.KEPT_SLOTS, "--history must be from 0 to 3360");
+        require(rate > 0 && (lanes == null || lanes > 0), "--rate and --lanes must be positive");
+        require(workers > 0 && peak > 0, "--workers and --peak must be positive");
+        require(steady.toSeconds() > 0 && window.toSeconds() > 0, "--steady and --window must be at least 1s");
+        require(shard.count() == 1 || (url != null && startAt != null), "--shard needs --url and --start-at");
+    }
+
+    LoadSpec load() {
+        int laneCount = lanes != null ? lanes : Math.ceilDiv(rate, shard.count() * EVENTS_PER_SECOND_PER_LANE);
+        return new LoadSpec(seed, meters, historySlots, traffic, shard, laneCount, linger);
+    }
+
+    EngineSpec engineSpec(Path clusterDirectory) {
+        return new EngineSpec(
+                home().resolve("tidewater"),
+                clusterDirectory,
+                partitions,
+                Optional.ofNullable(bootstrap),
+                Optional.ofNullable(store),
+                Optional.ofNullable(url),
+                settings,
+                Optional.ofNullable(workerHeap),
+                workerJvmOptions);
+    }
+
+    private static void require(boolean condition, String otherwise) {
+        if (!condition) {
+            throw new BenchException(otherwise);
+        }
+    }
+}

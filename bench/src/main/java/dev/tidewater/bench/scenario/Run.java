@@ -1,0 +1,227 @@
+package dev.tidewater.bench.scenario;
+
+import static dev.tidewater.bench.check.Timeline.MICROS_PER_SECOND;
+import static dev.tidewater.bench.report.Words.format;
+
+import dev.tidewater.bench.check.Answers;
+import dev.tidewater.bench.engine.BenchException;
+import dev.tidewater.bench.engine.Engine;
+import dev.tidewater.bench.engine.Processes;
+import dev.tidewater.bench.engine.Progress;
+import dev.tidewater.bench.load.Load;
+import dev.tidewater.bench.load.WallClock;
+import dev.tidewater.bench.report.Cost;
+import dev.tidewater.bench.report.Recording;
+import dev.tidewater.bench.report.Stretch;
+import dev.tidewater.bench.report.Stretch.Kind;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * The steps that a scenario's script is made of. Each takes whole seconds of the wall clock and begins where the last
+ * one ended, so a command falls at the start of a one-second window and no event falls between two stretches.
+ */
+final class Run {
+    private final Options options;
+    private final Engine engine;
+    private final Load load;
+    private final Display display;
+    private final Observer observer;
+    private final List<Stretch> stretches = new ArrayList<>();
+    private final List<String> notes = new ArrayList<>();
+    private long firstLiveSecond = Long.MAX_VALUE;
+    private long nextSecond;
+
+    /** What is done to the engine at the start of a stretch. */
+    interface Disturbance {
+        void cause() throws InterruptedException;
+    }
+
+    Run(Options options, Engine engine) throws InterruptedException {
+        this.options = options;
+        this.engine = engine;
+        this.load = new Load(options.load(), engine.bootstrap(), engine.keys());
+        this.display = new Display(load, options.progressInterval);
+        this.observer = new Observer(engine, load, display, options.patience);
+    }
+
+    Engine engine() {
+        return engine;
+    }
+
+    Load load() {
+        return load;
+    }
+
+    Progress progress() {
+        return observer.progress();
+    }
+
+    /** When the next stretch begins. */
+    long nextMicros() {
+        return nextSecond * MICROS_PER_SECOND;
+    }
+
+    void announce(String text) {
+        display.announce(text);
+    }
+
+    /** Adds a line to the figures. */
+    void note(String line) {
+        notes.add(line);
+    }
+
+    void loadHistory() throws InterruptedException {
+        long profiles = load.sendHistory();
+        display.expectHistory(profiles);
+        announce(format("Loading the meters' history, as %,d profiles", profiles));
+        observer.await("the history's results", load::idle, load::answered);
+        if (options.pin) {
+            Processes.pinEach(engine.workerProcesses());
+        }
+        nextSecond = options.startAt != null ? options.startAt : WallClock.second() + 1;
+        if (nextSecond <= WallClock.second()) {
+            throw new BenchException(
+                    "the history was not in until " + WallClock.second() + "; give a later --start-at");
+        }
+        firstLiveSecond = nextSecond;
+        load.clock().startAt(nextMicros());
+    }
+
+    /** Starts live traffic, with the meters' clock set for a first command or failure after this long. */
+    void goLive(Duration calm) {
+        if (!options.avoidQuarterHour) {
+            load.clock()
+                    .beginQuarterHourAt(nextMicros() + TimeUnit.MICROSECONDS.convert(calm.plus(options.quarterHourAt)));
+        }
+        load.sendLive(nextMicros(), options.rate);
+    }
+
+    /** The usual opening: live traffic, a warm-up and the steady stretch. */
+    void settleIn() throws InterruptedException {
+        goLive(options.warmUp.plus(options.steady));
+        announce(format("Warming up at %,d events/s", options.rate));
+        watch("warm-up", Kind.WARM_UP, options.warmUp);
+        steady(options.rate);
+    }
+
+    void steady(double rate) throws InterruptedException {
+        announce("Measuring steady latency (a full bar is 500 ms)");
+        watch("steady", Kind.STEADY, options.steady);
+        note(format("rate: %.0f events/s", rate));
+    }
+
+    void control() throws InterruptedException {
+        if (options.control.toSeconds() > 0) {
+            announce("No rescale, for comparison");
+            watch("control", Kind.CONTROL, options.control);
+        }
+    }
+
+    void rescale(int from, int to) throws InterruptedException {
+        disturb(format("%s %d → %d", to > from ? "grow" : "shrink", from, to), Kind.RESCALE, () -> engine.rescale(to));
+    }
+
+    /** Lets the load run for a time. */
+    Stretch watch(String name, Kind kind, Duration length) throws InterruptedException {
+        observer.pauseUntil(nextMicros());
+        return close(name, kind, nextSecond + length.toSeconds(), 0, 0, observer.cost(), progress());
+    }
+
+    /** Causes a disturbance, and watches until some time after the engine has dealt with it. */
+    void disturb(String name, Kind kind, Disturbance disturbance) throws InterruptedException {
+        observer.pauseUntil(nextMicros());
+        announce(name);
+        Cost before = observer.cost();
+        Progress counted = progress();
+        long startMicros = WallClock.micros();
+        disturbance.cause();
+        observer.await("the workers to carry their shares", () -> progress().carrying(), () -> 0);
+        double secondsToCarry = (WallClock.micros() - startMicros) / 1e6;
+        observer.await(
+                "the move to end", () -> progress().finished(), () -> progress().bytesLeft());
+        double secondsToFinish = (WallClock.micros() - startMicros) / 1e6;
+        announce(format(
+                "All shares were carried after %.2f s, and all state had landed after %.1f s",
+                secondsToCarry, secondsToFinish));
+        long until =
+                Math.max(nextSecond + options.window.toSeconds(), WallClock.second() + 1 + options.tail.toSeconds());
+        close(name, kind, until, secondsToCarry, secondsToFinish, before, counted);
+    }
+
+    /** Waits within a disturbance. */
+    void pause(Duration length) throws InterruptedException {
+        observer.pauseUntil(WallClock.micros() + TimeUnit.MICROSECONDS.convert(length));
+        observer.look();
+    }
+
+    /** Stops live traffic and waits for all its answers. The next stretch begins on the next second. */
+    void drain() throws InterruptedException {
+        load.stopLive();
+        observer.await("the last answers", load::idle, load::answered);
+        nextSecond = WallClock.second() + 1;
+    }
+
+    /** The p99 of a stretch, over those of its events that have been answered. */
+    double p99Millis(Stretch stretch) {
+        return seconds(stretch.fromSecond(), stretch.untilSecond())
+                .reduce(Recording.Second::plus)
+                .orElseThrow()
+                .millisAt(99);
+    }
+
+    void billAndDrain() throws InterruptedException {
+        drain();
+        int billed = options.billAll ? options.meters : Math.min(options.billed, options.meters);
+        announce(format("Billing %,d meters, to see that their whole history is still there", billed));
+        load.bill(billed);
+        drain();
+        // A doubled output would come after the last one that was due.
+        pause(Duration.ofSeconds(1));
+        observer.await("the ends of the output topics", load.outputsChecked(), () -> 0);
+    }
+
+    /** A run that broke off has answers and timings, but its stretches would give figures that flatter it. */
+    Recording finish(String title, boolean completed) throws InterruptedException {
+        Answers answers = load.finish();
+        List<Recording.Second> seconds =
+                seconds(firstLiveSecond, WallClock.second()).toList();
+        return new Recording(title, completed ? stretches : List.of(), seconds, answers, notes);
+    }
+
+    private Stretch close(
+            String name,
+            Kind kind,
+            long untilSecond,
+            double secondsToCarry,
+            double secondsToFinish,
+            Cost before,
+            Progress counted)
+            throws InterruptedException {
+        observer.pauseUntil(untilSecond * MICROS_PER_SECOND);
+        Map<String, Long> gains = new LinkedHashMap<>(progress().counters());
+        gains.replaceAll((counter, total) -> total - counted.counters().getOrDefault(counter, 0L));
+        Stretch stretch = new Stretch(
+                name,
+                kind,
+                nextSecond,
+                untilSecond,
+                secondsToCarry,
+                secondsToFinish,
+                gains,
+                observer.cost().since(before));
+        stretches.add(stretch);
+        nextSecond = untilSecond;
+        return stretch;
+    }
+
+    private Stream<Recording.Second> seconds(long from, long until) {
+        return LongStream.range(from, until).mapToObj(second -> Recording.Second.of(load.timelines(), second));
+    }
+}

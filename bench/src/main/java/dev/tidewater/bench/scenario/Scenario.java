@@ -1,0 +1,89 @@
+package dev.tidewater.bench.scenario;
+
+import dev.tidewater.bench.engine.BenchException;
+import dev.tidewater.bench.report.Figures;
+import dev.tidewater.bench.report.Recording;
+import dev.tidewater.bench.report.ReportFiles;
+import dev.tidewater.bench.report.Words;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+/** What all scenarios do around their script: start, load the history; then bill, check, clean up and report. */
+abstract class Scenario implements Callable<Integer> {
+    @Mixin
+    Options options;
+
+    @Spec
+    CommandSpec command;
+
+    /** Runs once the history is in. */
+    abstract void play(Run run) throws InterruptedException;
+
+    /** Where they differ from those in {@link Options}, by the option's name. */
+    Map<String, String> defaults() {
+        return Map.of();
+    }
+
+    int startingWorkers() {
+        return options.workers;
+    }
+
+    int neededSpares() {
+        return Math.max(0, options.peak - options.workers);
+    }
+
+    @Override
+    public Integer call() throws InterruptedException {
+        options.validate();
+        String title = Words.format(
+                "%s on %s: %,d meters of %,d slots, %s traffic, seed %d",
+                command.name(), options.engine, options.meters, options.historySlots, options.traffic, options.seed);
+        Path out = options.out != null
+                ? options.out
+                : Options.home().resolve(".run/bench/" + command.name() + "-" + options.seed);
+        int spares = options.spares != null ? options.spares : neededSpares();
+        System.out.println(title);
+
+        Recording recording;
+        boolean completed;
+        try (Site site = new Site(options, out)) {
+            if (options.url == null) {
+                System.out.println("Starting " + startingWorkers() + " workers and " + spares + " spares ...");
+            }
+            site.engine().start(startingWorkers(), spares);
+            site.engine().keys().ifPresent(keys -> System.out.println("Try: curl " + keys + "m00000000"));
+            Run run = new Run(options, site.engine());
+            completed = perform(run);
+            recording = run.finish(title, completed);
+        }
+        ReportFiles.write(out, recording);
+        System.out.println("Report and logs: " + out);
+        int verdict = print(recording);
+        return completed ? verdict : Commands.FAILED;
+    }
+
+    /** Prints the figures, last of all, and returns the exit code. */
+    static int print(Recording recording) {
+        recording.answers().examples().forEach(example -> System.out.println("WRONG: " + example));
+        System.out.println();
+        new Figures(recording).lines().forEach(System.out::println);
+        return recording.answers().wrong() == 0 ? 0 : Commands.WRONG_ANSWER;
+    }
+
+    /** A run that breaks off is still reported, since what it saw until then is the best clue. */
+    private boolean perform(Run run) throws InterruptedException {
+        try {
+            run.loadHistory();
+            play(run);
+            run.billAndDrain();
+            return true;
+        } catch (BenchException e) {
+            run.note("BROKE OFF: " + e.getMessage());
+            return false;
+        }
+    }
+}

@@ -1,0 +1,77 @@
+package dev.tidewater.bench.scenario;
+
+import dev.tidewater.bench.engine.BenchException;
+import dev.tidewater.bench.engine.Engine;
+import dev.tidewater.bench.engine.EngineProvider;
+import dev.tidewater.bench.engine.Processes;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** An engine and its directory. Both are gone once this is closed, or the JVM is told to exit. */
+final class Site implements AutoCloseable {
+    private final Path directory;
+    private final Path out;
+    private final Engine engine;
+    private boolean closed;
+
+    Site(Options options, Path out) {
+        EngineProvider provider = EngineProvider.named(options.engine);
+        this.out = out;
+        this.directory = newDirectory(options.directory);
+        this.engine = provider.create(options.engineSpec(directory));
+        Runtime.getRuntime().addShutdownHook(new Thread(this::close, "clean-up"));
+    }
+
+    Engine engine() {
+        return engine;
+    }
+
+    @Override
+    public synchronized void close() {
+        if (closed) {
+            return;
+        }
+        closed = true;
+        System.out.println("Cleaning up ...");
+        try {
+            engine.stop();
+            saveLogs();
+            Processes.deleteTree(directory);
+        } catch (IOException | BenchException e) {
+            System.err.println("tidewater: could not clean up " + directory + ": " + e.getMessage());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void saveLogs() throws IOException {
+        if (Files.isDirectory(directory.resolve("logs"))) {
+            Path saved = Files.createDirectories(out.resolve("logs"));
+            try (Stream<Path> logs = Files.list(directory.resolve("logs"))) {
+                for (Path log : logs.toList()) {
+                    Files.copy(log, saved.resolve(log.getFileName()), StandardCopyOption.REPLACE_EXISTING);
+                }
+            }
+        }
+    }
+
+    private static Path newDirectory(@Nullable Path chosen) {
+        try {
+            if (chosen == null) {
+                return Files.createTempDirectory("tidewater-bench-");
+            }
+            try (Stream<Path> contents = Files.list(Files.createDirectories(chosen))) {
+                if (contents.findAny().isPresent()) {
+                    throw new BenchException(chosen + " is not empty, and the run would delete it; name a new --dir");
+                }
+            }
+            return chosen.toAbsolutePath();
+        } catch (IOException e) {
+            throw new BenchException("cannot make a directory for the cluster: " + e, e);
+        }
+    }
+}

@@ -1,0 +1,71 @@
+package dev.tidewater.bench.scenario;
+
+import dev.tidewater.bench.report.Figures;
+import dev.tidewater.bench.report.Stretch;
+import dev.tidewater.bench.report.Words;
+import java.time.Duration;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "throughput",
+        description = "Events per worker CPU-second: draining a backlog, and at a rate held with p99 under 500 ms.")
+final class Throughput extends Scenario {
+    private static final int ATTEMPTS = 6;
+    private static final double STEP_DOWN = 0.8;
+
+    @Option(names = "--backlog", defaultValue = "1000000", description = "Events kept waiting while the engine drains.")
+    long backlog;
+
+    @Option(names = "--drain", defaultValue = "30s", description = "How long draining is measured.")
+    Duration drain;
+
+    @Option(
+            names = "--hold",
+            defaultValue = "60s",
+            description = "How long a rate must be held; the main job asks for 5m.")
+    Duration hold;
+
+    @Option(names = "--hold-rate", description = "The first rate to try. Default: 80%% of the rate of draining.")
+    @Nullable
+    Integer holdRate;
+
+    /** Few workers and several lanes, so that the engine is the limit and not the sender. */
+    @Override
+    Map<String, String> defaults() {
+        return Map.of("--workers", "2", "--lanes", "4");
+    }
+
+    @Override
+    int neededSpares() {
+        return 0;
+    }
+
+    @Override
+    void play(Run run) throws InterruptedException {
+        run.announce("Draining a backlog that is topped up as it shrinks");
+        run.load().keepBacklog(backlog);
+        run.watch("warm-up", Stretch.Kind.WARM_UP, options.warmUp);
+        double drainRate =
+                run.watch("backlog", Stretch.Kind.BACKLOG, drain).cost().eventsPerSecond();
+        if (run.load().sent() - run.load().answered() < backlog / 2) {
+            run.note("caveat: the sender could not keep up a backlog, so the engine can do more; add --lanes");
+        }
+        run.drain();
+        double rate = holdRate != null ? holdRate : STEP_DOWN * drainRate;
+        for (int attempt = 0; attempt < ATTEMPTS && hold.toSeconds() > 0 && !holds(run, rate); attempt++) {
+            rate *= STEP_DOWN;
+        }
+    }
+
+    private boolean holds(Run run, double rate) throws InterruptedException {
+        String name = Words.format("%.0f events/s", rate);
+        run.announce("Holding " + name);
+        run.load().sendLive(run.nextMicros(), rate);
+        Stretch stretch = run.watch(name, Stretch.Kind.HOLD, hold);
+        run.drain();
+        return run.p99Millis(stretch) < Figures.PROMISE_MILLIS;
+    }
+}

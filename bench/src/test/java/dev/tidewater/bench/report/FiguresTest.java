@@ -1,0 +1,99 @@
+package dev.tidewater.bench.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.tidewater.bench.check.Answers;
+import dev.tidewater.bench.check.Timeline;
+import dev.tidewater.bench.report.Stretch.Kind;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.HdrHistogram.Histogram;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each second has 1,000 events at 20 ms, and a test adds slow ones. */
+class FiguresTest {
+    private static final List<Stretch> STRETCHES = List.of(
+            stretch(Kind.WARM_UP, 0, 10),
+            stretch(Kind.STEADY, 10, 70),
+            stretch(Kind.RESCALE, 70, 100),
+            stretch(Kind.RESCALE, 100, 130),
+            stretch(Kind.CONTROL, 130, 160));
+
+    private final List<Recording.Second> seconds = calmSeconds();
+
+    @Test
+    void addedP99IsTheWorstSecondOfTheWorseRescaleLessTheSteadyP99() {
+        slow(9, 500, 5000);
+        slow(70, 20, 120);
+        slow(129, 20, 220);
+        slow(130, 20, 320);
+        Map<String, Double> numbers = new Figures(recording(0)).numbers();
+        assertThat(numbers.get("steady_p99_ms")).isCloseTo(20, within(0.1));
+        assertThat(numbers.get("added_p99_ms")).isCloseTo(200, within(0.5));
+        assertThat(numbers.get("control_ms")).isCloseTo(300, within(0.5));
+        assertThat(new Figures(recording(0)).lines()).contains("promise: kept, with all its conditions");
+    }
+
+    @Test
+    void oneVerySlowEventBreaksThePromiseThoughNoP99ShowsIt() {
+        slow(80, 1, 2500);
+        Figures figures = new Figures(recording(0));
+        assertThat(figures.numbers().get("added_p99_ms")).isZero();
+        assertThat(figures.lines()).contains("promise: BROKEN; wanted no event over 2 s");
+    }
+
+    @Test
+    void aWrongAnswerVoidsTheFigures() {
+        assertThat(new Figures(recording(1)).lines())
+                .contains("promise: BROKEN; wanted every answer right")
+                .last()
+                .asString()
+                .startsWith("answers: 1 WRONG");
+    }
+
+    @Test
+    void shardsMergeByTheirEventsAndNotByTheirPercentiles(@TempDir Path files) {
+        slow(75, 15, 900);
+        slow(76, 30, 120);
+        ReportFiles.write(files, recording(0));
+        Recording calm =
+                new Recording("other", List.of(), calmSeconds(), recording(0).answers(), List.of());
+
+        Figures whole = new Figures(calm.plus(ReportFiles.read(files)));
+        assertThat(whole.numbers().get("added_p99_ms")).isCloseTo(100, within(0.5));
+        assertThat(whole.lines()).endsWith("answers: all 200 right");
+    }
+
+    @Test
+    void noticesAShardThatStoppedEarly() {
+        assertThat(recording(0).hasTrafficThroughout(STRETCHES)).isTrue();
+        seconds.getLast().latencies().reset();
+        assertThat(recording(0).hasTrafficThroughout(STRETCHES)).isFalse();
+    }
+
+    private void slow(int second, int events, long millis) {
+        seconds.get(second).latencies().recordValueWithCount(millis * 1000, events);
+    }
+
+    private Recording recording(long wrong) {
+        return new Recording("test", STRETCHES, seconds, new Answers(100, 0, 0, 0, wrong, List.of()), List.of());
+    }
+
+    private static List<Recording.Second> calmSeconds() {
+        return LongStream.range(0, 160)
+                .mapToObj(second -> {
+                    Histogram latencies = Timeline.newHistogram();
+                    latencies.recordValueWithCount(20_000, 1000);
+                    return new Recording.Second(second, 0, latencies);
+                })
+                .toList();
+    }
+
+    private static Stretch stretch(Kind kind, long from, long until) {
+        return new Stretch(kind.name(), kind, from, until, 0.5, 8, Map.of(), new Cost(until - from, 1, 1, 1, 1, 1));
+    }
+}
