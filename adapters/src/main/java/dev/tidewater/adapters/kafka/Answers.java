@@ -2,6 +2,7 @@ package dev.tidewater.adapters.kafka;
 
 import dev.tidewater.engine.port.Result;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -18,6 +19,14 @@ final class Answers {
                 case Result.Ok<A> ok -> next.accept(ok.value());
                 case Result.Failed<A> failed -> caller.accept(Result.failed(failed.fault(), failed.detail()));
             }
+        };
+    }
+
+    /** Works out a result from this one's value, or keeps its failure. */
+    static <A, B> Result<B> derive(Result<A> result, Function<A, Result<B>> next) {
+        return switch (result) {
+            case Result.Ok<A> ok -> next.apply(ok.value());
+            case Result.Failed<A> failed -> Result.failed(failed.fault(), failed.detail());
         };
     }
 

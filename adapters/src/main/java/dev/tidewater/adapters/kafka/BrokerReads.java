@@ -150,11 +150,13 @@ final class BrokerReads {
             }
         }
         boolean allEmpty = empty == sent.size();
+        // Latecomers are taken into one more poll first. Otherwise two groups could take turns missing it for ever.
+        boolean quiet = allEmpty && lane == Lane.POLL && waiting.stream().noneMatch(this::isAtEnd);
         long now = timers.nowMillis();
         for (int index = inRange.size() - 1; index >= 0; index--) {
             Read read = inRange.get(index);
             Result<Records> result = results.get(index);
-            boolean waitedEnough = (allEmpty && lane == Lane.POLL) || now - read.madeMillis() > PATIENCE_MILLIS;
+            boolean waitedEnough = quiet || now - read.madeMillis() > PATIENCE_MILLIS;
             boolean crowdedOut = !allEmpty && !isAtEnd(read);
             if (isEmpty(read, result) && (crowdedOut || !waitedEnough)) {
                 // To the front: only a response's first batch may exceed its limit.

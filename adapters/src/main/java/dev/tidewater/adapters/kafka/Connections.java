@@ -101,14 +101,12 @@ final class Connections implements AutoCloseable {
             Class<R> responseType,
             Consumer<Result<R>> then) {
         long now = timers.nowMillis();
-        Consumer<Result<AbstractResponse>> cast =
-                Answers.onOk(then, response -> then.accept(Result.ok(responseType.cast(response))));
         Connection connection = choose(broker, lane);
         connection.add(new Connection.Call(request, now, now + timeoutMillis, result -> {
             if (result instanceof Result.Failed) {
                 failedMillis.put(broker, timers.nowMillis());
             }
-            cast.accept(result);
+            then.accept(Answers.derive(result, response -> Result.ok(responseType.cast(response))));
         }));
         busy.add(connection);
     }

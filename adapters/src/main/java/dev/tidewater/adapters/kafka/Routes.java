@@ -113,10 +113,7 @@ final class Routes {
             } else if (timers.nowMillis() < waiter.deadlineMillis()) {
                 waiters.add(waiter);
             } else {
-                Consumer<Result<Leader>> then = waiter.then();
-                Answers.<MetadataResponse, Leader>onOk(
-                                then, response -> then.accept(whyNone(waiter.partition(), response)))
-                        .accept(result);
+                waiter.then().accept(Answers.derive(result, response -> whyNone(waiter.partition(), response)));
             }
         }
     }

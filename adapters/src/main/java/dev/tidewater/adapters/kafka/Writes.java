@@ -120,10 +120,7 @@ final class Writes {
                 ProduceResponse.class,
                 result -> {
                     for (Write write : writes.values()) {
-                        Answers.<ProduceResponse, Long>onOk(
-                                        write.then(),
-                                        response -> write.then().accept(outcome(write.leader(), response)))
-                                .accept(result);
+                        write.then().accept(Answers.derive(result, response -> outcome(write.leader(), response)));
                     }
                 });
     }

@@ -1,6 +1,7 @@
 package dev.tidewater.adapters.kafka;
 
 import dev.tidewater.adapters.runtime.EventLoop;
+import dev.tidewater.engine.port.Result;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -47,6 +49,12 @@ final class KafkaFixture implements AutoCloseable {
         Map<String, Object> all = new HashMap<>(config);
         all.putAll(settings);
         return new KafkaProducer<>(all, new StringSerializer(), new StringSerializer());
+    }
+
+    <T> Result<T> call(Consumer<Consumer<Result<T>>> call) {
+        CompletableFuture<Result<T>> answer = new CompletableFuture<>();
+        loop.execute(() -> call.accept(answer::complete));
+        return await(answer);
     }
 
     static <T> T await(CompletableFuture<T> answer) {

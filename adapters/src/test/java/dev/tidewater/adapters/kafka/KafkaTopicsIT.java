@@ -1,0 +1,107 @@
+package dev.tidewater.adapters.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Topics;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.common.config.ConfigResource;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class KafkaTopicsIT {
+    private static KafkaFixture kafka;
+    private static KafkaTopics setup;
+
+    @BeforeAll
+    static void startKafka(@TempDir Path directory) throws IOException {
+        kafka = new KafkaFixture(directory, 1);
+        setup = KafkaTopics.connect(kafka.config);
+    }
+
+    @AfterAll
+    static void stopKafka() {
+        setup.close();
+        kafka.close();
+    }
+
+    @Test
+    void createsWhatIsMissingAndLeavesTheRest() {
+        Topics topics = new Topics("fresh");
+        setup.createMissing(topics, List.of("in"), 3);
+        setup.createMissing(topics, List.of("in", "out"), 5);
+
+        assertThat(Stream.of(topics.control(), topics.journal(), "in", "out")
+                        .map(topic -> kafka.<Integer>call(then -> kafka.log.countPartitions(topic, then))))
+                .containsExactly(Result.ok(1), Result.ok(16), Result.ok(3), Result.ok(5));
+        Awaitility.await()
+                .untilAsserted(() -> assertThat(append("out", 2 << 20)).isInstanceOf(Result.Ok.class));
+        assertThat(append("out", 3 << 20))
+                .isInstanceOfSatisfying(
+                        Result.Failed.class,
+                        failed -> assertThat(failed.fault()).isEqualTo(Result.Fault.REFUSED));
+    }
+
+    @Test
+    void namesATopicThatIsMissing() {
+        Topics topics = new Topics("partial");
+        setup.createMissing(topics, List.of(), 1);
+
+        assertThatThrownBy(() -> setup.requirePresent(topics, List.of("absent")))
+                .isInstanceOf(KafkaSetupException.class)
+                .hasMessageContaining("has no topic absent");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "cleanup.policy, compact, delete",
+        "retention.ms, 604800000, -1",
+        "retention.bytes, 1000000000, -1",
+        "max.message.bytes, 1048576, 17825792",
+        "unclean.leader.election.enable, true, false"
+    })
+    void refusesAJournalThatCouldLoseCommits(String name, String unsafe, String safe) throws Exception {
+        Topics topics = new Topics(name);
+        setup.createMissing(topics, List.of(), 1);
+        ConfigResource journal = new ConfigResource(ConfigResource.Type.TOPIC, topics.journal());
+        AlterConfigOp change = new AlterConfigOp(new ConfigEntry(name, unsafe), AlterConfigOp.OpType.SET);
+        kafka.admin
+                .incrementalAlterConfigs(Map.of(journal, List.of(change)))
+                .all()
+                .get();
+
+        Awaitility.await()
+                .untilAsserted(() -> assertThatThrownBy(() -> setup.requirePresent(topics, List.of()))
+                        .hasMessageContainingAll(topics.journal(), "set " + name + "=" + safe + " on it"));
+    }
+
+    @Test
+    @Timeout(20)
+    void saysInOneLineThatKafkaCannotBeReached() throws IOException {
+        String nowhere = "127.0.0.1:" + BrokerProcess.freePorts(1).getFirst();
+        try (KafkaTopics unreachable = KafkaTopics.connect(Map.of("bootstrap.servers", nowhere))) {
+            assertThatThrownBy(() -> unreachable.requirePresent(new Topics("job"), List.of("in")))
+                    .isInstanceOf(KafkaSetupException.class)
+                    .hasMessageStartingWith("Kafka at " + nowhere + " did not answer")
+                    .hasMessageNotContaining("\n");
+        }
+    }
+
+    private static Result<Long> append(String topic, int bytes) {
+        return kafka.call(then -> kafka.log.append(new Partition(topic, 0), new byte[bytes], then));
+    }
+}
