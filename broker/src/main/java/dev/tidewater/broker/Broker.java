@@ -21,7 +21,12 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** One Kafka node, both broker and KRaft controller, in this process. Prints one line once it serves clients. */
+/**
+ * One Kafka node, both broker and KRaft controller, in this process. Prints one line once it serves clients.
+ *
+ * <p>A node that lost its disk copies a partition back before it leads it. But it cannot tell that from a first start,
+ * so it votes in Kafka's own quorum at once: start it only while the other voters are up and have a leader.
+ */
 @Command(name = "tidewater broker", description = "Runs one Kafka node, alone or as one of a few.", sortOptions = false)
 public final class Broker implements Callable<Integer> {
     /** Fixed, so that nodes formatted apart from each other form one cluster. */

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.common.utils.Utils;
 
 /** A Kafka node in a process of its own. */
 final class BrokerProcess implements AutoCloseable {
@@ -69,6 +70,10 @@ final class BrokerProcess implements AutoCloseable {
 
     void kill() {
         process.destroyForcibly().onExit().join();
+    }
+
+    void loseDisk() throws IOException {
+        Utils.delete(directory.toFile());
     }
 
     void restart() throws IOException {

@@ -19,7 +19,7 @@ import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Three brokers are paused and killed in turn while every partition is published to, questioned and read. */
+/** Three brokers are paused, killed and emptied in turn while every partition is published to, questioned and read. */
 class KafkaFailoverIT {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
     private static final int PARTITIONS = 6;
@@ -50,7 +50,18 @@ class KafkaFailoverIT {
                 awaitProgress("a kill");
                 killed.restart();
             }
-            awaitProgress("the last restart");
+            awaitProgress("a restart");
+
+            BrokerProcess emptied = leaderOnceAllAreInSync(topic);
+            emptied.kill();
+            emptied.loseDisk();
+            emptied.restart();
+            awaitProgress("a lost disk");
+
+            // With another broker gone, nothing is acknowledged unless the emptied one has it too.
+            leaderOnceAllAreInSync(topic);
+            kafka.brokers.get(kafka.brokers.getFirst() == emptied ? 1 : 0).kill();
+            awaitProgress("a kill that follows a lost disk");
         }
     }
 
