@@ -60,6 +60,8 @@ final class Account {
                 wrong("a result covers " + result.events() + " events, but only " + oracle.events() + " were sent");
                 return;
             }
+            // A dead link in the old generation would keep the whole queue after it alive.
+            lastCovered.next = null;
             lastCovered = next;
             cover(next, nowMicros);
         }

@@ -64,7 +64,9 @@ public final class Timeline {
     }
 
     private Second secondOf(long micros) {
-        return seconds.computeIfAbsent(micros / MICROS_PER_SECOND, _ -> new Second());
+        // Unlike computeIfAbsent, get never locks.
+        Second second = seconds.get(micros / MICROS_PER_SECOND);
+        return second != null ? second : seconds.computeIfAbsent(micros / MICROS_PER_SECOND, _ -> new Second());
     }
 
     private static final class Second {
