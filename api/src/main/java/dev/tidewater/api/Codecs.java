@@ -60,7 +60,7 @@ public final class Codecs {
     private static final class Raw implements Codec<byte[]> {
         @Override
         public byte[] encode(byte[] value) {
-            return value;
+            return value.clone();
         }
 
         @Override

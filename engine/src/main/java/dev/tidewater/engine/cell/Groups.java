@@ -1,5 +1,6 @@
 package dev.tidewater.engine.cell;
 
+import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.wire.ByteReader;
 import dev.tidewater.engine.wire.ByteWriter;
 
@@ -15,6 +16,18 @@ public final class Groups {
     /** Appends a group, whose cells are then the last bytes written. */
     public static void write(ByteWriter out, int hash, byte[] key, CellWriter cells) {
         out.writeInt(hash).writeSized(key).writeVarLong(cells.size()).write(cells.array(), 0, cells.size());
+    }
+
+    /** Copies the groups whose keys are in a slice. */
+    public static byte[] within(Slice slice, byte[] groups) {
+        ByteWriter kept = new ByteWriter(groups.length);
+        Groups cursor = new Groups().reset(groups, 0, groups.length);
+        for (int start = 0; cursor.next(); start = cursor.in.position()) {
+            if (slice.contains(cursor.hash)) {
+                kept.write(groups, start, cursor.in.position() - start);
+            }
+        }
+        return kept.size() == groups.length ? groups : kept.toArray();
     }
 
     public Groups reset(byte[] bytes, int offset, int length) {

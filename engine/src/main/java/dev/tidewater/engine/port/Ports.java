@@ -3,4 +3,17 @@ package dev.tidewater.engine.port;
 import java.util.random.RandomGenerator;
 
 /** One node's view of the world. */
-public record Ports(Loop loop, Log log, Network network, Tasks tasks, Disk disk, Store store, RandomGenerator random) {}
+public record Ports(
+        Loop loop,
+        Log log,
+        Network network,
+        Tasks tasks,
+        Disk disk,
+        Store store,
+        RandomGenerator random,
+        Witness witness) {
+
+    public Ports(Loop loop, Log log, Network network, Tasks tasks, Disk disk, Store store, RandomGenerator random) {
+        this(loop, log, network, tasks, disk, store, random, rare -> {});
+    }
+}

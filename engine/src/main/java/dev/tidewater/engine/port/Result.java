@@ -1,5 +1,7 @@
 package dev.tidewater.engine.port;
 
+import java.util.function.Function;
+
 /** How an operation ended. */
 public sealed interface Result<T> {
     /** It worked. */
@@ -23,6 +25,13 @@ public sealed interface Result<T> {
         OUT_OF_SEQUENCE,
         /** Trying again will not help until somebody acts: a missing topic, no permission, an offset past the end. */
         REFUSED
+    }
+
+    default <U> Result<U> map(Function<T, U> change) {
+        return switch (this) {
+            case Ok<T>(T value) -> ok(change.apply(value));
+            case Failed<T>(Fault fault, String detail) -> failed(fault, detail);
+        };
     }
 
     static <T> Result<T> ok(T value) {

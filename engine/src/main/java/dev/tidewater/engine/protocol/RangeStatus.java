@@ -34,6 +34,10 @@ public record RangeStatus(
         SETTLED
     }
 
+    public static RangeStatus waiting(Range range, Epoch epoch) {
+        return new RangeStatus(range, epoch, Phase.WAITING, -1, 0, List.of(), 0, 0, Optional.empty());
+    }
+
     public long eventsPerSecond() {
         return load.stream().mapToLong(Long::longValue).sum();
     }

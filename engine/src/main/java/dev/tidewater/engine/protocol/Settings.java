@@ -40,6 +40,11 @@ public record Settings(
             Duration.ofMillis(1500),
             Duration.ofSeconds(5));
 
+    /** How often a node looks for background work that has fallen due. */
+    public Duration tickInterval() {
+        return failureTimeout.dividedBy(30);
+    }
+
     public Duration heartbeatInterval() {
         return failureTimeout.dividedBy(6);
     }

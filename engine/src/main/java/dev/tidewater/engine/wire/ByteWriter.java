@@ -24,6 +24,14 @@ public final class ByteWriter {
         return Arrays.copyOf(bytes, size);
     }
 
+    /** Empties it, and gives back memory that its last contents did not come near needing. */
+    public void clear() {
+        if (bytes.length > 4096 && size < bytes.length / 16) {
+            bytes = new byte[bytes.length / 2];
+        }
+        size = 0;
+    }
+
     public void truncate(int newSize) {
         size = newSize;
     }
@@ -68,6 +76,20 @@ public final class ByteWriter {
     /** The length, then the bytes. */
     public ByteWriter writeSized(byte[] source) {
         return writeVarLong(source.length).write(source);
+    }
+
+    /**
+     * Moves the last entry, which starts at {@code start}, onto an earlier one if the two are alike in all but their last
+     * {@code freeBytes}. Entries must start with their length, or with something that fixes it.
+     */
+    public boolean overwrite(int earlier, int start, int freeBytes) {
+        int fixedBytes = size - start - freeBytes;
+        boolean alike = Arrays.equals(bytes, earlier, earlier + fixedBytes, bytes, start, start + fixedBytes);
+        if (alike) {
+            System.arraycopy(bytes, start, bytes, earlier, size - start);
+            size = start;
+        }
+        return alike;
     }
 
     private void reserve(int more) {

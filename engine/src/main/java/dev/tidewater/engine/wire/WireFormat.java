@@ -1,5 +1,6 @@
 package dev.tidewater.engine.wire;
 
+import java.util.Optional;
 import java.util.zip.CRC32C;
 
 /**
@@ -34,13 +35,19 @@ public final class WireFormat<T> {
     }
 
     public T decode(byte[] bytes, int offset, int length) {
+        return decodeIfOurs(bytes, offset, length)
+                .orElseThrow(() -> new MalformedException("the checksum of a " + type.getSimpleName() + " is wrong"));
+    }
+
+    /** Bytes that fail the checksum are a stranger's. Bytes that pass it and cannot be read are still an error. */
+    public Optional<T> decodeIfOurs(byte[] bytes, int offset, int length) {
         int checked = length - Integer.BYTES;
-        if (checked < 1
-                || checksum(bytes, offset, checked)
-                        != new ByteReader(bytes, offset + checked, Integer.BYTES).readInt()) {
-            throw new MalformedException("the checksum of a " + type.getSimpleName() + " is wrong");
-        }
-        ByteReader in = new ByteReader(bytes, offset, checked);
+        boolean ours = checked > 0
+                && checksum(bytes, offset, checked) == new ByteReader(bytes, offset + checked, Integer.BYTES).readInt();
+        return ours ? Optional.of(read(new ByteReader(bytes, offset, checked))) : Optional.empty();
+    }
+
+    private T read(ByteReader in) {
         int found = in.readByte();
         if (found != version) {
             throw new MalformedException(

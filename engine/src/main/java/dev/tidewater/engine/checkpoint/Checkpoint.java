@@ -1,0 +1,114 @@
+package dev.tidewater.engine.checkpoint;
+
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.run.Layer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * A range's state after an exact prefix of its partition: its layers, with its spans on top.
+ *
+ * @param offset the next input offset
+ * @param layers newest first
+ * @param spans oldest first
+ */
+public record Checkpoint(
+        Epoch epoch, Range range, long offset, List<Lead> leads, List<Layer> layers, List<Span> spans) {
+    public static Checkpoint empty(Epoch epoch, Range range, long offset) {
+        return new Checkpoint(epoch, range, offset, List.of(), List.of(), List.of());
+    }
+
+    /** Where an epoch starts, given the closing checkpoints of the epochs that together held its keys. */
+    public static Checkpoint inherit(Epoch epoch, Range range, List<Checkpoint> predecessors) {
+        Slice bounds = range.slice();
+        long covered = predecessors.stream()
+                .mapToLong(it -> it.range.slice().intersect(bounds).width())
+                .sum();
+        if (covered != bounds.width()) {
+            throw new IllegalStateException(range + " " + epoch + " is not tiled by " + predecessors);
+        }
+        long offset = predecessors.stream().mapToLong(Checkpoint::offset).min().orElseThrow();
+        List<Lead> leads = new ArrayList<>();
+        List<Layer> layers = List.of();
+        List<Span> spans = new ArrayList<>();
+        for (Checkpoint part : predecessors) {
+            Stream.concat(Stream.of(new Lead(part.range.slice(), part.offset)), part.leads.stream())
+                    .filter(lead -> lead.offset() > offset && lead.slice().overlaps(bounds))
+                    .forEach(lead -> leads.add(new Lead(lead.slice().intersect(bounds), lead.offset())));
+            layers = interleave(layers, part.layersWithin(bounds));
+            part.spans.stream()
+                    .filter(span -> span.slice().overlaps(bounds))
+                    .forEach(span -> spans.add(span.narrowedTo(bounds)));
+        }
+        return new Checkpoint(epoch, range, offset, leads, layers, spans);
+    }
+
+    /** The same state, with more input behind it. */
+    public Checkpoint advancedTo(long newOffset) {
+        List<Lead> ahead =
+                leads.stream().filter(lead -> lead.offset() > newOffset).toList();
+        return new Checkpoint(epoch, range, newOffset, ahead, layers, spans);
+    }
+
+    /** Adds commits of this epoch to the lineage. */
+    public Checkpoint followedBy(Span commits) {
+        List<Span> longer = new ArrayList<>(spans);
+        boolean continues = !longer.isEmpty() && longer.getLast().epoch().equals(commits.epoch());
+        longer.add(continues ? longer.removeLast().extendedTo(commits.lastCommit()) : commits);
+        return withLineage(layers, longer);
+    }
+
+    public Checkpoint withLineage(List<Layer> newLayers, List<Span> newSpans) {
+        return new Checkpoint(epoch, range, offset, leads, List.copyOf(newLayers), List.copyOf(newSpans));
+    }
+
+    /** The next input offset for one key. */
+    public long offsetOf(int hash) {
+        long next = offset;
+        for (Lead lead : leads) {
+            if (lead.slice().contains(hash)) {
+                next = Math.max(next, lead.offset());
+            }
+        }
+        return next;
+    }
+
+    private List<Layer> layersWithin(Slice bounds) {
+        return layers.stream()
+                .filter(layer -> layer.slice().overlaps(bounds))
+                .map(layer -> new Layer(layer.run(), layer.slice().intersect(bounds)))
+                .toList();
+    }
+
+    /**
+     * Combines the layers of disjoint slices. Any order that keeps each list's own is right; small before large suits
+     * merging, and brings together the two parts of a run that a split had parted.
+     */
+    private static List<Layer> interleave(List<Layer> first, List<Layer> second) {
+        Deque<Layer> left = new ArrayDeque<>(first);
+        Deque<Layer> right = new ArrayDeque<>(second);
+        List<Layer> layers = new ArrayList<>();
+        while (!left.isEmpty() && !right.isEmpty()) {
+            Layer one = left.getFirst();
+            Layer other = right.getFirst();
+            if (one.run().equals(other.run())
+                    && one.slice().until() == other.slice().from()) {
+                layers.add(new Layer(
+                        one.run(),
+                        new Slice(
+                                left.removeFirst().slice().from(),
+                                right.removeFirst().slice().until())));
+            } else {
+                layers.add((one.run().size() <= other.run().size() ? left : right).removeFirst());
+            }
+        }
+        layers.addAll(left);
+        layers.addAll(right);
+        return layers;
+    }
+}

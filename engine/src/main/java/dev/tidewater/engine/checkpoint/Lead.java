@@ -1,0 +1,6 @@
+package dev.tidewater.engine.checkpoint;
+
+import dev.tidewater.engine.keyspace.Slice;
+
+/** Part of a joined range that is ahead of the rest: its records before this offset are already in the state. */
+public record Lead(Slice slice, long offset) {}

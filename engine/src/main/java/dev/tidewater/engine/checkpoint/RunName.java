@@ -1,0 +1,27 @@
+package dev.tidewater.engine.checkpoint;
+
+import dev.tidewater.engine.keyspace.Term;
+import java.util.Optional;
+
+/**
+ * A run's name, which no other writer can ever choose.
+ *
+ * @param instance tells this job from any other that shares the store, and from an earlier one of the same name
+ */
+public record RunName(String instance, Term writer, long number) {
+    private static final java.util.regex.Pattern FORM =
+            java.util.regex.Pattern.compile("(.+)\\.t(\\d{1,18})\\.r(\\d{1,18})\\.run");
+
+    public static Optional<RunName> parse(String name) {
+        var parts = FORM.matcher(name);
+        return parts.matches()
+                ? Optional.of(new RunName(
+                        parts.group(1), new Term(Long.parseLong(parts.group(2))), Long.parseLong(parts.group(3))))
+                : Optional.empty();
+    }
+
+    @Override
+    public String toString() {
+        return instance + "." + writer + ".r" + number + ".run";
+    }
+}

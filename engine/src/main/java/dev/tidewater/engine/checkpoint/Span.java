@@ -1,0 +1,23 @@
+package dev.tidewater.engine.checkpoint;
+
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.keyspace.Term;
+
+/**
+ * The cells that one epoch changed in a stretch of its term's commits.
+ *
+ * @param slice the keys that count; after a split, the commits also hold keys that do not
+ * @param journal the term's journal partition
+ * @param seekOffset a journal offset that is not after the first commit
+ */
+public record Span(
+        Term term, Epoch epoch, Slice slice, int journal, long seekOffset, long firstCommit, long lastCommit) {
+    Span narrowedTo(Slice bounds) {
+        return new Span(term, epoch, slice.intersect(bounds), journal, seekOffset, firstCommit, lastCommit);
+    }
+
+    Span extendedTo(long commit) {
+        return new Span(term, epoch, slice, journal, seekOffset, firstCommit, commit);
+    }
+}

@@ -1,0 +1,156 @@
+package dev.tidewater.engine.client;
+
+import dev.tidewater.api.Partitioner;
+import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.port.Loop;
+import dev.tidewater.engine.port.Network;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.Exchange;
+import dev.tidewater.engine.protocol.Grant;
+import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.engine.protocol.ReadAnswer;
+import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Response;
+import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.protocol.Verdict;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** Finds the leading controller or a key's owner, and tries again while either is changing. Used on the loop. */
+public final class Client {
+    private static final Duration PATIENCE = Duration.ofSeconds(4);
+    private static final Duration PAUSE = Duration.ofMillis(20);
+
+    private final Loop loop;
+    private final Exchange exchange;
+    private final RandomGenerator random;
+    private final Duration callTimeout;
+    private final List<Address> controllers;
+    private int likelyLeader;
+
+    /** By partition. Old routes are kept until replaced, so that reads go on while there is no controller. */
+    private final Map<Integer, List<Grant.Source>> routes = new HashMap<>();
+
+    private Partitioner partitioner = Partitioner.MURMUR2;
+    private int partitions = 1;
+
+    public Client(Loop loop, Exchange exchange, RandomGenerator random, Settings settings, List<Address> controllers) {
+        this.loop = loop;
+        this.exchange = exchange;
+        this.random = random;
+        this.callTimeout = settings.failureTimeout();
+        this.controllers = List.copyOf(controllers);
+    }
+
+    /** A client that is a node of its own. */
+    public static Client start(
+            Loop loop, Network network, RandomGenerator random, Settings settings, List<Address> controllers) {
+        return new Client(loop, new Exchange(loop, network, random), random, settings, controllers);
+    }
+
+    /**
+     * Reads a key's committed view. Unless it may be stale, it is at least as new as every read that ended before this
+     * one began.
+     */
+    public void read(byte[] key, boolean allowStale, Consumer<Result<ReadAnswer>> then) {
+        Request.Read request = new Request.Read(key, allowStale);
+        this.<Response.Value>persist(
+                attempt -> tryRead(request, attempt),
+                deadline(),
+                result -> then.accept(result.map(Response.Value::answer)));
+    }
+
+    public void status(Consumer<Result<JobStatus>> then) {
+        this.<Response.Status>persist(
+                attempt -> tryController(new Request.Describe(), Response.Status.class, attempt),
+                deadline(),
+                result -> then.accept(result.map(Response.Status::status)));
+    }
+
+    /** If this fails, the command may or may not have been carried out. */
+    public void command(Command command, Consumer<Result<Verdict>> then) {
+        Request.Order order = new Request.Order(random.nextLong(), command);
+        this.<Response.Decided>persist(
+                attempt -> tryController(order, Response.Decided.class, attempt),
+                deadline(),
+                result -> then.accept(result.map(Response.Decided::verdict)));
+    }
+
+    private void tryRead(Request.Read request, Consumer<Result<Response.Value>> then) {
+        Optional<Address> known = ownerOf(request.key());
+        if (known.isEmpty()) {
+            locate(
+                    request.key(),
+                    why -> ownerOf(request.key())
+                            .ifPresentOrElse(
+                                    owner -> exchange.call(owner, request, Response.Value.class, callTimeout, then),
+                                    () -> then.accept(Result.failed(Result.Fault.UNAVAILABLE, why))));
+            return;
+        }
+        exchange.call(known.get(), request, Response.Value.class, callTimeout, result -> {
+            if (result instanceof Result.Ok) {
+                then.accept(result);
+            } else {
+                locate(request.key(), why -> then.accept(result));
+            }
+        });
+    }
+
+    /** Refreshes a key's route, and passes on what to say if there still is none. */
+    private void locate(byte[] key, Consumer<String> then) {
+        tryController(new Request.Locate(key), Response.Owners.class, result -> {
+            switch (result) {
+                case Result.Ok<Response.Owners>(Response.Owners owners) -> {
+                    partitioner = owners.partitioner();
+                    partitions = owners.partitions();
+                    routes.put(partitionOf(key), owners.owners());
+                    then.accept("the key's range has no owner now");
+                }
+                case Result.Failed<Response.Owners> failed -> then.accept(failed.detail());
+            }
+        });
+    }
+
+    private Optional<Address> ownerOf(byte[] key) {
+        int hash = Keys.hash(key);
+        return routes.getOrDefault(partitionOf(key), List.of()).stream()
+                .filter(owner -> owner.range().slice().contains(hash))
+                .map(Grant.Source::address)
+                .findFirst();
+    }
+
+    private int partitionOf(byte[] key) {
+        return Keys.partition(partitioner, key, 0, key.length, partitions);
+    }
+
+    private <T extends Response> void tryController(Request request, Class<T> answer, Consumer<Result<T>> then) {
+        int asked = likelyLeader;
+        exchange.call(controllers.get(asked), request, answer, callTimeout, result -> {
+            if (result instanceof Result.Failed && likelyLeader == asked) {
+                likelyLeader = (asked + 1) % controllers.size();
+            }
+            then.accept(result);
+        });
+    }
+
+    private long deadline() {
+        return loop.nanos() + PATIENCE.toNanos();
+    }
+
+    private <T> void persist(Consumer<Consumer<Result<T>>> attempt, long deadlineNanos, Consumer<Result<T>> then) {
+        attempt.accept(result -> {
+            if (result instanceof Result.Ok || loop.nanos() >= deadlineNanos) {
+                then.accept(result);
+            } else {
+                loop.schedule(PAUSE, () -> persist(attempt, deadlineNanos, then));
+            }
+        });
+    }
+}

@@ -1,0 +1,37 @@
+package dev.tidewater.engine.commit;
+
+import dev.tidewater.engine.commit.JournalRecord.Commit;
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.Rare;
+import dev.tidewater.engine.port.Witness;
+import java.util.Optional;
+
+/** Picks one term's commits out of a journal, each once and in order, past copies and other terms' records. */
+public final class CommitSequence {
+    private final Term term;
+    private final Witness witness;
+    private long next;
+
+    public CommitSequence(Term term, long first, Witness witness) {
+        this.term = term;
+        this.next = first;
+        this.witness = witness;
+    }
+
+    public Optional<Commit> accept(JournalRecord record) {
+        if (!(record instanceof Commit commit)) {
+            return Optional.empty();
+        }
+        if (!commit.term().equals(term) || commit.number() < next) {
+            witness.saw(Rare.STALE_RECORD_SKIPPED);
+            return Optional.empty();
+        }
+        if (commit.number() > next) {
+            throw new IllegalStateException(
+                    "the journal has commit " + commit.number() + " of " + term + " but not commit " + next
+                            + ", which Kafka had acknowledged. Check the brokers, and that nothing else trims the journal");
+        }
+        next++;
+        return Optional.of(commit);
+    }
+}

@@ -1,0 +1,105 @@
+package dev.tidewater.engine.commit;
+
+import dev.tidewater.engine.commit.JournalRecord.Commit;
+import dev.tidewater.engine.commit.JournalRecord.OutputBatch;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Ports;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Publishes the outputs of one term's counted commits. Several may be at it for the same term, such as a zombie and its
+ * finisher: they send the same records under the same sequence numbers, and the broker takes each number once.
+ */
+public final class Publisher {
+    private static final class Unpublished {
+        final long commit;
+        final List<Runnable> waiters = new ArrayList<>();
+        int batchesLeft;
+
+        Unpublished(long commit, int batches) {
+            this.commit = commit;
+            this.batchesLeft = batches;
+        }
+    }
+
+    private final Ports ports;
+    private final long producerId;
+    private final boolean resuming;
+    private final Runnable onProgress;
+    private final Map<Partition, OutputQueue> queues = new LinkedHashMap<>();
+    private final Deque<Unpublished> unpublished = new ArrayDeque<>();
+    private long publishedThrough;
+    private long backlogBytes;
+
+    private Publisher(Ports ports, long producerId, boolean resuming, Runnable onProgress) {
+        this.ports = ports;
+        this.producerId = producerId;
+        this.resuming = resuming;
+        this.onProgress = onProgress;
+    }
+
+    /** For the term itself. */
+    public static Publisher ofOwnTerm(Ports ports, long producerId, Runnable onProgress) {
+        return new Publisher(ports, producerId, false, onProgress);
+    }
+
+    /** For a fenced term, which may have published any prefix of the commits that it is given. */
+    public static Publisher ofFencedTerm(Ports ports, long producerId) {
+        return new Publisher(ports, producerId, true, () -> {});
+    }
+
+    public void add(Commit commit) {
+        Unpublished entry = new Unpublished(commit.number(), commit.outputs().size());
+        unpublished.add(entry);
+        for (OutputBatch batch : commit.outputs()) {
+            int bytes = batch.records().length;
+            backlogBytes += bytes;
+            queues.computeIfAbsent(
+                            batch.partition(), partition -> new OutputQueue(ports, partition, producerId, resuming))
+                    .add(batch, commit.wallMillis(), () -> {
+                        backlogBytes -= bytes;
+                        entry.batchesLeft--;
+                        advance();
+                    });
+        }
+        advance();
+    }
+
+    /** Runs an action once the outputs of all commits added so far are in their topics. */
+    public void whenPublished(Runnable action) {
+        if (unpublished.isEmpty()) {
+            action.run();
+        } else {
+            unpublished.getLast().waiters.add(action);
+        }
+    }
+
+    public long publishedThrough() {
+        return publishedThrough;
+    }
+
+    public long backlogBytes() {
+        return backlogBytes;
+    }
+
+    public Optional<String> problem() {
+        return queues.values().stream()
+                .flatMap(queue -> queue.problem().stream())
+                .findFirst();
+    }
+
+    private void advance() {
+        while (!unpublished.isEmpty() && unpublished.getFirst().batchesLeft == 0) {
+            Unpublished done = unpublished.removeFirst();
+            publishedThrough = done.commit;
+            done.waiters.forEach(Runnable::run);
+            onProgress.run();
+        }
+    }
+}

@@ -1,0 +1,131 @@
+package dev.tidewater.engine.control;
+
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.Rare;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Admission;
+import dev.tidewater.engine.protocol.Message;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Gives each worker that asks a term: a journal partition to itself, and a producer id. A failed attempt is simply asked for again. */
+final class Admissions {
+    private static final Logger LOG = LoggerFactory.getLogger(Admissions.class);
+
+    private final Council council;
+    private final Log log;
+
+    /** The journal partition that is set aside for each worker that is being admitted, by its id. */
+    private final Map<String, Integer> underWay = new HashMap<>();
+
+    /** When each worker whose id is in use last asked. */
+    private final Map<String, Long> waiting = new TreeMap<>();
+
+    private int journals;
+    private boolean growing;
+    private long lastAdmissionNanos;
+
+    Admissions(Council council) {
+        this.council = council;
+        this.log = council.ports().log();
+        this.lastAdmissionNanos = council.nanos();
+    }
+
+    /** Returns the worker's term if it has one already, since it has evidently not heard. */
+    Optional<Term> consider(Message.Join join) {
+        String id = join.info().id();
+        Optional<Member> holder = council.state().members().stream()
+                .filter(member -> member.id().equals(id))
+                .findFirst();
+        if (holder.isPresent() && holder.get().admission().nonce() == join.nonce()) {
+            return Optional.of(holder.get().term());
+        }
+        if (holder.isPresent()) {
+            waiting.put(id, council.nanos());
+        } else if (!underWay.containsKey(id)) {
+            waiting.remove(id);
+            admit(join, freeJournal());
+        }
+        return Optional.empty();
+    }
+
+    /** Whether a worker is there to take over from the term that has its id. */
+    boolean isAnyoneWaiting() {
+        return !waitingIds().isEmpty();
+    }
+
+    Set<String> waitingIds() {
+        waiting.values().removeIf(askedNanos -> council.nanos() - askedNanos > council.failureTimeoutNanos());
+        return waiting.keySet();
+    }
+
+    /** Whether workers have stopped arriving, so that one plan can take them all. */
+    boolean isQuiet() {
+        return council.nanos() - lastAdmissionNanos > council.failureTimeoutNanos() / 2;
+    }
+
+    private int freeJournal() {
+        BitSet taken = new BitSet();
+        council.state().members().forEach(member -> taken.set(member.admission().journal()));
+        underWay.values().forEach(taken::set);
+        return taken.nextClearBit(0);
+    }
+
+    private void admit(Message.Join join, int journal) {
+        if (journal >= journals) {
+            grow(journal, () -> consider(join));
+            return;
+        }
+        String id = join.info().id();
+        underWay.put(id, journal);
+        log.extent(
+                council.journal(journal),
+                extent -> log.newProducerId(producer -> {
+                    underWay.remove(id);
+                    if (extent instanceof Result.Ok<Log.Extent>(Log.Extent found)
+                            && producer instanceof Result.Ok<Long>(Long producerId)) {
+                        if (found.end() > 0) {
+                            council.ports().witness().saw(Rare.JOURNAL_REUSED);
+                        }
+                        Admission admission = new Admission(
+                                council.state().nextTerm(),
+                                join.nonce(),
+                                join.info(),
+                                journal,
+                                found.end(),
+                                producerId);
+                        LOG.info("Admitted {} at {} as term {}", id, join.info().address(), admission.term());
+                        lastAdmissionNanos = council.nanos();
+                        council.decisions().decide(new ControlEvent.Admitted(admission));
+                        council.ports().network().connect(join.info().address());
+                    }
+                }));
+    }
+
+    /** Doubles the journal topic when it is used up, so that a thousand workers joining need only a few changes to it. */
+    private void grow(int journal, Runnable then) {
+        if (growing) {
+            return;
+        }
+        growing = true;
+        String topic = council.topics().journal();
+        log.countPartitions(topic, counted -> {
+            if (counted instanceof Result.Ok<Integer>(Integer count) && count <= journal) {
+                log.growTopic(topic, 2 * journal, grown -> growing = false);
+                return;
+            }
+            growing = false;
+            if (counted instanceof Result.Ok<Integer>(Integer count)) {
+                journals = count;
+                then.run();
+            }
+        });
+    }
+}

@@ -1,0 +1,160 @@
+package dev.tidewater.engine.control;
+
+import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.checkpoint.RecoveryPoint;
+import dev.tidewater.engine.checkpoint.RunName;
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Rare;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.protocol.Report;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The one collector of runs and journal spans.
+ *
+ * <p>Anything that a range may ever read is in a root or is yet to be written, so garbage stays garbage and it does no
+ * harm to delete it late. It acts only after the control log has confirmed that no later leader had made epochs or
+ * terms that it does not know.
+ */
+final class Collector {
+    private static final Logger LOG = LoggerFactory.getLogger(Collector.class);
+
+    private static final int DELETIONS_PER_TASK = 256;
+
+    private final Council council;
+    private final Ports ports;
+    private final ControlState state;
+    private final Roster roster;
+    private final Map<Integer, Long> trimmedTo = new HashMap<>();
+    private int deleting;
+
+    Collector(Council council, Roster roster) {
+        this.council = council;
+        this.ports = council.ports();
+        this.state = council.state();
+        this.roster = roster;
+    }
+
+    void start() {
+        everyInterval(then -> {
+            roots().ifPresent(this::trimJournals);
+            then.run();
+        });
+        everyInterval(this::sweepStore);
+    }
+
+    private void everyInterval(Consumer<Runnable> work) {
+        ports.loop().schedule(council.settings().collectionInterval(), () -> work.accept(() -> everyInterval(work)));
+    }
+
+    /** Every checkpoint that a range may yet be read from; or nothing, if some term has not said enough to tell. */
+    private Optional<List<Checkpoint>> roots() {
+        List<Checkpoint> roots = new ArrayList<>();
+        for (Member member : state.members()) {
+            Optional<Report> report = roster.reportOf(member.term());
+            if (report.isEmpty()) {
+                return Optional.empty();
+            }
+            report.get().restatement().checkpoints().stream()
+                    .filter(checkpoint -> state.findTenure(checkpoint.epoch())
+                            .filter(tenure -> !tenure.isClosed())
+                            .isPresent())
+                    .forEach(roots::add);
+        }
+        Set<Epoch> reported = roots.stream().map(Checkpoint::epoch).collect(Collectors.toSet());
+        for (Tenure tenure : state.tenures()) {
+            if (!tenure.isClosed() && tenure.adopted() && !reported.contains(tenure.epoch())) {
+                return Optional.empty();
+            }
+            tenure.closing().filter(closing -> state.isBuiltOn(tenure)).ifPresent(roots::add);
+        }
+        return Optional.of(roots);
+    }
+
+    private void trimJournals(List<Checkpoint> roots) {
+        long[] keepFrom =
+                state.journalEnds().stream().mapToLong(Long::longValue).toArray();
+        for (Member member : List.copyOf(state.members())) {
+            RecoveryPoint point = roster.reportOf(member.term()).orElseThrow().recoveryPoint();
+            if (!point.equals(member.recoveryPoint())) {
+                council.decisions().decide(new ControlEvent.Advanced(member.term(), point));
+            }
+            keepFrom[member.admission().journal()] = point.seekOffset();
+        }
+        roots.stream()
+                .flatMap(root -> root.spans().stream())
+                .forEach(span -> keepFrom[span.journal()] = Math.min(keepFrom[span.journal()], span.seekOffset()));
+        council.decisions()
+                .whenConfirmed(() -> IntStream.range(0, keepFrom.length)
+                        .filter(journal -> keepFrom[journal] > trimmedTo.getOrDefault(journal, 0L))
+                        .forEach(journal -> ports.log().trim(council.journal(journal), keepFrom[journal], result -> {
+                            if (result instanceof Result.Ok) {
+                                ports.witness().saw(Rare.JOURNAL_TRIMMED);
+                                trimmedTo.merge(journal, keepFrom[journal], Math::max);
+                            }
+                        })));
+    }
+
+    private void sweepStore(Runnable then) {
+        String prefix = state.layout().instance() + ".";
+        ports.tasks().submit(Tasks.Kind.UPKEEP, () -> ports.store().list(prefix), listed -> {
+            if (listed instanceof Result.Ok<List<String>>(List<String> names) && deleting == 0) {
+                roots().ifPresent(roots -> delete(garbageAmong(names, roots)));
+            }
+            then.run();
+        });
+    }
+
+    private List<String> garbageAmong(List<String> names, List<Checkpoint> roots) {
+        Set<String> live = roots.stream()
+                .flatMap(root -> root.layers().stream())
+                .map(layer -> layer.run().name())
+                .collect(Collectors.toSet());
+        return names.stream()
+                .filter(name -> !live.contains(name)
+                        && RunName.parse(name).filter(this::isSettled).isPresent())
+                .toList();
+    }
+
+    /** Whether its writer can no longer add it to a lineage. */
+    private boolean isSettled(RunName run) {
+        return state.hasEnded(run.writer())
+                || roster.reportOf(run.writer())
+                        .filter(report -> run.number() < report.restatement().runsSettledBelow())
+                        .isPresent();
+    }
+
+    private void delete(List<String> garbage) {
+        for (int from = 0; from < garbage.size(); from += DELETIONS_PER_TASK) {
+            List<String> names = garbage.subList(from, Math.min(garbage.size(), from + DELETIONS_PER_TASK));
+            Tasks.Task<Result.Done> task = () -> {
+                for (String name : names) {
+                    ports.store().delete(name);
+                }
+                return Result.Done.DONE;
+            };
+            deleting++;
+            council.decisions()
+                    .whenConfirmed(() -> ports.tasks().submit(Tasks.Kind.UPKEEP, task, result -> {
+                        deleting--;
+                        switch (result) {
+                            case Result.Ok<Result.Done> _ -> ports.witness().saw(Rare.RUN_COLLECTED);
+                            case Result.Failed<Result.Done> failed ->
+                                LOG.warn("Could not delete unused runs: {}", failed.detail());
+                        }
+                    }));
+        }
+    }
+}

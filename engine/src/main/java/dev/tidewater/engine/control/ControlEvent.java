@@ -1,0 +1,55 @@
+package dev.tidewater.engine.control;
+
+import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.checkpoint.RecoveryPoint;
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.protocol.Admission;
+import dev.tidewater.engine.protocol.Layout;
+import java.util.List;
+import java.util.Optional;
+
+/** One decision. */
+public sealed interface ControlEvent {
+    /** The job begins, at these input offsets. */
+    record Created(Layout layout, List<Long> startOffsets) implements ControlEvent {}
+
+    /** A term begins, as a spare. */
+    record Admitted(Admission admission) implements ControlEvent {}
+
+    /** The one step: every moved range has its new owner and epoch. */
+    record Planned(Plan plan, List<Term> activated, List<Term> released, List<Move> moves) implements ControlEvent {}
+
+    /** An epoch's checkpoint is in its term's journal, so it no longer rests on its predecessors'. */
+    record Adopted(Epoch epoch) implements ControlEvent {}
+
+    /** An epoch has its last checkpoint, and its outputs are published. */
+    record Closed(Checkpoint closing) implements ControlEvent {}
+
+    /** A term is fenced at this journal offset. Each epoch that it had begun has been logged as closed. */
+    record TermEnded(Term term, long fenceOffset) implements ControlEvent {}
+
+    /** Nobody needs a closed epoch any more. */
+    record Retired(Epoch epoch) implements ControlEvent {}
+
+    /** Closing this term will start here or later, so its journal may be trimmed to here. */
+    record Advanced(Term term, RecoveryPoint point) implements ControlEvent {}
+
+    /** Everything, so that the log before it can be trimmed. */
+    record Restated(
+            long version,
+            Optional<Layout> layout,
+            Plan plan,
+            long nextTerm,
+            long nextEpoch,
+            List<Member> members,
+            List<Tenure> tenures,
+            List<Long> journalEnds)
+            implements ControlEvent {}
+
+    record Plan(long number, String reason, long startedMillis, int wantedWorkers) {}
+
+    /** A new epoch, which succeeds the current epochs that its range overlaps. */
+    record Move(Epoch epoch, Range range, Term owner) {}
+}

@@ -1,0 +1,234 @@
+package dev.tidewater.engine.control;
+
+import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.checkpoint.RecoveryPoint;
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.protocol.Admission;
+import dev.tidewater.engine.protocol.JobStatus.Role;
+import dev.tidewater.engine.protocol.Layout;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** What the control log says: the same on every controller that has read as far. */
+final class ControlState {
+    /** Owns the closed, empty epochs that a job starts from. */
+    private static final Term NOBODY = new Term(0);
+
+    private final TreeMap<Term, Member> members = new TreeMap<>();
+    private final TreeMap<Epoch, Tenure> tenures = new TreeMap<>();
+    private final Map<Integer, Set<Epoch>> byPartition = new HashMap<>();
+    private final Map<Term, Set<Epoch>> byOwner = new HashMap<>();
+    private final List<Long> journalEnds = new ArrayList<>();
+    private long version;
+    private Optional<Layout> layout = Optional.empty();
+    private ControlEvent.Plan plan = new ControlEvent.Plan(0, "no plan yet", 0, 0);
+    private long nextTerm = 1;
+    private long nextEpoch = 1;
+
+    void apply(ControlEvent event) {
+        version++;
+        switch (event) {
+            case ControlEvent.Created created -> create(created);
+            case ControlEvent.Admitted(Admission admission) -> {
+                members.put(
+                        admission.term(),
+                        new Member(admission, Role.SPARE, new RecoveryPoint(1, admission.startOffset())));
+                nextTerm = admission.term().number() + 1;
+                while (journalEnds.size() <= admission.journal()) {
+                    journalEnds.add(0L);
+                }
+            }
+            case ControlEvent.Planned planned -> {
+                plan = planned.plan();
+                planned.activated().forEach(term -> cast(term, Role.ACTIVE));
+                planned.released().forEach(term -> cast(term, Role.LEAVING));
+                move(planned.moves());
+            }
+            case ControlEvent.Adopted(Epoch epoch) -> put(tenure(epoch).asAdopted());
+            case ControlEvent.Closed(Checkpoint closing) ->
+                put(tenure(closing.epoch()).closedAt(closing));
+            case ControlEvent.TermEnded(Term term, long fenceOffset) -> {
+                journalEnds.set(member(term).admission().journal(), fenceOffset);
+                members.remove(term);
+            }
+            case ControlEvent.Retired(Epoch epoch) -> remove(tenure(epoch));
+            case ControlEvent.Advanced(Term term, RecoveryPoint point) ->
+                members.put(
+                        term, new Member(member(term).admission(), member(term).role(), point));
+            case ControlEvent.Restated restated -> restore(restated);
+        }
+    }
+
+    ControlEvent.Restated restate() {
+        return new ControlEvent.Restated(
+                version + 1,
+                layout,
+                plan,
+                nextTerm,
+                nextEpoch,
+                List.copyOf(members.values()),
+                List.copyOf(tenures.values()),
+                List.copyOf(journalEnds));
+    }
+
+    /** Counts events, across all leaders. */
+    long version() {
+        return version;
+    }
+
+    boolean isCreated() {
+        return layout.isPresent();
+    }
+
+    Layout layout() {
+        return layout.orElseThrow();
+    }
+
+    ControlEvent.Plan plan() {
+        return plan;
+    }
+
+    Term nextTerm() {
+        return new Term(nextTerm);
+    }
+
+    long nextEpoch() {
+        return nextEpoch;
+    }
+
+    boolean hasEnded(Term term) {
+        return term.number() < nextTerm && !members.containsKey(term);
+    }
+
+    /** For each journal partition ever used, where the last term to end there was fenced. */
+    List<Long> journalEnds() {
+        return journalEnds;
+    }
+
+    Collection<Member> members() {
+        return members.values();
+    }
+
+    Optional<Member> findMember(Term term) {
+        return Optional.ofNullable(members.get(term));
+    }
+
+    Member member(Term term) {
+        return findMember(term).orElseThrow();
+    }
+
+    /** A released worker may go when it holds nothing. It is never called back after that. */
+    boolean isDismissed(Member member) {
+        return member.role() == Role.LEAVING && !byOwner.containsKey(member.term());
+    }
+
+    /** Oldest first. */
+    Collection<Tenure> tenures() {
+        return tenures.values();
+    }
+
+    Optional<Tenure> findTenure(Epoch epoch) {
+        return Optional.ofNullable(tenures.get(epoch));
+    }
+
+    Tenure tenure(Epoch epoch) {
+        return findTenure(epoch).orElseThrow();
+    }
+
+    Stream<Tenure> tenuresOf(Term owner) {
+        return byOwner.getOrDefault(owner, Set.of()).stream().map(this::tenure);
+    }
+
+    /** Oldest first. */
+    Stream<Tenure> overlapping(Range range) {
+        return byPartition.getOrDefault(range.partition(), Set.of()).stream()
+                .map(this::tenure)
+                .filter(tenure -> tenure.range().overlaps(range));
+    }
+
+    /** Whether a closed epoch's checkpoint is still the only way to find some of its keys' state. */
+    boolean isBuiltOn(Tenure closed) {
+        return closed.isCurrent()
+                || closed.successors().stream()
+                        .anyMatch(epoch -> findTenure(epoch)
+                                .filter(next -> !next.standsAlone())
+                                .isPresent());
+    }
+
+    private void create(ControlEvent.Created created) {
+        layout = Optional.of(created.layout());
+        for (int partition = 0; partition < created.startOffsets().size(); partition++) {
+            Checkpoint start = Checkpoint.empty(
+                    new Epoch(nextEpoch++),
+                    Range.whole(partition),
+                    created.startOffsets().get(partition));
+            put(new Tenure(start.epoch(), start.range(), NOBODY, List.of(), List.of(), true, Optional.of(start)));
+        }
+    }
+
+    private void move(List<ControlEvent.Move> moves) {
+        List<Tenure> begun = moves.stream()
+                .map(move -> new Tenure(
+                        move.epoch(),
+                        move.range(),
+                        move.owner(),
+                        overlapping(move.range())
+                                .filter(Tenure::isCurrent)
+                                .map(Tenure::epoch)
+                                .toList(),
+                        List.of(),
+                        false,
+                        Optional.empty()))
+                .toList();
+        for (Tenure tenure : begun) {
+            tenure.predecessors().forEach(epoch -> put(tenure(epoch).succeededBy(tenure.epoch())));
+            put(tenure);
+            nextEpoch = tenure.epoch().number() + 1;
+        }
+    }
+
+    private void cast(Term term, Role role) {
+        members.put(
+                term, new Member(member(term).admission(), role, member(term).recoveryPoint()));
+    }
+
+    private void put(Tenure tenure) {
+        tenures.put(tenure.epoch(), tenure);
+        byPartition
+                .computeIfAbsent(tenure.range().partition(), partition -> new TreeSet<>())
+                .add(tenure.epoch());
+        byOwner.computeIfAbsent(tenure.owner(), owner -> new TreeSet<>()).add(tenure.epoch());
+    }
+
+    private void remove(Tenure tenure) {
+        tenures.remove(tenure.epoch());
+        Objects.requireNonNull(byPartition.get(tenure.range().partition())).remove(tenure.epoch());
+        byOwner.computeIfPresent(
+                tenure.owner(), (owner, epochs) -> epochs.remove(tenure.epoch()) && epochs.isEmpty() ? null : epochs);
+    }
+
+    private void restore(ControlEvent.Restated restated) {
+        version = restated.version();
+        layout = restated.layout();
+        plan = restated.plan();
+        nextTerm = restated.nextTerm();
+        nextEpoch = restated.nextEpoch();
+        members.clear();
+        restated.members().forEach(member -> members.put(member.term(), member));
+        List.copyOf(tenures.values()).forEach(this::remove);
+        restated.tenures().forEach(this::put);
+        journalEnds.clear();
+        journalEnds.addAll(restated.journalEnds());
+    }
+}

@@ -1,0 +1,76 @@
+package dev.tidewater.engine.control;
+
+import dev.tidewater.api.Job;
+import dev.tidewater.engine.client.Client;
+import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.port.Lifetime;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Rare;
+import dev.tidewater.engine.protocol.Exchange;
+import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Response;
+import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.protocol.Topics;
+import java.util.List;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One controller process. It is a standby until it claims the control log, and again once it has been fenced. */
+public final class Controller {
+    private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
+
+    private final Ports ports;
+    private final Settings settings;
+    private final Topics topics;
+    private final Job<?, ?> job;
+    private final Exchange exchange;
+    private final Client client;
+
+    private Controller(Ports ports, Settings settings, String jobName, Job<?, ?> job, List<Address> controllers) {
+        this.ports = ports;
+        this.settings = settings;
+        this.topics = new Topics(jobName);
+        this.job = job;
+        this.exchange = new Exchange(ports.loop(), ports.network(), ports.random());
+        this.client = new Client(ports.loop(), exchange, ports.random(), settings, controllers);
+    }
+
+    public static Controller start(
+            Ports ports, Settings settings, String jobName, Job<?, ?> job, List<Address> controllers) {
+        Controller controller = new Controller(ports, settings, jobName, job, controllers);
+        controller.standBy();
+        return controller;
+    }
+
+    public Client client() {
+        return client;
+    }
+
+    private void standBy() {
+        exchange.handleWith(new Exchange.Handler() {
+            @Override
+            public void onRequest(Request request, Consumer<Response> reply) {
+                reply.accept(new Response.Declined("the controller at " + exchange.address() + " is not leading"));
+            }
+        });
+        Standby.start(ports, settings, new Partition(topics.control(), 0), this::lead);
+    }
+
+    private void lead(ControlState state, long generation) {
+        LOG.info("Leading job {} as generation {}", topics.job(), generation);
+        if (state.isCreated()) {
+            ports.witness().saw(Rare.CONTROLLER_TOOK_OVER);
+        }
+        Lifetime lifetime = new Lifetime(ports);
+        Decisions decisions =
+                new Decisions(lifetime.ports(), settings, new Partition(topics.control(), 0), state, generation, () -> {
+                    LOG.warn("Another controller has claimed the job; standing by");
+                    lifetime.end();
+                    standBy();
+                });
+        Council council = new Council(lifetime.ports(), settings, topics, job, exchange, state, decisions);
+        Creation.ensure(council, () -> Leader.start(council));
+    }
+}

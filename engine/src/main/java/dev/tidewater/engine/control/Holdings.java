@@ -1,0 +1,93 @@
+package dev.tidewater.engine.control;
+
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.placement.Holding;
+import dev.tidewater.engine.protocol.RangeStatus;
+import dev.tidewater.engine.run.Layer;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** The current ranges with their load and size: as reported, or else as last known or as inherited. */
+final class Holdings {
+    private final ControlState state;
+    private final Roster roster;
+    private final Map<Epoch, Holding> known = new HashMap<>();
+
+    Holdings(ControlState state, Roster roster) {
+        this.state = state;
+        this.roster = roster;
+    }
+
+    List<Holding> current() {
+        known.keySet()
+                .removeIf(epoch ->
+                        state.findTenure(epoch).filter(Tenure::isCurrent).isEmpty());
+        return state.tenures().stream()
+                .filter(Tenure::isCurrent)
+                .map(this::holdingOf)
+                .sorted(Comparator.comparing(Holding::range))
+                .toList();
+    }
+
+    /** Estimates a new epoch from those that it is about to succeed, and returns the bytes that change worker. */
+    long expect(ControlEvent.Move move) {
+        Slice slice = move.range().slice();
+        long[] load = new long[Holding.LOAD_BUCKETS];
+        long bytes = 0;
+        long movedBytes = 0;
+        for (Tenure tenure :
+                state.overlapping(move.range()).filter(Tenure::isCurrent).toList()) {
+            Holding earlier = holdingOf(tenure);
+            Slice from = earlier.range().slice();
+            long share =
+                    (long) ((double) earlier.bytes() * from.intersect(slice).width() / from.width());
+            bytes += share;
+            movedBytes += tenure.owner().equals(move.owner()) ? 0 : share;
+            for (int bucket = 0; bucket < earlier.load().size(); bucket++) {
+                int middle = from.from() + (int) ((2L * bucket + 1) * from.width() / (2 * Holding.LOAD_BUCKETS));
+                if (slice.contains(middle)) {
+                    load[Holding.bucketOf(slice, middle)] += earlier.load().get(bucket);
+                }
+            }
+        }
+        boolean measured = Arrays.stream(load).anyMatch(rate -> rate > 0);
+        known.put(
+                move.epoch(),
+                new Holding(
+                        move.range(),
+                        Optional.empty(),
+                        measured ? Arrays.stream(load).boxed().toList() : List.of(),
+                        bytes));
+        return movedBytes;
+    }
+
+    private Holding holdingOf(Tenure tenure) {
+        Optional<Term> owner = Optional.of(tenure.owner()).filter(roster::isAlive);
+        Optional<RangeStatus> reported =
+                roster.statusOf(tenure).filter(status -> status.load().size() == Holding.LOAD_BUCKETS);
+        if (reported.isPresent()) {
+            known.put(
+                    tenure.epoch(),
+                    new Holding(
+                            tenure.range(),
+                            owner,
+                            reported.get().load(),
+                            reported.get().bytes()));
+        }
+        Holding last = known.get(tenure.epoch());
+        if (last != null) {
+            return new Holding(tenure.range(), owner, last.load(), last.bytes());
+        }
+        long bytes = tenure.closing().stream()
+                .flatMap(closing -> closing.layers().stream())
+                .mapToLong(Layer::bytes)
+                .sum();
+        return new Holding(tenure.range(), owner, List.of(), bytes);
+    }
+}

@@ -1,0 +1,159 @@
+package dev.tidewater.engine.control;
+
+import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.port.Rare;
+import dev.tidewater.engine.protocol.Exchange;
+import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.Report;
+import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Response;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The leading controller: it takes in what workers say, and keeps deciding until the job is as it should be. */
+final class Leader implements Exchange.Handler {
+    private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
+
+    private final Council council;
+    private final ControlState state;
+    private final Decisions decisions;
+    private final Roster roster;
+    private final Admissions admissions;
+    private final Assignments assignments;
+    private final FailureDetector detector;
+    private final Plans plans;
+    private final Collector collector;
+    private final Overview overview;
+
+    private Leader(Council council) {
+        this.council = council;
+        this.state = council.state();
+        this.decisions = council.decisions();
+        this.roster = new Roster(council);
+        this.admissions = new Admissions(council);
+        this.assignments = new Assignments(council, roster);
+        this.detector = new FailureDetector(council, roster, admissions, this::fence);
+        this.plans = new Plans(council, roster, admissions);
+        this.collector = new Collector(council, roster);
+        this.overview = new Overview(council, roster, admissions);
+    }
+
+    static void start(Council council) {
+        Leader leader = new Leader(council);
+        council.decisions().beforeEach(leader.assignments::onEvent);
+        council.exchange().handleWith(leader);
+        leader.collector.start();
+        leader.overview.watchInput();
+        leader.tick();
+    }
+
+    @Override
+    public void onNotice(Message.Notice notice) {
+        switch (notice) {
+            case Message.Join join -> admissions.consider(join).ifPresent(assignments::resend);
+            case Message.Heartbeat heartbeat -> onHeartbeat(heartbeat);
+            case Message.Assignment _, Message.Unchanged _, Message.Evicted _, Message.Handover _ -> {}
+        }
+    }
+
+    @Override
+    public void onRequest(Request request, Consumer<Response> reply) {
+        switch (request) {
+            case Request.Locate(byte[] key) -> reply.accept(overview.locate(key));
+            case Request.Describe _ -> {
+                Response status = new Response.Status(overview.status());
+                decisions.whenDurable(() -> reply.accept(status));
+            }
+            case Request.Order order -> {
+                Response verdict = new Response.Decided(plans.carryOut(order));
+                decisions.whenDurable(() -> reply.accept(verdict));
+            }
+            case Request.OfSource _, Request.Read _ -> Exchange.Handler.super.onRequest(request, reply);
+        }
+    }
+
+    @Override
+    public void onDisconnect(Address peer) {
+        detector.onDisconnect(peer);
+    }
+
+    private void onHeartbeat(Message.Heartbeat heartbeat) {
+        Term term = heartbeat.term();
+        Optional<Member> member =
+                state.findMember(term).filter(it -> it.admission().nonce() == heartbeat.nonce());
+        if (member.isEmpty()) {
+            // A term that this leader has never heard of is either another job's or a later leader's.
+            decisions.whenConfirmed(
+                    () -> council.exchange().send(heartbeat.address(), new Message.Evicted(heartbeat.nonce())));
+        } else if (heartbeat.version() <= state.version() && roster.accept(member.get(), heartbeat)) {
+            Report report = heartbeat.report();
+            for (Checkpoint checkpoint : report.restatement().checkpoints()) {
+                if (state.findTenure(checkpoint.epoch())
+                        .filter(tenure -> !tenure.standsAlone())
+                        .isPresent()) {
+                    decisions.decide(new ControlEvent.Adopted(checkpoint.epoch()));
+                }
+            }
+            report.released().forEach(this::close);
+            assignments.acknowledge(member.get(), heartbeat.version());
+        }
+    }
+
+    private void fence(Member member, String why) {
+        LOG.info("Fencing {} ({}): {}", member.id(), member.term(), why);
+        TermCloser.close(council, member.admission(), roster.giveUpOn(member), (closings, fenceOffset) -> {
+            closings.forEach(this::close);
+            decisions.decide(new ControlEvent.TermEnded(member.term(), fenceOffset));
+            roster.forget(member.term());
+            LOG.info("Term {} of {} has ended", member.term(), member.id());
+            reconcile();
+        });
+    }
+
+    private void close(Checkpoint closing) {
+        if (state.findTenure(closing.epoch())
+                .filter(tenure -> !tenure.isClosed())
+                .isPresent()) {
+            decisions.decide(new ControlEvent.Closed(closing));
+        }
+    }
+
+    private void tick() {
+        detector.tick();
+        reconcile();
+        council.ports().loop().schedule(council.settings().tickInterval(), this::tick);
+    }
+
+    private void reconcile() {
+        for (Tenure tenure : List.copyOf(state.tenures())) {
+            if (!tenure.isClosed() && state.hasEnded(tenure.owner())) {
+                closeNeverBegun(tenure);
+            } else if (tenure.isClosed() && !state.isBuiltOn(tenure) && !isUsefulSource(tenure)) {
+                decisions.decide(new ControlEvent.Retired(tenure.epoch()));
+            }
+        }
+        plans.keepStaffed();
+    }
+
+    /** Its term's journal never mentioned it, so it ends where it would have begun. */
+    private void closeNeverBegun(Tenure tenure) {
+        List<Checkpoint> closings = tenure.predecessors().stream()
+                .flatMap(epoch -> state.tenure(epoch).closing().stream())
+                .toList();
+        if (closings.size() == tenure.predecessors().size()) {
+            council.ports().witness().saw(Rare.EPOCH_NEVER_BEGUN);
+            close(Checkpoint.inherit(tenure.epoch(), tenure.range(), closings));
+        }
+    }
+
+    private boolean isUsefulSource(Tenure closed) {
+        return !state.hasEnded(closed.owner())
+                && state.overlapping(closed.range())
+                        .anyMatch(tenure -> tenure.isCurrent() && !roster.hasLanded(tenure));
+    }
+}

@@ -1,0 +1,135 @@
+package dev.tidewater.engine.control;
+
+import dev.tidewater.api.Partitioner;
+import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Counters;
+import dev.tidewater.engine.protocol.Grant;
+import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.engine.protocol.JobStatus.Role;
+import dev.tidewater.engine.protocol.Layout;
+import dev.tidewater.engine.protocol.RangeStatus;
+import dev.tidewater.engine.protocol.Report;
+import dev.tidewater.engine.protocol.Response;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** What the leader tells operators and readers. */
+final class Overview {
+    private final Council council;
+    private final ControlState state;
+    private final Roster roster;
+    private final Admissions admissions;
+    private int inputPartitions;
+
+    Overview(Council council, Roster roster, Admissions admissions) {
+        this.council = council;
+        this.state = council.state();
+        this.roster = roster;
+        this.admissions = admissions;
+        this.inputPartitions = state.layout().inputPartitions();
+    }
+
+    /** Records in partitions that were added later are never read, and no worker would notice. */
+    void watchInput() {
+        council.ports().log().countPartitions(council.job().inputTopic(), result -> {
+            if (result instanceof Result.Ok<Integer>(Integer count)) {
+                inputPartitions = count;
+            }
+            council.ports().loop().schedule(council.settings().collectionInterval(), this::watchInput);
+        });
+    }
+
+    Response locate(byte[] key) {
+        int partitions = state.layout().inputPartitions();
+        Partitioner partitioner = council.job().partitioner();
+        List<Grant.Source> owners = state.overlapping(
+                        Range.whole(Keys.partition(partitioner, key, 0, key.length, partitions)))
+                .filter(tenure -> tenure.isCurrent() && roster.isAlive(tenure.owner()))
+                .map(tenure -> new Grant.Source(
+                        tenure.epoch(),
+                        tenure.range(),
+                        state.member(tenure.owner()).address()))
+                .toList();
+        return new Response.Owners(partitioner, partitions, owners);
+    }
+
+    JobStatus status() {
+        List<JobStatus.Worker> workers =
+                state.members().stream().map(this::workerOf).toList();
+        List<Tenure> current =
+                state.tenures().stream().filter(Tenure::isCurrent).toList();
+        boolean running = current.stream().allMatch(tenure -> tenure.adopted() && roster.isResponsive(tenure.owner()));
+        int moving = (int)
+                current.stream().filter(tenure -> !roster.hasLanded(tenure)).count();
+        long bytesLeft = workers.stream()
+                .flatMap(worker -> worker.ranges().stream())
+                .mapToLong(RangeStatus::bytesLeft)
+                .sum();
+        long active = count(workers, Role.ACTIVE);
+        ControlEvent.Plan plan = state.plan();
+        boolean finished = running
+                && moving == 0
+                && current.size() == state.tenures().size()
+                && count(workers, Role.LEAVING) + count(workers, Role.FAILED) == 0
+                && (active >= plan.wantedWorkers() || count(workers, Role.SPARE) == 0);
+        return new JobStatus(
+                council.topics().job(),
+                council.exchange().address(),
+                state.layout().inputPartitions(),
+                plan.wantedWorkers(),
+                running,
+                new JobStatus.Plan(plan.number(), plan.reason(), plan.startedMillis(), finished, moving, bytesLeft),
+                workers,
+                problems(workers, active));
+    }
+
+    private JobStatus.Worker workerOf(Member member) {
+        List<RangeStatus> ranges = state.tenuresOf(member.term())
+                .filter(Tenure::isCurrent)
+                .map(tenure ->
+                        roster.statusOf(tenure).orElseGet(() -> RangeStatus.waiting(tenure.range(), tenure.epoch())))
+                .sorted(Comparator.comparing(RangeStatus::range))
+                .toList();
+        return new JobStatus.Worker(
+                member.admission().info(),
+                member.term(),
+                roster.isAlive(member.term()) ? member.role() : Role.FAILED,
+                ranges,
+                roster.reportOf(member.term()).map(Report::counters).orElse(Counters.ZERO));
+    }
+
+    private List<String> problems(List<JobStatus.Worker> workers, long active) {
+        List<String> problems = new ArrayList<>();
+        int partitions = state.layout().inputPartitions();
+        if (inputPartitions > partitions) {
+            problems.add(Layout.repartitioned(council.job().inputTopic(), partitions, inputPartitions));
+        }
+        if (active < state.plan().wantedWorkers()) {
+            problems.add(
+                    state.plan().wantedWorkers() + " workers are wanted and " + active + " are at work; start more");
+        }
+        council.decisions().problem().ifPresent(problems::add);
+        admissions
+                .waitingIds()
+                .forEach(id -> problems.add("a worker called " + id + " cannot join while another has that id"));
+        for (JobStatus.Worker worker : workers) {
+            String id = worker.info().id();
+            if (roster.isAlive(worker.term()) && roster.of(worker.term()).deadlineNanos <= council.nanos()) {
+                problems.add(id + " has gone silent");
+            }
+            roster.reportOf(worker.term())
+                    .ifPresent(report -> report.problems().forEach(problem -> problems.add(id + " " + problem)));
+            worker.ranges()
+                    .forEach(range -> range.problem()
+                            .ifPresent(problem -> problems.add(range.range() + " on " + id + ": " + problem)));
+        }
+        return problems;
+    }
+
+    private static long count(List<JobStatus.Worker> workers, Role role) {
+        return workers.stream().filter(worker -> worker.role() == role).count();
+    }
+}

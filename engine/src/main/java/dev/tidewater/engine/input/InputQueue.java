@@ -1,0 +1,157 @@
+package dev.tidewater.engine.input;
+
+import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.port.Records;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The records that one range has read and not yet processed, without other ranges' keys. */
+public final class InputQueue {
+    /** Is shown a record that is not yet at the head. Returns whether to go on. */
+    public interface Lookout {
+        boolean see(InputBatch batch, int index);
+    }
+
+    /** The range's records in one batch. */
+    private static final class Share {
+        final InputBatch batch;
+        final int[] indices;
+        final int count;
+        int taken;
+        int seen;
+
+        Share(InputBatch batch, int[] indices, int count) {
+            this.batch = batch;
+            this.indices = indices;
+            this.count = count;
+        }
+    }
+
+    private final Range range;
+    private final Deque<Share> shares = new ArrayDeque<>();
+    private @Nullable Checkpoint start;
+    private long readOffset;
+    private long endOffset;
+    private long queuedBytes;
+
+    String problem = "";
+    long retryAtNanos = Long.MIN_VALUE;
+
+    /** Reading begins at a guess, or not at all if that is negative, until {@link #start} gives the true offset. */
+    InputQueue(Range range, long offsetHint) {
+        this.range = range;
+        this.readOffset = offsetHint;
+    }
+
+    public void start(Checkpoint checkpoint) {
+        List<InputBatch> readEarly = shares.stream().map(share -> share.batch).toList();
+        clear();
+        start = checkpoint;
+        readOffset = checkpoint.offset();
+        problem = "";
+        retryAtNanos = Long.MIN_VALUE;
+        readEarly.forEach(this::offer);
+    }
+
+    public boolean isEmpty() {
+        return shares.isEmpty();
+    }
+
+    public InputBatch headBatch() {
+        return shares.getFirst().batch;
+    }
+
+    public int headIndex() {
+        Share head = shares.getFirst();
+        return head.indices[head.taken];
+    }
+
+    public void removeHead() {
+        Share head = shares.getFirst();
+        if (++head.taken == head.count) {
+            queuedBytes -= shares.removeFirst().batch.bytes();
+        }
+    }
+
+    /** Every record of the range before this offset has been removed. */
+    public long position() {
+        return isEmpty() ? readOffset : headBatch().records().offsets()[headIndex()];
+    }
+
+    public long lag() {
+        return Math.max(0, endOffset - position());
+    }
+
+    public Optional<String> problem() {
+        return problem.isEmpty() ? Optional.empty() : Optional.of(problem);
+    }
+
+    /** Shows each record once, in order, as far as a given distance from the head. */
+    public void lookAhead(int distance, Lookout lookout) {
+        int before = 0;
+        for (Share share : shares) {
+            share.seen = Math.max(share.seen, share.taken);
+            while (share.seen < share.count) {
+                if (before + share.seen - share.taken >= distance
+                        || !lookout.see(share.batch, share.indices[share.seen++])) {
+                    return;
+                }
+            }
+            before += share.count - share.taken;
+        }
+    }
+
+    int partition() {
+        return range.partition();
+    }
+
+    long readOffset() {
+        return readOffset;
+    }
+
+    long queuedBytes() {
+        return queuedBytes;
+    }
+
+    boolean isBehind() {
+        return readOffset < endOffset;
+    }
+
+    void clear() {
+        shares.clear();
+        queuedBytes = 0;
+    }
+
+    /** Takes from a batch what follows on from the records that it has, if anything does. */
+    void offer(InputBatch batch) {
+        Records records = batch.records();
+        endOffset = Math.max(endOffset, records.endOffset());
+        if (readOffset < batch.fromOffset() || readOffset > records.nextOffset()) {
+            return;
+        }
+        problem = "";
+        if (readOffset == records.nextOffset()) {
+            return;
+        }
+        int[] indices = new int[records.count()];
+        int count = 0;
+        for (int i = 0; i < indices.length; i++) {
+            int hash = batch.hashes()[i];
+            long offset = records.offsets()[i];
+            if (range.slice().contains(hash)
+                    && offset >= readOffset
+                    && (start == null || offset >= start.offsetOf(hash))) {
+                indices[count++] = i;
+            }
+        }
+        readOffset = records.nextOffset();
+        if (count > 0 || start == null) {
+            shares.add(new Share(batch, indices, count));
+            queuedBytes += batch.bytes();
+        }
+    }
+}

@@ -1,0 +1,140 @@
+package dev.tidewater.engine.input;
+
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Rare;
+import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Settings;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Fills one term's input queues. Each answer is offered to every range of its partition, and a range that is just ahead
+ * of a read in flight waits for that read, so ranges that are near each other fall into step. One that is far behind,
+ * or full, reads on its own and holds nobody up.
+ */
+public final class Inputs {
+    private static final long NEAR_OFFSETS = 4096;
+
+    private final Ports ports;
+    private final String topic;
+    private final Runnable onInput;
+    private final int queueBytes;
+    private final long intervalNanos;
+    private final long retryNanos;
+    private final Map<Integer, List<InputQueue>> queues = new TreeMap<>();
+    private final Map<Integer, List<Long>> readsInFlight = new HashMap<>();
+    private final PartitionCheck partitionCheck;
+    private long serial;
+    private long lastRoundNanos;
+    private boolean roundScheduled;
+
+    public Inputs(Ports ports, Settings settings, String topic, int partitions, Runnable onInput) {
+        this.ports = ports;
+        this.topic = topic;
+        this.onInput = onInput;
+        this.queueBytes = settings.commitBytes();
+        this.intervalNanos = settings.commitInterval().toNanos() / 3;
+        this.retryNanos = settings.heartbeatInterval().toNanos();
+        this.partitionCheck = new PartitionCheck(ports, topic, partitions, () -> serial, onInput);
+        this.lastRoundNanos = ports.loop().nanos();
+    }
+
+    public InputQueue open(Range range, long offsetHint) {
+        InputQueue queue = new InputQueue(range, offsetHint);
+        queues.computeIfAbsent(range.partition(), partition -> new ArrayList<>())
+                .add(queue);
+        return queue;
+    }
+
+    public void close(InputQueue queue) {
+        queues.computeIfPresent(
+                queue.partition(), (partition, open) -> open.remove(queue) && open.isEmpty() ? null : open);
+        queue.clear();
+    }
+
+    public PartitionCheck partitionCheck() {
+        return partitionCheck;
+    }
+
+    /** Reads for the queues that have room. Those at the end of the log read in rounds, which makes for fewer, fuller reads. */
+    public void refill() {
+        long now = ports.loop().nanos();
+        boolean roundIsDue = now - lastRoundNanos >= intervalNanos;
+        for (List<InputQueue> open : queues.values()) {
+            open.sort(Comparator.comparingLong(InputQueue::readOffset));
+            for (InputQueue queue : open) {
+                if (!wantsRead(queue, now)) {
+                    continue;
+                }
+                if (roundIsDue || queue.isBehind()) {
+                    lastRoundNanos = roundIsDue ? now : lastRoundNanos;
+                    read(queue.partition(), queue.readOffset());
+                } else if (!roundScheduled) {
+                    roundScheduled = true;
+                    ports.loop().schedule(lastRoundNanos + intervalNanos - now, () -> {
+                        roundScheduled = false;
+                        refill();
+                    });
+                }
+            }
+        }
+    }
+
+    private boolean wantsRead(InputQueue queue, long now) {
+        if (queue.readOffset() < 0 || queue.queuedBytes() >= queueBytes || now < queue.retryAtNanos) {
+            return false;
+        }
+        for (long offset : readsInFlight.getOrDefault(queue.partition(), List.of())) {
+            if (offset <= queue.readOffset() && queue.readOffset() - offset < NEAR_OFFSETS) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void read(int partition, long offset) {
+        List<Long> inFlight = readsInFlight.computeIfAbsent(partition, it -> new ArrayList<>());
+        if (!inFlight.isEmpty()) {
+            ports.witness().saw(Rare.INPUT_READ_AT_TWO_OFFSETS);
+        }
+        inFlight.add(offset);
+        ports.log().read(new Partition(topic, partition), offset, Math.max(1, queueBytes / 2), result -> {
+            inFlight.remove(Long.valueOf(offset));
+            List<InputQueue> open = queues.getOrDefault(partition, List.of());
+            switch (result) {
+                case Result.Ok<Records>(Records records) -> {
+                    InputBatch batch = InputBatch.of(++serial, offset, records);
+                    for (InputQueue queue : open) {
+                        if (queue.queuedBytes() < 2L * queueBytes) {
+                            queue.offer(batch);
+                        }
+                    }
+                }
+                case Result.Failed<Records> failed ->
+                    open.stream()
+                            .filter(queue -> queue.readOffset() == offset)
+                            .forEach(queue -> onFailure(queue, failed));
+            }
+            onInput.run();
+        });
+    }
+
+    private void onFailure(InputQueue queue, Result.Failed<Records> failed) {
+        Partition partition = new Partition(topic, queue.partition());
+        boolean passing = failed.fault() == Result.Fault.UNAVAILABLE;
+        long pauseNanos = passing ? retryNanos / 8 : retryNanos;
+        queue.problem = failed.fault() == Result.Fault.TRIMMED
+                ? "input was deleted before it was read: " + partition + " no longer has offset " + queue.readOffset()
+                        + ". Nothing is skipped; restore the topic, or start a new job"
+                : "cannot read " + partition + " at offset " + queue.readOffset() + ": " + failed.detail();
+        queue.retryAtNanos = ports.loop().nanos() + pauseNanos;
+        ports.loop().schedule(pauseNanos, this::refill);
+    }
+}

@@ -1,0 +1,125 @@
+package dev.tidewater.engine.lineage;
+
+import dev.tidewater.engine.port.Disk;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.zip.CRC32C;
+
+/**
+ * A disk that remembers checksums of what is written to new runs. Between writing and uploading, the disk has the only
+ * copy of a run; a bit that flipped there would otherwise become the durable twin. Thread-safe.
+ */
+final class DraftDisk implements Disk {
+    private record Piece(long position, int length, long checksum) {}
+
+    private final Disk disk;
+    private final Map<String, Checked> drafts = Collections.synchronizedMap(new HashMap<>());
+
+    DraftDisk(Disk disk) {
+        this.disk = disk;
+    }
+
+    Checked track(String name) {
+        Checked file = new Checked();
+        drafts.put(name, file);
+        return file;
+    }
+
+    void untrack(String name) {
+        drafts.remove(name);
+    }
+
+    @Override
+    public byte[] read(String name, long position, int length) throws IOException {
+        return disk.read(name, position, length);
+    }
+
+    @Override
+    public void write(String name, long position, byte[] bytes, int length) throws IOException {
+        Checked file = drafts.get(name);
+        if (file != null) {
+            file.remember(new Piece(position, length, checksum(bytes, length)));
+        }
+        disk.write(name, position, bytes, length);
+    }
+
+    @Override
+    public void delete(String name) throws IOException {
+        disk.delete(name);
+    }
+
+    @Override
+    public List<String> list() throws IOException {
+        return disk.list();
+    }
+
+    private static long checksum(byte[] bytes, int length) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes, 0, length);
+        return crc.getValue();
+    }
+
+    /** One new run, which reads back only what was written. */
+    final class Checked implements Disk {
+        private final TreeMap<Long, Piece> pieces = new TreeMap<>();
+        private volatile boolean damaged;
+
+        boolean isDamaged() {
+            return damaged;
+        }
+
+        @Override
+        public byte[] read(String name, long position, int length) throws IOException {
+            byte[] bytes = new byte[length];
+            for (int done = 0; done < length; ) {
+                Piece piece = pieceAt(position + done);
+                int skipped = (int) (position + done - piece.position());
+                int taken = Math.min(length - done, piece.length() - skipped);
+                System.arraycopy(verified(name, piece), skipped, bytes, done, taken);
+                done += taken;
+            }
+            return bytes;
+        }
+
+        @Override
+        public void write(String name, long position, byte[] bytes, int length) throws IOException {
+            throw new IOException("an upload only reads");
+        }
+
+        @Override
+        public void delete(String name) throws IOException {
+            throw new IOException("an upload only reads");
+        }
+
+        @Override
+        public List<String> list() throws IOException {
+            return disk.list();
+        }
+
+        private byte[] verified(String name, Piece piece) throws IOException {
+            try {
+                byte[] bytes = disk.read(name, piece.position(), piece.length());
+                if (checksum(bytes, bytes.length) != piece.checksum()) {
+                    throw new IOException("the local file " + name + " changed after it was written; check the disk");
+                }
+                return bytes;
+            } catch (IOException e) {
+                damaged = true;
+                throw e;
+            }
+        }
+
+        private synchronized void remember(Piece piece) {
+            pieces.put(piece.position(), piece);
+        }
+
+        private synchronized Piece pieceAt(long position) {
+            return Objects.requireNonNull(pieces.floorEntry(position)).getValue();
+        }
+    }
+}

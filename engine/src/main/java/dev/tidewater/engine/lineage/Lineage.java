@@ -1,0 +1,157 @@
+package dev.tidewater.engine.lineage;
+
+import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.checkpoint.Span;
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.protocol.Admission;
+import dev.tidewater.engine.run.Layer;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where one epoch's committed state is. From the top: its own recent commits, the spans that it inherited, and runs.
+ *
+ * <p>Recent commits are kept as the very sections that went into the journal. A snapshot folds them into a run away
+ * from the loop, and a new owner is sent them as they are, so neither has to walk the cache. Inherited spans become a
+ * run before any snapshot is taken, so spans never lie beneath runs.
+ */
+public final class Lineage {
+    /**
+     * One commit's changes to this epoch.
+     *
+     * @param journalBytes how much the term had journaled before that commit
+     */
+    public record Change(long commit, long seekOffset, long journalBytes, long nanos, byte[] groups) {}
+
+    private final Epoch epoch;
+    private final Slice slice;
+    private final Admission admission;
+    private final RunShelf shelf;
+    private final Deque<Change> recent = new ArrayDeque<>();
+    private long recentBytes;
+    private List<Span> inherited;
+    private List<Layer> layers = List.of();
+
+    /** The inherited spans as a local run that the store does not have yet; null until they have been folded. */
+    private @Nullable List<Layer> folded;
+
+    private List<Layer> readable = List.of();
+
+    public Lineage(Checkpoint start, Admission admission, RunShelf shelf) {
+        this.epoch = start.epoch();
+        this.slice = start.range().slice();
+        this.admission = admission;
+        this.shelf = shelf;
+        this.inherited = start.spans();
+        update(inherited.isEmpty() ? List.of() : null, start.layers());
+    }
+
+    public Slice slice() {
+        return slice;
+    }
+
+    /** The runs that are in the store, newest first. */
+    public List<Layer> layers() {
+        return layers;
+    }
+
+    public List<Span> spans() {
+        if (recent.isEmpty()) {
+            return inherited;
+        }
+        Change first = recent.getFirst();
+        Span own = new Span(
+                admission.term(),
+                epoch,
+                slice,
+                admission.journal(),
+                first.seekOffset(),
+                first.commit(),
+                recent.getLast().commit());
+        return Stream.concat(inherited.stream(), Stream.of(own)).toList();
+    }
+
+    /** Whether {@link #readableLayers} hold everything but this epoch's recent commits. */
+    public boolean isReadable() {
+        return folded != null;
+    }
+
+    public List<Layer> readableLayers() {
+        return readable;
+    }
+
+    public boolean isLocal() {
+        return isReadable() && readable.stream().allMatch(shelf.files()::isLocal);
+    }
+
+    public long bytes() {
+        return recentBytes + readable.stream().mapToLong(Layer::bytes).sum();
+    }
+
+    public void add(Change change) {
+        recent.add(change);
+        recentBytes += change.groups().length;
+    }
+
+    /** Oldest first. */
+    public Collection<Change> recent() {
+        return Collections.unmodifiableCollection(recent);
+    }
+
+    public long recentBytes() {
+        return recentBytes;
+    }
+
+    public void close() {
+        update(null, List.of());
+    }
+
+    @Nullable
+    Change oldestChange() {
+        return recent.peekFirst();
+    }
+
+    boolean hasInheritedSpans() {
+        return !inherited.isEmpty();
+    }
+
+    void inheritanceFolded(List<Layer> run) {
+        update(run, layers);
+    }
+
+    void inheritanceSaved(List<Layer> run) {
+        inherited = List.of();
+        update(List.of(), join(run, layers));
+    }
+
+    void snapshotSaved(List<Layer> run, long throughCommit) {
+        while (!recent.isEmpty() && recent.getFirst().commit() <= throughCommit) {
+            recentBytes -= recent.removeFirst().groups().length;
+        }
+        update(folded, join(run, layers));
+    }
+
+    void mergeSaved(List<Layer> inputs, List<Layer> run) {
+        int at = Collections.indexOfSubList(layers, inputs);
+        update(folded, join(join(layers.subList(0, at), run), layers.subList(at + inputs.size(), layers.size())));
+    }
+
+    private void update(@Nullable List<Layer> newFolded, List<Layer> newLayers) {
+        List<Layer> before = readable;
+        folded = newFolded;
+        layers = newLayers;
+        readable = newFolded == null ? newLayers : join(newFolded, newLayers);
+        readable.forEach(layer -> shelf.hold(layer.run().name()));
+        before.forEach(layer -> shelf.release(layer.run().name()));
+    }
+
+    private static List<Layer> join(List<Layer> newer, List<Layer> older) {
+        return Stream.concat(newer.stream(), older.stream()).toList();
+    }
+}

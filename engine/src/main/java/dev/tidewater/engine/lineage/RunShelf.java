@@ -1,0 +1,90 @@
+package dev.tidewater.engine.lineage;
+
+import dev.tidewater.engine.checkpoint.RunName;
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.Backoff;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.run.RunFiles;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+
+/** The runs on one term's disk. It names new ones, and deletes each file when nothing holds it any more. */
+public final class RunShelf {
+    private static final long INDEX_CACHE_SHARE = 4;
+
+    private final Ports ports;
+    private final String instance;
+    private final Term term;
+    private final DraftDisk disk;
+    private final RunFiles files;
+    private final Map<String, Integer> holds = new HashMap<>();
+    private final Set<String> deleting = new HashSet<>();
+    private final TreeSet<Long> unsettled = new TreeSet<>();
+    private long nextNumber;
+
+    public RunShelf(Ports ports, Settings settings, String instance, Term term) {
+        this.ports = ports;
+        this.instance = instance;
+        this.term = term;
+        this.disk = new DraftDisk(ports.disk());
+        this.files =
+                new RunFiles(disk, ports.store(), settings.blockBytes(), settings.cacheBytes() / INDEX_CACHE_SHARE);
+    }
+
+    public RunFiles files() {
+        return files;
+    }
+
+    /** No run with a lower number will be added to a lineage from now on. */
+    public long settledBelow() {
+        return unsettled.isEmpty() ? nextNumber : unsettled.first();
+    }
+
+    public void hold(String name) {
+        holds.merge(name, 1, Integer::sum);
+    }
+
+    public void release(String name) {
+        if (holds.merge(name, -1, Integer::sum) == 0) {
+            holds.remove(name);
+            files.forget(name);
+            if (deleting.add(name)) {
+                new Backoff(ports.loop())
+                        .<Result.Done>persist(
+                                then -> ports.tasks()
+                                        .submit(
+                                                Tasks.Kind.UPKEEP,
+                                                () -> {
+                                                    disk.delete(name);
+                                                    return Result.Done.DONE;
+                                                },
+                                                then),
+                                done -> deleting.remove(name));
+            }
+        }
+    }
+
+    /** A new copy of a file must wait until the old one is gone. */
+    public boolean isBeingDeleted(String name) {
+        return deleting.contains(name);
+    }
+
+    RunDraft draft(Tasks.Kind kind, Backoff backoff, BooleanSupplier wanted) {
+        long number = nextNumber++;
+        String name = new RunName(instance, term, number).toString();
+        unsettled.add(number);
+        hold(name);
+        return new RunDraft(ports, kind, name, disk.track(name), backoff, wanted, () -> {
+            disk.untrack(name);
+            unsettled.remove(number);
+            release(name);
+        });
+    }
+}

@@ -1,0 +1,179 @@
+package dev.tidewater.engine.lineage;
+
+import dev.tidewater.engine.cell.Groups;
+import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.port.Backoff;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Rare;
+import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.protocol.Tally;
+import dev.tidewater.engine.run.Layer;
+import dev.tidewater.engine.run.MergePolicy;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Keeps one lineage short: folds what it inherited, takes its snapshots and merges its runs. */
+public final class Upkeep {
+    /** Processing waits for a merge when a range has this many runs. */
+    private static final int MOST_LAYERS = 48;
+
+    /** Hears that the lineage has changed, so that the next commit can say so. */
+    public interface Listener {
+        void onSnapshot(long throughCommit);
+
+        void onLineageChanged();
+    }
+
+    /** The changes of an inherited span, oldest first. */
+    public record Inherited(Slice slice, List<byte[]> sections) {}
+
+    private final Ports ports;
+    private final Settings settings;
+    private final Lineage lineage;
+    private final RunShelf shelf;
+    private final Tally tally;
+    private final Listener listener;
+    private final Backoff snapshotBackoff;
+    private final Backoff mergeBackoff;
+    private boolean snapshotting;
+    private boolean merging;
+    private boolean closed;
+
+    /** Set when the lineage may no longer change. A merge reads it from its own thread. */
+    private volatile boolean frozen;
+
+    public Upkeep(Ports ports, Settings settings, Lineage lineage, RunShelf shelf, Tally tally, Listener listener) {
+        this.ports = ports;
+        this.settings = settings;
+        this.lineage = lineage;
+        this.shelf = shelf;
+        this.tally = tally;
+        this.listener = listener;
+        this.snapshotBackoff = new Backoff(ports.loop());
+        this.mergeBackoff = new Backoff(ports.loop());
+    }
+
+    /** Makes the inherited spans readable, and then replaces them in the lineage. A frozen epoch does only the first. */
+    public void foldInheritance(List<Inherited> spans, Runnable onReadable) {
+        if (closed) {
+            return;
+        }
+        shelf.draft(Tasks.Kind.UPKEEP, snapshotBackoff, () -> !frozen)
+                .onWritten(run -> {
+                    if (!closed) {
+                        lineage.inheritanceFolded(run);
+                        onReadable.run();
+                    }
+                })
+                .onSaved(run -> {
+                    lineage.inheritanceSaved(run);
+                    listener.onLineageChanged();
+                })
+                .onFailed(() -> foldInheritance(spans, onReadable))
+                .write(name -> shelf.files()
+                        .fold(
+                                name,
+                                lineage.slice(),
+                                spans.stream().flatMap(Upkeep::withinSlice).toList()));
+    }
+
+    /** When the oldest change that a snapshot could take was made. */
+    public long oldestChangeNanos() {
+        Lineage.Change oldest = lineage.oldestChange();
+        return oldest == null ? Long.MAX_VALUE : oldest.nanos();
+    }
+
+    public boolean isSnapshotting() {
+        return snapshotting && !frozen;
+    }
+
+    /** Starts a snapshot of the commits that count, if one is due or memory is short. Returns whether it did. */
+    public boolean snapshotIfDue(long countedCommit, boolean memoryIsShort) {
+        Lineage.Change oldest = lineage.oldestChange();
+        if (snapshotting
+                || frozen
+                || lineage.hasInheritedSpans()
+                || oldest == null
+                || oldest.commit() > countedCommit) {
+            return false;
+        }
+        if (!memoryIsShort && tally.journalBytes - oldest.journalBytes() < settings.snapshotJournalBytes()) {
+            if (ports.loop().nanos() - oldest.nanos() < settings.snapshotAge().toNanos()) {
+                return false;
+            }
+            ports.witness().saw(Rare.IDLE_RANGE_SNAPSHOT);
+        }
+        snapshot(countedCommit);
+        return true;
+    }
+
+    public void mergeIfDue() {
+        if (!merging && !frozen) {
+            MergePolicy.choose(lineage.layers(), shelf.files()::isLocal).ifPresent(this::merge);
+        }
+    }
+
+    public boolean isFarBehind() {
+        return merging && lineage.layers().size() >= MOST_LAYERS;
+    }
+
+    public Optional<String> problem() {
+        return snapshotBackoff
+                .problem()
+                .map(why -> "cannot take a snapshot: " + why)
+                .or(() -> mergeBackoff.problem().map(why -> "cannot merge runs: " + why));
+    }
+
+    /** The lineage stays as it is from now on, because it is about to be handed over. */
+    public void freeze() {
+        frozen = true;
+    }
+
+    public void close() {
+        frozen = true;
+        closed = true;
+    }
+
+    private void snapshot(long throughCommit) {
+        List<byte[]> sections = lineage.recent().stream()
+                .filter(change -> change.commit() <= throughCommit)
+                .map(Lineage.Change::groups)
+                .toList();
+        snapshotting = true;
+        shelf.draft(Tasks.Kind.UPKEEP, snapshotBackoff, () -> !frozen)
+                .onSaved(run -> {
+                    snapshotting = false;
+                    tally.snapshots++;
+                    lineage.snapshotSaved(run, throughCommit);
+                    if (!lineage.isLocal()) {
+                        ports.witness().saw(Rare.SNAPSHOT_OVER_REMOTE_RUNS);
+                    }
+                    listener.onSnapshot(throughCommit);
+                    listener.onLineageChanged();
+                })
+                .onFailed(() -> snapshotting = false)
+                .write(name -> shelf.files().fold(name, lineage.slice(), sections));
+    }
+
+    private void merge(MergePolicy.Choice choice) {
+        List<Layer> inputs = lineage.layers().subList(choice.from(), choice.until());
+        boolean nothingBeneath = choice.until() == lineage.layers().size();
+        merging = true;
+        shelf.draft(Tasks.Kind.MERGE, mergeBackoff, () -> !frozen)
+                .onSaved(run -> {
+                    merging = false;
+                    tally.merges++;
+                    lineage.mergeSaved(inputs, run);
+                    listener.onLineageChanged();
+                })
+                .onFailed(() -> merging = false)
+                .write(name -> shelf.files().merge(name, inputs, nothingBeneath, () -> frozen));
+    }
+
+    /** A joined range may have newer runs for the rest of a span's keys, so each span keeps strictly to its own slice. */
+    private static Stream<byte[]> withinSlice(Inherited span) {
+        return span.sections().stream().map(section -> Groups.within(span.slice(), section));
+    }
+}

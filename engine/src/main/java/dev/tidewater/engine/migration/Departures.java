@@ -1,0 +1,133 @@
+package dev.tidewater.engine.migration;
+
+import dev.tidewater.engine.cell.Groups;
+import dev.tidewater.engine.cell.KeyPages;
+import dev.tidewater.engine.cell.PageQuery;
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.lineage.Lineage;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Response;
+import dev.tidewater.engine.state.CachedKey;
+import dev.tidewater.engine.state.RangeCache;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** The old owner's side of a move. It keeps no record of what has been sent: the new owner knows what has arrived. */
+public final class Departures {
+    /** With the page that was asked for goes this much else of its key: all of a small one. */
+    private static final int EXTRA_BYTES_PER_KEY = 1024;
+
+    private static final int LARGEST_PIECE_BYTES = 16 << 20;
+
+    private final Facilities facilities;
+    private final Function<Epoch, Optional<RangeState>> closedEpochs;
+
+    /** @param closedEpochs finds an epoch only once its release counts, so that nothing uncommitted leaves */
+    public Departures(Facilities facilities, Function<Epoch, Optional<RangeState>> closedEpochs) {
+        this.facilities = facilities;
+        this.closedEpochs = closedEpochs;
+    }
+
+    public void serve(Request.OfSource request, Consumer<Response> reply) {
+        Pacer pacer = facilities.pacer();
+        switch (request) {
+            case Request.Fetch fetch ->
+                with(fetch.epoch(), reply, state -> fetch(state.cache(), fetch.queries(), reply));
+            case Request.ReadSpan read ->
+                pacer.whenAllowed(
+                        Pacer.SPANS,
+                        () -> with(read.span().epoch(), reply, state -> reply.accept(sections(state, read))));
+            case Request.ReadWorkingSet read ->
+                pacer.whenAllowed(
+                        Pacer.WORKING_SET,
+                        () -> with(read.epoch(), reply, state -> reply.accept(workingSet(state, read))));
+            case Request.ReadRun read
+            when !canGive(read) ->
+                reply.accept(
+                        new Response.Declined("no copy of " + read.layer().run().name()));
+            case Request.ReadRun read -> pacer.whenAllowed(Pacer.RUNS, read.length(), () -> readRun(read, reply));
+        }
+    }
+
+    private void with(Epoch epoch, Consumer<Response> reply, Consumer<RangeState> action) {
+        closedEpochs
+                .apply(epoch)
+                .ifPresentOrElse(action, () -> reply.accept(new Response.Declined("no frozen copy of " + epoch)));
+    }
+
+    private static void fetch(RangeCache cache, List<PageQuery> queries, Consumer<Response> reply) {
+        TreeMap<Integer, KeyPages> answers = new TreeMap<>();
+        for (int i = 0; i < queries.size(); i++) {
+            int index = i;
+            answer(cache, queries.get(i), pages -> {
+                answers.put(index, pages);
+                if (answers.size() == queries.size()) {
+                    reply.accept(new Response.Pages(List.copyOf(answers.values())));
+                }
+            });
+        }
+    }
+
+    private static void answer(RangeCache cache, PageQuery query, Consumer<KeyPages> then) {
+        CachedKey key = cache.key(query.key());
+        if (cache.knows(key, query)) {
+            then.accept(cache.answer(key, query, EXTRA_BYTES_PER_KEY));
+        } else {
+            cache.load(key, query, () -> answer(cache, query, then));
+        }
+    }
+
+    private Response sections(RangeState state, Request.ReadSpan read) {
+        List<byte[]> sections = new ArrayList<>();
+        long bytes = 0;
+        for (Lineage.Change change : state.lineage().recent()) {
+            if (change.commit() >= read.fromCommit()) {
+                if (bytes >= facilities.settings().transferChunkBytes()) {
+                    return new Response.Sections(sections, change.commit());
+                }
+                sections.add(Groups.within(read.span().slice(), change.groups()));
+                bytes += change.groups().length;
+            }
+        }
+        return new Response.Sections(sections, Long.MAX_VALUE);
+    }
+
+    private Response workingSet(RangeState state, Request.ReadWorkingSet read) {
+        List<KeyPages> keys = new ArrayList<>();
+        int next = state.cache()
+                .exportWorkingSet(
+                        read.slice(),
+                        Math.max(0, read.position()),
+                        facilities.settings().transferChunkBytes(),
+                        EXTRA_BYTES_PER_KEY,
+                        keys);
+        return new Response.WorkingSet(keys, next);
+    }
+
+    private boolean canGive(Request.ReadRun read) {
+        return read.position() >= 0
+                && read.length() >= 0
+                && read.length() <= LARGEST_PIECE_BYTES
+                && facilities.shelf().files().isLocal(read.layer());
+    }
+
+    private void readRun(Request.ReadRun read, Consumer<Response> reply) {
+        Ports ports = facilities.ports();
+        ports.tasks()
+                .submit(
+                        Tasks.Kind.UPKEEP,
+                        () -> ports.disk().read(read.layer().run().name(), read.position(), read.length()),
+                        result -> reply.accept(
+                                switch (result) {
+                                    case Result.Ok<byte[]>(byte[] bytes) -> new Response.Bytes(bytes);
+                                    case Result.Failed<byte[]> failed -> new Response.Declined(failed.detail());
+                                }));
+    }
+}

@@ -1,0 +1,73 @@
+package dev.tidewater.engine.migration;
+
+import dev.tidewater.engine.cell.Page;
+import dev.tidewater.engine.cell.PageQuery;
+import dev.tidewater.engine.port.Rare;
+import dev.tidewater.engine.protocol.Grant.Source;
+import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Response;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Pulls the pages that events are waiting for from the old owner. The misses of one turn of the loop go together. */
+final class FirstTouch {
+    private static final int MOST_QUERIES = 128;
+    private static final int MOST_WANTED_BYTES = 512 << 10;
+
+    private record Want(PageQuery query, Consumer<List<Page>> then, Runnable orElse) {}
+
+    private static final class Batch {
+        final List<Want> wants = new ArrayList<>();
+        long wantedBytes;
+    }
+
+    private final Facilities facilities;
+    private final Sources sources;
+    private final Map<Source, Batch> gathering = new LinkedHashMap<>();
+
+    FirstTouch(Facilities facilities, Sources sources) {
+        this.facilities = facilities;
+        this.sources = sources;
+    }
+
+    void fetch(Source source, PageQuery query, Consumer<List<Page>> then, Runnable orElse) {
+        facilities.tally().firstTouchFetches++;
+        Batch batch = gathering.get(source);
+        if (batch == null) {
+            batch = new Batch();
+            gathering.put(source, batch);
+            facilities.ports().loop().schedule(0, () -> send(source));
+        }
+        batch.wants.add(new Want(query, then, orElse));
+        batch.wantedBytes += query.wantedBytes();
+        if (batch.wants.size() == MOST_QUERIES || batch.wantedBytes >= MOST_WANTED_BYTES) {
+            send(source);
+        }
+    }
+
+    private void send(Source source) {
+        Batch batch = gathering.remove(source);
+        if (batch == null) {
+            return;
+        }
+        List<Want> wants = batch.wants;
+        Request.Fetch request = new Request.Fetch(
+                source.epoch(), wants.stream().map(Want::query).toList());
+        Duration timeout = facilities.settings().failureTimeout().dividedBy(2);
+        sources.ask(source, request, Response.Pages.class, timeout, answer -> {
+            if (answer.isPresent() && answer.get().keys().size() == wants.size()) {
+                for (int i = 0; i < wants.size(); i++) {
+                    wants.get(i).then().accept(answer.get().keys().get(i).pages());
+                }
+            } else {
+                facilities.ports().witness().saw(Rare.FETCH_FELL_BACK_TO_TWIN);
+                sources.avoid(source);
+                wants.forEach(want -> want.orElse().run());
+            }
+        });
+    }
+}

@@ -1,0 +1,173 @@
+package dev.tidewater.engine.migration;
+
+import dev.tidewater.engine.cell.Page;
+import dev.tidewater.engine.cell.PageQuery;
+import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.lineage.Lineage;
+import dev.tidewater.engine.lineage.Upkeep;
+import dev.tidewater.engine.port.Backoff;
+import dev.tidewater.engine.port.Rare;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Grant;
+import dev.tidewater.engine.state.RangeCache;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** One epoch's state from the moment that it begins, before any of it has arrived. */
+public final class RangeState {
+    private final Facilities facilities;
+    private final Lineage lineage;
+    private final RangeCache cache;
+    private final Upkeep upkeep;
+    private final Sources sources;
+    private final FirstTouch firstTouch;
+    private final WorkingSetCopy workingSet;
+    private final RunCopy runs;
+    private final Backoff readBackoff;
+    private List<Runnable> parkedLoads = new ArrayList<>();
+    private boolean local;
+    private boolean landed;
+    private boolean frozen;
+    private boolean closed;
+
+    public RangeState(Facilities facilities, Checkpoint start, Grant grant, Runnable onLineageChanged) {
+        this.facilities = facilities;
+        this.lineage = new Lineage(start, facilities.admission(), facilities.shelf());
+        this.cache = new RangeCache(facilities.memory(), this::load);
+        this.upkeep = new Upkeep(
+                facilities.ports(),
+                facilities.settings(),
+                lineage,
+                facilities.shelf(),
+                facilities.tally(),
+                new Upkeep.Listener() {
+                    @Override
+                    public void onSnapshot(long throughCommit) {
+                        cache.snapshotHolds(throughCommit);
+                    }
+
+                    @Override
+                    public void onLineageChanged() {
+                        onLineageChanged.run();
+                    }
+                });
+        this.sources = new Sources(facilities, grant);
+        this.firstTouch = new FirstTouch(facilities, sources);
+        this.workingSet = new WorkingSetCopy(facilities, sources, lineage.slice(), cache);
+        this.runs = new RunCopy(facilities, sources, lineage);
+        this.readBackoff = new Backoff(facilities.ports().loop());
+        this.local = lineage.isLocal();
+        if (start.layers().stream().anyMatch(facilities.shelf().files()::isLocal)) {
+            facilities.ports().witness().saw(Rare.RUN_REUSED_BY_NAME);
+        }
+        if (!start.spans().isEmpty()) {
+            SpanCopy.start(facilities, sources, start.spans(), spans -> upkeep.foldInheritance(spans, this::tick));
+        }
+        workingSet.start();
+    }
+
+    public RangeCache cache() {
+        return cache;
+    }
+
+    public Lineage lineage() {
+        return lineage;
+    }
+
+    public Upkeep upkeep() {
+        return upkeep;
+    }
+
+    /** Whether it has no more use for earlier owners. */
+    public boolean hasLanded() {
+        return landed;
+    }
+
+    public long bytesLeft() {
+        return runs.bytesLeft();
+    }
+
+    public Optional<String> problem() {
+        return readBackoff
+                .problem()
+                .map(why -> "cannot read state: " + why)
+                .or(upkeep::problem)
+                .or(runs::problem);
+    }
+
+    public void update(Grant grant) {
+        sources.update(grant);
+    }
+
+    /** Starts whatever background work is due. */
+    public void tick() {
+        local = lineage.isLocal();
+        landed |= local && workingSet.isDone();
+        List<Runnable> parked = parkedLoads;
+        parkedLoads = new ArrayList<>();
+        parked.forEach(Runnable::run);
+        if (!frozen) {
+            runs.resume();
+            upkeep.mergeIfDue();
+        }
+    }
+
+    /** From now on it only serves its successors. It still loads what they ask for, from wherever it can. */
+    public void freeze() {
+        frozen = true;
+        upkeep.freeze();
+        workingSet.stop();
+        runs.stop();
+    }
+
+    public void close() {
+        freeze();
+        closed = true;
+        upkeep.close();
+        sources.close();
+        cache.close();
+        lineage.close();
+    }
+
+    private void load(PageQuery query, int hash, Consumer<List<Page>> then) {
+        if (closed) {
+            return;
+        }
+        Runnable again = () -> load(query, hash, then);
+        Optional<Grant.Source> source = local ? Optional.empty() : sourceFor(hash);
+        if (source.isPresent()) {
+            if (frozen) {
+                facilities.ports().witness().saw(Rare.FETCH_FORWARDED);
+            }
+            firstTouch.fetch(source.get(), query, then, again);
+        } else if (lineage.isReadable()) {
+            readRuns(query, then, again);
+        } else {
+            parkedLoads.add(again);
+        }
+    }
+
+    /** The old owner's copy is right for every gap in memory, until one of this epoch's writes has left memory. */
+    private Optional<Grant.Source> sourceFor(int hash) {
+        Optional<Grant.Source> source = sources.predecessorOf(hash);
+        if (source.isPresent() && cache.hasEvictedWrites(hash)) {
+            facilities.ports().witness().saw(Rare.FETCH_AVOIDED_STALE_SOURCE);
+            return Optional.empty();
+        }
+        return source;
+    }
+
+    private void readRuns(PageQuery query, Consumer<List<Page>> then, Runnable again) {
+        facilities.runLoads().read(lineage.readableLayers(), local, query, result -> {
+            switch (result) {
+                case Result.Ok<Page>(Page page) -> {
+                    readBackoff.succeeded();
+                    then.accept(List.of(page));
+                }
+                case Result.Failed<Page> failed -> readBackoff.retry(failed.detail(), again);
+            }
+        });
+    }
+}

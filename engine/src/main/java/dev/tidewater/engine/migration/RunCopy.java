@@ -1,0 +1,201 @@
+package dev.tidewater.engine.migration;
+
+import dev.tidewater.engine.lineage.Lineage;
+import dev.tidewater.engine.port.Backoff;
+import dev.tidewater.engine.port.Rare;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.protocol.Grant.Source;
+import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Response;
+import dev.tidewater.engine.run.Layer;
+import dev.tidewater.engine.run.RunFiles;
+import dev.tidewater.engine.run.RunFiles.Extent;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies to this disk the runs of a lineage that it lacks, newest first, and of each only the pieces that the range
+ * needs. Every piece comes from an earlier owner if one will give it, and from the store if not. The same work replaces
+ * a local file that has turned out to be damaged.
+ */
+final class RunCopy {
+    private static final int PIECES_IN_FLIGHT = 4;
+
+    private final Facilities facilities;
+    private final Sources sources;
+    private final Lineage lineage;
+    private final Backoff backoff;
+    private @Nullable LayerCopy current;
+    private boolean stopped;
+
+    RunCopy(Facilities facilities, Sources sources, Lineage lineage) {
+        this.facilities = facilities;
+        this.sources = sources;
+        this.lineage = lineage;
+        this.backoff = new Backoff(facilities.ports().loop());
+    }
+
+    void resume() {
+        if (current == null && !stopped) {
+            missing()
+                    .filter(layer ->
+                            !facilities.shelf().isBeingDeleted(layer.run().name()))
+                    .findFirst()
+                    .ifPresent(layer -> {
+                        current = new LayerCopy(layer);
+                        current.start();
+                    });
+        }
+    }
+
+    void stop() {
+        stopped = true;
+        if (current != null) {
+            current.end();
+        }
+    }
+
+    long bytesLeft() {
+        return Math.max(0, missing().mapToLong(Layer::bytes).sum() - (current == null ? 0 : current.copiedBytes));
+    }
+
+    Optional<String> problem() {
+        return backoff.problem().map(why -> "cannot copy a run: " + why);
+    }
+
+    private Stream<Layer> missing() {
+        return lineage.layers().stream()
+                .filter(layer -> !facilities.shelf().files().isLocal(layer));
+    }
+
+    private final class LayerCopy {
+        private final Layer layer;
+        private final String name;
+
+        /** Those that have said that they lack this layer, or whose copy of its root was damaged. */
+        private final Set<Source> lacking = new HashSet<>();
+
+        private final Deque<Extent> toCopy = new ArrayDeque<>();
+        private int inFlight;
+        private long copiedBytes;
+        private boolean ended;
+
+        LayerCopy(Layer layer) {
+            this.layer = layer;
+            this.name = layer.run().name();
+        }
+
+        void start() {
+            facilities.shelf().hold(name);
+            Extent root = RunFiles.rootOf(layer.run());
+            int chunkBytes = facilities.settings().transferChunkBytes();
+            copy(root, bytes -> RunFiles.extentsOf(layer, bytes, chunkBytes));
+        }
+
+        void end() {
+            if (!ended) {
+                ended = true;
+                current = null;
+                facilities.shelf().release(name);
+            }
+        }
+
+        /** Reads a piece's bytes for the further pieces that they name. */
+        private interface Sequel {
+            List<Extent> of(byte[] bytes) throws IOException;
+        }
+
+        private void copy(Extent piece, Sequel sequel) {
+            inFlight++;
+            attempt(piece, sequel);
+        }
+
+        private void attempt(Extent piece, Sequel sequel) {
+            facilities.pacer().whenAllowed(Pacer.rankOf(layer), piece.length(), () -> {
+                // A merge can replace a layer that was damaged while the merge was reading it.
+                if (ended || !lineage.layers().contains(layer)) {
+                    end();
+                    return;
+                }
+                sources.usable()
+                        .filter(source -> !lacking.contains(source))
+                        .findFirst()
+                        .ifPresentOrElse(source -> fromSource(source, piece, sequel), () -> fromStore(piece, sequel));
+            });
+        }
+
+        private void fromSource(Source source, Extent piece, Sequel sequel) {
+            Request.ReadRun request = new Request.ReadRun(layer, piece.position(), piece.length());
+            sources.askInBulk(source, request, Response.Bytes.class, answer -> {
+                if (answer.isPresent() && answer.get().bytes().length == piece.length()) {
+                    write(piece, sequel, () -> answer.get().bytes(), () -> lacking.add(source));
+                    return;
+                }
+                if (sources.usable().anyMatch(source::equals)) {
+                    lacking.add(source);
+                }
+                attempt(piece, sequel);
+            });
+        }
+
+        private void fromStore(Extent piece, Sequel sequel) {
+            facilities.ports().witness().saw(Rare.RUN_COPIED_FROM_STORE);
+            facilities.tally().twinReads++;
+            write(
+                    piece,
+                    sequel,
+                    () -> facilities.ports().store().read(name, piece.position(), piece.length()),
+                    lacking::clear);
+        }
+
+        private void write(Extent piece, Sequel sequel, Tasks.Task<byte[]> content, Runnable onFailure) {
+            if (ended) {
+                return;
+            }
+            Tasks.Task<List<Extent>> task = () -> {
+                byte[] bytes = content.run();
+                List<Extent> more = sequel.of(bytes);
+                facilities.ports().disk().write(name, piece.position(), bytes, bytes.length);
+                return more;
+            };
+            facilities.shelf().hold(name);
+            facilities.ports().tasks().submit(Tasks.Kind.UPKEEP, task, result -> {
+                switch (result) {
+                    case Result.Ok<List<Extent>>(List<Extent> more) -> written(piece, more);
+                    case Result.Failed<List<Extent>> failed -> {
+                        onFailure.run();
+                        backoff.retry(failed.detail(), () -> attempt(piece, sequel));
+                    }
+                }
+                facilities.shelf().release(name);
+            });
+        }
+
+        private void written(Extent piece, List<Extent> more) {
+            if (ended) {
+                return;
+            }
+            backoff.succeeded();
+            inFlight--;
+            copiedBytes += piece.length();
+            facilities.tally().movedBytes += piece.length();
+            toCopy.addAll(more);
+            while (inFlight < PIECES_IN_FLIGHT && !toCopy.isEmpty()) {
+                copy(toCopy.removeFirst(), bytes -> List.of());
+            }
+            if (inFlight == 0) {
+                facilities.shelf().files().markLocal(layer);
+                end();
+                resume();
+            }
+        }
+    }
+}

@@ -1,0 +1,101 @@
+package dev.tidewater.engine.migration;
+
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Grant;
+import dev.tidewater.engine.protocol.Grant.Source;
+import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Response;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The earlier owners that one epoch may ask for state. One that fails to answer is left alone for a while. */
+final class Sources {
+    private final Facilities facilities;
+    private final Set<Epoch> predecessors;
+    private final Map<Epoch, Long> avoidedUntilNanos = new HashMap<>();
+    private List<Source> sources;
+    private boolean closed;
+
+    Sources(Facilities facilities, Grant grant) {
+        this.facilities = facilities;
+        this.predecessors =
+                grant.predecessors().stream().map(Grant.Predecessor::epoch).collect(Collectors.toSet());
+        this.sources = grant.sources();
+    }
+
+    void update(Grant grant) {
+        sources = grant.sources();
+    }
+
+    void close() {
+        closed = true;
+    }
+
+    /** Whether the epoch has been dropped, so that nothing more need be brought. */
+    boolean isClosed() {
+        return closed;
+    }
+
+    /** Newest first. */
+    Stream<Source> usable() {
+        long now = facilities.ports().loop().nanos();
+        return sources.stream().filter(source -> now >= avoidedUntilNanos.getOrDefault(source.epoch(), Long.MIN_VALUE));
+    }
+
+    /** Only the epochs just before this one have the very state that it started from. */
+    Stream<Source> predecessors() {
+        return usable().filter(source -> predecessors.contains(source.epoch()));
+    }
+
+    Optional<Source> predecessorOf(int hash) {
+        return predecessors()
+                .filter(source -> source.range().slice().contains(hash))
+                .findFirst();
+    }
+
+    void avoid(Source source) {
+        long until = facilities.ports().loop().nanos()
+                + 2 * facilities.settings().failureTimeout().toNanos();
+        avoidedUntilNanos.put(source.epoch(), until);
+    }
+
+    /** Asks for one piece of a background transfer, which may wait its turn at the source. */
+    <T extends Response> void askInBulk(
+            Source source, Request.OfSource request, Class<T> answer, Consumer<Optional<T>> then) {
+        if (usable().noneMatch(source::equals)) {
+            then.accept(Optional.empty());
+            return;
+        }
+        ask(source, request, answer, facilities.settings().failureTimeout().multipliedBy(4), then);
+    }
+
+    <T extends Response> void ask(
+            Source source, Request.OfSource request, Class<T> answer, Duration timeout, Consumer<Optional<T>> then) {
+        facilities.exchange().call(source.address(), request, answer, timeout, result -> {
+            if (closed) {
+                return;
+            }
+            switch (result) {
+                case Result.Ok<T>(T response) -> then.accept(Optional.of(response));
+                case Result.Failed<T> failed -> {
+                    if (failed.fault() == Result.Fault.UNAVAILABLE) {
+                        avoid(source);
+                        facilities
+                                .ports()
+                                .loop()
+                                .schedule(0, () -> facilities.exchange().giveUpOn(source.address()));
+                    }
+                    then.accept(Optional.empty());
+                }
+            }
+        });
+    }
+}

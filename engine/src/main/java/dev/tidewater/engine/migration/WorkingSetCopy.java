@@ -1,0 +1,67 @@
+package dev.tidewater.engine.migration;
+
+import dev.tidewater.engine.cell.KeyPages;
+import dev.tidewater.engine.cell.Page;
+import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.protocol.Grant.Source;
+import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Response;
+import dev.tidewater.engine.state.RangeCache;
+
+/** Brings what the old owners had in memory, which ends most misses long before the runs land. It is only a help. */
+final class WorkingSetCopy {
+    private final Facilities facilities;
+    private final Sources sources;
+    private final Slice slice;
+    private final RangeCache cache;
+    private int running;
+    private boolean stopped;
+
+    WorkingSetCopy(Facilities facilities, Sources sources, Slice slice, RangeCache cache) {
+        this.facilities = facilities;
+        this.sources = sources;
+        this.slice = slice;
+        this.cache = cache;
+    }
+
+    void start() {
+        sources.predecessors().forEach(source -> {
+            running++;
+            pull(source, 0);
+        });
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    boolean isDone() {
+        return running == 0;
+    }
+
+    private void pull(Source source, int position) {
+        if (stopped || position < 0 || facilities.memory().pressure() > 1) {
+            running--;
+            return;
+        }
+        Request.ReadWorkingSet request = new Request.ReadWorkingSet(source.epoch(), slice, position);
+        facilities
+                .pacer()
+                .whenAllowed(
+                        Pacer.WORKING_SET,
+                        () -> sources.askInBulk(source, request, Response.WorkingSet.class, answer -> {
+                            answer.ifPresent(piece -> piece.keys().forEach(this::take));
+                            pull(
+                                    source,
+                                    answer.map(Response.WorkingSet::nextPosition)
+                                            .orElse(-1));
+                        }));
+    }
+
+    private void take(KeyPages key) {
+        cache.inherit(key);
+        for (Page page : key.pages()) {
+            facilities.tally().movedBytes += page.cells().length;
+        }
+    }
+}

@@ -1,0 +1,125 @@
+package dev.tidewater.engine.port;
+
+import java.util.OptionalInt;
+import java.util.function.Consumer;
+
+/**
+ * Ports that fall silent when the thing using them ends. A fenced term or controller is dropped whole, so none of its
+ * parts has to ask whether it is still alive.
+ */
+public final class Lifetime {
+    private final Ports outer;
+    private final Ports ports;
+    private boolean ended;
+
+    public Lifetime(Ports outer) {
+        this.outer = outer;
+        this.ports = new Ports(
+                new ScopedLoop(),
+                new ScopedLog(),
+                outer.network(),
+                new ScopedTasks(),
+                outer.disk(),
+                outer.store(),
+                outer.random(),
+                outer.witness());
+    }
+
+    public Ports ports() {
+        return ports;
+    }
+
+    public void end() {
+        ended = true;
+    }
+
+    public <T> Consumer<T> whileAlive(Consumer<T> action) {
+        return value -> {
+            if (!ended) {
+                action.accept(value);
+            }
+        };
+    }
+
+    private final class ScopedLoop implements Loop {
+        @Override
+        public long nanos() {
+            return outer.loop().nanos();
+        }
+
+        @Override
+        public long wallMillis() {
+            return outer.loop().wallMillis();
+        }
+
+        @Override
+        public void schedule(long delayNanos, Runnable action) {
+            outer.loop().schedule(delayNanos, () -> {
+                if (!ended) {
+                    action.run();
+                }
+            });
+        }
+    }
+
+    private final class ScopedTasks implements Tasks {
+        @Override
+        public <T> void submit(Kind kind, Task<T> task, Consumer<Result<T>> then) {
+            outer.tasks().submit(kind, task, whileAlive(then));
+        }
+    }
+
+    private final class ScopedLog implements Log {
+        @Override
+        public void append(Partition partition, byte[] record, Consumer<Result<Long>> then) {
+            outer.log().append(partition, record, whileAlive(then));
+        }
+
+        @Override
+        public void read(Partition partition, long offset, int maxBytes, Consumer<Result<Records>> then) {
+            outer.log().read(partition, offset, maxBytes, whileAlive(then));
+        }
+
+        @Override
+        public void extent(Partition partition, Consumer<Result<Extent>> then) {
+            outer.log().extent(partition, whileAlive(then));
+        }
+
+        @Override
+        public void trim(Partition partition, long offset, Consumer<Result<Result.Done>> then) {
+            outer.log().trim(partition, offset, whileAlive(then));
+        }
+
+        @Override
+        public void countPartitions(String topic, Consumer<Result<Integer>> then) {
+            outer.log().countPartitions(topic, whileAlive(then));
+        }
+
+        @Override
+        public void growTopic(String topic, int partitions, Consumer<Result<Result.Done>> then) {
+            outer.log().growTopic(topic, partitions, whileAlive(then));
+        }
+
+        @Override
+        public void newProducerId(Consumer<Result<Long>> then) {
+            outer.log().newProducerId(whileAlive(then));
+        }
+
+        @Override
+        public void publish(
+                Partition partition,
+                long producerId,
+                int firstSequence,
+                int count,
+                byte[] records,
+                Consumer<Result<Result.Done>> then) {
+            outer.log().publish(partition, producerId, firstSequence, count, records, whileAlive(then));
+        }
+
+        @Override
+        public void lastSequence(
+                Partition partition, long producerId, long sinceMillis, Consumer<Result<OptionalInt>> then) {
+            outer.log().lastSequence(partition, producerId, sinceMillis, whileAlive(then));
+        }
+    }
+}

@@ -1,0 +1,6 @@
+package dev.tidewater.engine.port;
+
+/** Is told when the engine takes a rare path, so that a test can prove that it did. Called on the loop. */
+public interface Witness {
+    void saw(Rare rare);
+}

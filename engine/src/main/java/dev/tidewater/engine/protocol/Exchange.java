@@ -1,0 +1,134 @@
+package dev.tidewater.engine.protocol;
+
+import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.port.Loop;
+import dev.tidewater.engine.port.Network;
+import dev.tidewater.engine.port.Network.Lane;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.wire.MalformedException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's end of the network: notices, and calls that end in a reply or a timeout. */
+public final class Exchange implements Network.Listener {
+    /** Whatever the node is at the moment: a term, a leader, a standby. */
+    public interface Handler {
+        default void onNotice(Message.Notice notice) {}
+
+        default void onRequest(Request request, Consumer<Response> reply) {
+            reply.accept(new Response.Declined("this node cannot answer that now"));
+        }
+
+        default void onDisconnect(Address peer) {}
+    }
+
+    private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
+
+    private record Pending(Address peer, Consumer<Result<Response>> then) {}
+
+    private final Loop loop;
+    private final Network network;
+    private final Map<Long, Pending> pending = new LinkedHashMap<>();
+    private Handler handler = new Handler() {};
+    private long nextId;
+
+    public Exchange(Loop loop, Network network, RandomGenerator random) {
+        this.loop = loop;
+        this.network = network;
+        // A reply meant for an earlier process at this address must match no call.
+        this.nextId = random.nextLong() >>> 2;
+        network.listen(this);
+    }
+
+    public Address address() {
+        return network.address();
+    }
+
+    public void handleWith(Handler newHandler) {
+        handler = newHandler;
+    }
+
+    public void send(Address peer, Message.Notice notice) {
+        network.send(peer, Lane.URGENT, Message.FORMAT.encode(notice));
+    }
+
+    /** Answers exactly once. {@link Result.Fault#REFUSED} means that the peer declined. */
+    public <T extends Response> void call(
+            Address peer, Request request, Class<T> answer, Duration timeout, Consumer<Result<T>> then) {
+        long id = nextId++;
+        pending.put(
+                id,
+                new Pending(
+                        peer,
+                        result -> then.accept(
+                                switch (result) {
+                                    case Result.Ok<Response>(Response.Declined(String reason)) ->
+                                        Result.failed(Result.Fault.REFUSED, reason);
+                                    case Result.Ok<Response>(Response response)
+                                    when answer.isInstance(response) -> Result.ok(answer.cast(response));
+                                    case Result.Ok<Response> _ ->
+                                        Result.failed(Result.Fault.REFUSED, peer + " gave the wrong kind of answer");
+                                    case Result.Failed<Response>(Result.Fault fault, String detail) ->
+                                        Result.failed(fault, detail);
+                                })));
+        network.send(peer, Lane.URGENT, Message.FORMAT.encode(new Message.Call(id, address(), request)));
+        loop.schedule(timeout, () -> fail(id, "did not answer in time"));
+    }
+
+    /** Fails the calls that wait for a peer, rather than let each run to its timeout. */
+    public void giveUpOn(Address peer) {
+        pending.entrySet().stream()
+                .filter(entry -> entry.getValue().peer().equals(peer))
+                .map(Map.Entry::getKey)
+                .toList()
+                .forEach(id -> fail(id, "is unreachable"));
+    }
+
+    @Override
+    public void onMessage(byte[] bytes) {
+        Message message;
+        try {
+            message = Message.FORMAT.decode(bytes);
+        } catch (MalformedException e) {
+            LOG.warn("Dropped a message: {}", e.getMessage());
+            return;
+        }
+        switch (message) {
+            case Message.Notice notice -> handler.onNotice(notice);
+            case Message.Call call -> handler.onRequest(call.request(), response -> reply(call, response));
+            case Message.Reply reply -> {
+                Pending call = pending.remove(reply.id());
+                if (call != null) {
+                    call.then().accept(Result.ok(reply.response()));
+                }
+            }
+        }
+    }
+
+    @Override
+    public void onDisconnect(Address peer) {
+        giveUpOn(peer);
+        handler.onDisconnect(peer);
+    }
+
+    private void reply(Message.Call call, Response response) {
+        Lane lane = switch (response) {
+            case Response.Bytes _, Response.Sections _, Response.WorkingSet _ -> Lane.BULK;
+            default -> Lane.URGENT;
+        };
+        int payloadBytes = response instanceof Response.Bytes(byte[] bytes) ? bytes.length : 0;
+        network.send(call.caller(), lane, Message.FORMAT.encode(new Message.Reply(call.id(), response), payloadBytes));
+    }
+
+    private void fail(long id, String why) {
+        Pending call = pending.remove(id);
+        if (call != null) {
+            call.then().accept(Result.failed(Result.Fault.UNAVAILABLE, call.peer() + " " + why));
+        }
+    }
+}

@@ -1,0 +1,32 @@
+package dev.tidewater.engine.protocol;
+
+/** A term's {@link Counters} while they are being counted. */
+public final class Tally {
+    public long events;
+    public long deadLetters;
+    public long commits;
+    public long journalBytes;
+    public long snapshots;
+    public long merges;
+    public long misses;
+    public long firstTouchFetches;
+    public long commitsBeforeLanding;
+    public long movedBytes;
+    public long twinReads;
+
+    public Counters toCounters(long cacheBytes) {
+        return new Counters(
+                events,
+                deadLetters,
+                commits,
+                journalBytes,
+                snapshots,
+                merges,
+                misses,
+                firstTouchFetches,
+                commitsBeforeLanding,
+                movedBytes,
+                twinReads,
+                cacheBytes);
+    }
+}

@@ -1,0 +1,52 @@
+package dev.tidewater.engine.state;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/** One worker's budget for cells, shared by its ranges and enforced by a clock that sweeps each in turn. */
+public final class Memory {
+    /** Keeps one sweep near a millisecond. */
+    private static final int SLOTS_PER_SWEEP = 8192;
+
+    private static final int SLOTS_PER_VISIT = 64;
+
+    private final long budgetBytes;
+    private final Deque<RangeCache> caches = new ArrayDeque<>();
+    private long usedBytes;
+
+    final PageEditor editor = new PageEditor();
+
+    public Memory(long budgetBytes) {
+        this.budgetBytes = budgetBytes;
+    }
+
+    public long usedBytes() {
+        return usedBytes;
+    }
+
+    /** How full it is, where 1 is the budget. Only writes that await a snapshot keep it above that for long. */
+    public double pressure() {
+        return (double) usedBytes / budgetBytes;
+    }
+
+    /** Evicts a little, if over budget. Must not run during a job's call. */
+    public void sweep() {
+        for (int swept = 0; swept < SLOTS_PER_SWEEP && usedBytes > budgetBytes; swept += SLOTS_PER_VISIT) {
+            if (caches.getFirst().sweep(SLOTS_PER_VISIT)) {
+                caches.addLast(caches.removeFirst());
+            }
+        }
+    }
+
+    void register(RangeCache cache) {
+        caches.add(cache);
+    }
+
+    void unregister(RangeCache cache) {
+        caches.remove(cache);
+    }
+
+    void account(long bytes) {
+        usedBytes += bytes;
+    }
+}

@@ -1,0 +1,126 @@
+package dev.tidewater.engine.state;
+
+import dev.tidewater.engine.cell.CellNames;
+import dev.tidewater.engine.cell.CellReader;
+import dev.tidewater.engine.cell.CellWriter;
+import dev.tidewater.engine.cell.Page;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Changes a key's pages. Each method returns how many bytes it added to memory. */
+final class PageEditor {
+    /** Pages are searched and rewritten whole, so they are kept small. */
+    private static final int LARGEST_PAGE_BYTES = 768;
+
+    private static final int CUT_PAGE_BYTES = 512;
+
+    private final CellReader reader = new CellReader();
+    private final CellWriter writer = new CellWriter();
+
+    /** Takes from a loaded page only what lies in the gaps between the pages that the key has. */
+    int fillGaps(CachedKey key, Page loaded) {
+        int growth = 0;
+        byte[] from = loaded.from();
+        while (CellNames.compare(from, loaded.until()) < 0) {
+            int index = key.find(from);
+            if (index >= 0) {
+                from = key.page(index).until;
+                continue;
+            }
+            int next = -1 - index;
+            boolean reachesNext = next < key.pageCount() && CellNames.compare(key.page(next).from, loaded.until()) < 0;
+            byte[] until = reachesNext ? key.page(next).from : loaded.until();
+            growth += key.splice(next, 0, cut(from, until, loaded.cells(), 0));
+            from = until;
+        }
+        return growth;
+    }
+
+    int apply(CachedKey key, WriteSet writes, long commit) {
+        int growth = 0;
+        int first = 0;
+        while (first < writes.size()) {
+            byte[] name = writes.name(first);
+            int index = key.find(name);
+            if (index < 0) {
+                // A write needs no read: it makes its own cell known, and nothing around it.
+                index = -1 - index;
+                growth += key.splice(
+                        index, 0, List.of(new CachedPage(name, CellNames.after(name), CellNames.FIRST, commit)));
+            }
+            CachedPage page = key.page(index);
+            int end = first + 1 == writes.size() ? writes.size() : writes.ceiling(page.until);
+            page.writtenIn = commit;
+            page.usedLately = true;
+            if (end > first + 1 || !overwrite(page, name, writes.value(first))) {
+                growth += rewrite(key, index, writes, first, end);
+            }
+            first = end;
+        }
+        return growth;
+    }
+
+    private boolean overwrite(CachedPage page, byte[] name, byte @Nullable [] value) {
+        boolean fits = value != null
+                && reader.reset(page.cells).seek(name)
+                && reader.compareTo(name) == 0
+                && reader.valueLength() == value.length;
+        if (fits) {
+            System.arraycopy(value, 0, page.cells, reader.valueStart(), reader.valueLength());
+        }
+        return fits;
+    }
+
+    private int rewrite(CachedKey key, int index, WriteSet writes, int first, int end) {
+        CachedPage page = key.page(index);
+        writer.clear();
+        boolean more = reader.reset(page.cells).next();
+        for (int i = first; i < end; i++) {
+            while (more && reader.compareTo(writes.name(i)) <= 0) {
+                if (reader.compareTo(writes.name(i)) < 0) {
+                    writer.add(reader);
+                }
+                more = reader.next();
+            }
+            if (writes.value(i) != null) {
+                writes.writeTo(writer, i);
+            }
+        }
+        for (; more; more = reader.next()) {
+            writer.add(reader);
+        }
+        byte[] cells = writer.toArray();
+        if (cells.length > LARGEST_PAGE_BYTES) {
+            return key.splice(index, 1, cut(page.from, page.until, cells, page.writtenIn));
+        }
+        int growth = cells.length - page.cells.length;
+        page.cells = cells;
+        return growth;
+    }
+
+    /**
+     * Copies the cells between two names into small pages. A page also ends where its state does, so that a value which
+     * is written all the time does not keep a map's cells in memory with it.
+     */
+    private List<CachedPage> cut(byte[] from, byte[] until, byte[] cells, long writtenIn) {
+        List<CachedPage> pages = new ArrayList<>(1);
+        byte[] pageFrom = from;
+        byte[] stateEnd = CellNames.LAST;
+        writer.clear();
+        for (boolean more = reader.reset(cells).seek(from); more && reader.compareTo(until) < 0; more = reader.next()) {
+            if (writer.size() >= CUT_PAGE_BYTES || reader.compareTo(stateEnd) >= 0) {
+                byte[] boundary = reader.copyName();
+                pages.add(new CachedPage(pageFrom, boundary, writer.toArray(), writtenIn));
+                pageFrom = boundary;
+                writer.clear();
+            }
+            if (writer.size() == 0 && cells.length > LARGEST_PAGE_BYTES) {
+                stateEnd = CellNames.endOfState(reader.copyName());
+            }
+            writer.add(reader);
+        }
+        pages.add(new CachedPage(pageFrom, until, writer.toArray(), writtenIn));
+        return pages;
+    }
+}

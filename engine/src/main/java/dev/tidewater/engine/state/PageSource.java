@@ -1,0 +1,15 @@
+package dev.tidewater.engine.state;
+
+import dev.tidewater.engine.cell.Page;
+import dev.tidewater.engine.cell.PageQuery;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Where a range's misses go. */
+public interface PageSource {
+    /**
+     * Answers later, and only with success: with pages of the key, one of which contains the start of the query. They
+     * must hold every write that has been evicted from memory.
+     */
+    void load(PageQuery query, int hash, Consumer<List<Page>> then);
+}

@@ -1,0 +1,205 @@
+package dev.tidewater.engine.state;
+
+import dev.tidewater.engine.cell.CellNames;
+import dev.tidewater.engine.cell.KeyPages;
+import dev.tidewater.engine.cell.Page;
+import dev.tidewater.engine.cell.PageQuery;
+import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.keyspace.Slice;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One epoch's cells in memory: its writes since the last snapshot, which must stay, and whatever else is in use. */
+public final class RangeCache {
+    private static final int EVICTED_WRITE_BITS = 1 << 20;
+
+    private final Memory memory;
+    private final PageSource source;
+    private final KeyTable table = new KeyTable();
+
+    /** By hash, the keys with writes that are no longer in memory. A false positive costs only speed. */
+    private final BitSet evictedWrites = new BitSet();
+
+    private long snapshotThrough;
+    private long usedBytes;
+    private int loadsInFlight;
+    private int hand;
+    private boolean closed;
+    private @Nullable CachedKey kept;
+
+    public RangeCache(Memory memory, PageSource source) {
+        this.memory = memory;
+        this.source = source;
+        memory.register(this);
+    }
+
+    /** Finds or adds a key. The result is good until the next sweep, or for as long as it is loading. */
+    public CachedKey key(int hash, byte[] bytes, int offset, int length) {
+        CachedKey key = table.find(hash, bytes, offset, length);
+        if (key == null) {
+            key = new CachedKey(Arrays.copyOfRange(bytes, offset, offset + length), hash);
+            table.add(key);
+            account(key.footprint());
+        }
+        return key;
+    }
+
+    public CachedKey key(byte[] bytes) {
+        return key(Keys.hash(bytes), bytes, 0, bytes.length);
+    }
+
+    public void apply(CachedKey key, WriteSet writes, long commit) {
+        account(memory.editor.apply(key, writes, commit));
+    }
+
+    /**
+     * Runs an action when more of a key is known. A key has one load in flight however hot it is, so that may not be
+     * what this query asked for: the action must try again and see.
+     */
+    public void load(CachedKey key, PageQuery query, Runnable then) {
+        if (key.waiters != null) {
+            key.waiters.add(then);
+            return;
+        }
+        List<Runnable> waiters = new ArrayList<>(2);
+        waiters.add(then);
+        key.waiters = waiters;
+        loadsInFlight++;
+        source.load(query, key.hash, pages -> {
+            loadsInFlight--;
+            key.waiters = null;
+            if (!closed) {
+                fillGaps(key, pages);
+                waiters.forEach(Runnable::run);
+            }
+        });
+    }
+
+    public int loadsInFlight() {
+        return loadsInFlight;
+    }
+
+    /** Protects one key from eviction, so that the event that waits for it can run however small memory is. */
+    public void keep(@Nullable CachedKey key) {
+        kept = key;
+    }
+
+    /** Whether a previous owner's copy of a key may be older than the gaps in memory. */
+    public boolean hasEvictedWrites(int hash) {
+        return evictedWrites.get(hash % EVICTED_WRITE_BITS);
+    }
+
+    /** Takes pages that the previous owner had in memory. */
+    public void inherit(KeyPages inherited) {
+        if (!closed && !hasEvictedWrites(Keys.hash(inherited.key()))) {
+            fillGaps(key(inherited.key()), inherited.pages());
+        }
+    }
+
+    /** Says that loads will find the writes of all commits up to this one. */
+    public void snapshotHolds(long commit) {
+        snapshotThrough = commit;
+    }
+
+    /** Whether memory can answer the start of a query. */
+    public boolean knows(CachedKey key, PageQuery query) {
+        return key.find(query.from()) >= 0;
+    }
+
+    /** The pages that answer a query, which must be {@linkplain #knows known}, and a few more of the key's. */
+    public KeyPages answer(CachedKey key, PageQuery query, int extraBytes) {
+        List<Page> pages = new ArrayList<>();
+        int first = key.find(query.from());
+        int end = first;
+        int bytes = 0;
+        do {
+            bytes += key.page(end).cells.length;
+            pages.add(key.page(end++).toPage());
+        } while (end < key.pageCount()
+                && bytes < query.wantedBytes()
+                && CellNames.compare(key.page(end).from, query.until()) < 0);
+        addUsedPages(key, first, end, extraBytes, pages);
+        return new KeyPages(key.key, pages);
+    }
+
+    /**
+     * Copies out about {@code maxBytes} of a slice's working set, and returns where to go on from, or -1 at the end.
+     * Keys that come or go meanwhile may be missed or repeated.
+     */
+    public int exportWorkingSet(Slice slice, int position, int maxBytes, int bytesPerKey, List<KeyPages> out) {
+        int slot = position;
+        for (int bytes = 0; slot < table.capacity() && bytes < maxBytes; slot++) {
+            CachedKey key = table.at(slot);
+            if (key != null && slice.contains(key.hash)) {
+                List<Page> pages = new ArrayList<>(1);
+                bytes += addUsedPages(key, 0, 0, bytesPerKey, pages);
+                if (!pages.isEmpty()) {
+                    out.add(new KeyPages(key.key, pages));
+                }
+            }
+        }
+        return slot < table.capacity() ? slot : -1;
+    }
+
+    public void close() {
+        account(-usedBytes);
+        closed = true;
+        memory.unregister(this);
+    }
+
+    /** Moves the clock's hand over some slots, and returns whether it has gone all the way round. */
+    boolean sweep(int slots) {
+        int end = Math.min(hand + slots, table.capacity());
+        for (; hand < end; hand++) {
+            CachedKey key = table.at(hand);
+            if (key != null && !key.isLoading() && !key.equals(kept)) {
+                account(-key.removeIf(page -> evicts(key, page)));
+                if (key.pageCount() == 0) {
+                    account(-key.footprint());
+                    table.removeAt(hand);
+                }
+            }
+        }
+        hand %= table.capacity();
+        return hand == 0;
+    }
+
+    private boolean evicts(CachedKey key, CachedPage page) {
+        if (page.usedLately || page.writtenIn > snapshotThrough) {
+            page.usedLately = false;
+            return false;
+        }
+        if (page.writtenIn > 0) {
+            evictedWrites.set(key.hash % EVICTED_WRITE_BITS);
+        }
+        return true;
+    }
+
+    /** Adds lately used pages, other than a stretch of them, while they fit. The smallest are the likeliest to be hot. */
+    private static int addUsedPages(CachedKey key, int skipFrom, int skipUntil, int maxBytes, List<Page> out) {
+        int bytes = 0;
+        for (int i = 0; i < key.pageCount() && bytes < maxBytes; i++) {
+            CachedPage page = key.page(i);
+            boolean wanted = (i < skipFrom || i >= skipUntil) && (page.usedLately || page.writtenIn > 0);
+            if (wanted && bytes + page.footprint() <= maxBytes) {
+                out.add(page.toPage());
+                bytes += page.footprint();
+            }
+        }
+        return bytes;
+    }
+
+    private void fillGaps(CachedKey key, List<Page> pages) {
+        for (Page page : pages) {
+            account(memory.editor.fillGaps(key, page));
+        }
+    }
+
+    private void account(long bytes) {
+        usedBytes += bytes;
+        memory.account(bytes);
+    }
+}

@@ -1,0 +1,186 @@
+package dev.tidewater.engine.state;
+
+import dev.tidewater.api.BadRecordException;
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.KeyState;
+import dev.tidewater.api.ListSpec;
+import dev.tidewater.api.ListState;
+import dev.tidewater.api.MapSpec;
+import dev.tidewater.api.MapState;
+import dev.tidewater.api.ValueSpec;
+import dev.tidewater.api.ValueState;
+import dev.tidewater.engine.cell.CellNames;
+import dev.tidewater.engine.cell.CellReader;
+import dev.tidewater.engine.cell.PageQuery;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A job's view of one key for one call: its own writes over the pages in memory. Reused from call to call. */
+public final class StateAccess implements KeyState {
+    private static final int GET_READ_AHEAD_BYTES = 128;
+    private static final int MAX_READ_AHEAD_BYTES = 1 << 20;
+
+    /** Unwinds a call that has missed. A job that catches it gains nothing, because the miss is also recorded. */
+    public static final class Miss extends Error {
+        private Miss() {
+            super("the state is not in memory yet; the call will be run again", null, false, false);
+        }
+    }
+
+    /** Receives a scan's cells. The arrays are valid only during the call. */
+    interface CellVisitor {
+        void visit(byte[] name, int nameLength, byte[] value, int valueStart, int valueLength);
+    }
+
+    private final Miss miss = new Miss();
+    private final WriteSet writes = new WriteSet();
+    private final CellReader reader = new CellReader();
+    private final Map<String, DeclaredState> states = new HashMap<>();
+    private CachedKey key = new CachedKey(CellNames.FIRST, 0);
+    private @Nullable PageQuery missed;
+    private long bytesRead;
+
+    public void begin(CachedKey newKey) {
+        key = newKey;
+        missed = null;
+        bytesRead = 0;
+        writes.clear();
+    }
+
+    /** What the call needed and memory lacked. If there is any such thing, nothing else that the call did counts. */
+    public @Nullable PageQuery missed() {
+        return missed;
+    }
+
+    public WriteSet writes() {
+        return writes;
+    }
+
+    @Override
+    public <T> ValueState<T> state(ValueSpec<T> spec) {
+        return new StoredValue<>(this, startOf(spec.name(), ValueSpec.class), spec.codec());
+    }
+
+    @Override
+    public <K, V> MapState<K, V> state(MapSpec<K, V> spec) {
+        return new StoredMap<>(this, startOf(spec.name(), MapSpec.class), spec.keyCodec(), spec.valueCodec());
+    }
+
+    @Override
+    public <T> ListState<T> state(ListSpec<T> spec) {
+        byte[] start = startOf(spec.name(), ListSpec.class);
+        return new StoredList<>(
+                new StoredValue<>(this, start, Codecs.LONG), new StoredMap<>(this, start, Codecs.LONG, spec.codec()));
+    }
+
+    /** @param readAhead whether a miss should also load the cells that follow */
+    <T> @Nullable T get(byte[] name, Codec<T> codec, boolean readAhead) {
+        int written = writes.find(name);
+        if (written >= 0) {
+            byte[] value = writes.value(written);
+            return value == null ? null : decode(codec, value, 0, value.length);
+        }
+        int index = key.find(name);
+        if (index < 0) {
+            throw miss(name, readAhead ? CellNames.endOfState(name) : CellNames.after(name), GET_READ_AHEAD_BYTES);
+        }
+        CachedPage page = key.page(index);
+        page.usedLately = true;
+        bytesRead += name.length;
+        boolean found = reader.reset(page.cells).seek(name) && reader.compareTo(name) == 0;
+        return found ? decode(codec, page.cells, reader.valueStart(), reader.valueLength()) : null;
+    }
+
+    void put(byte[] name, byte @Nullable [] value) {
+        writes.put(name, value);
+    }
+
+    /** Visits the cells between two names of one state, in order. It misses, if at all, before it visits any. */
+    void scan(byte[] from, byte[] until, int readAheadBytes, CellVisitor visitor) {
+        if (CellNames.compare(from, until) >= 0) {
+            return;
+        }
+        int first = key.find(from);
+        int end = requirePages(first, from, until, readAheadBytes);
+        int write = writes.ceiling(from);
+        int writesEnd = writes.ceiling(until);
+        for (int index = first; index < end; index++) {
+            reader.reset(key.page(index).cells);
+            for (boolean more = reader.seek(from); more && reader.compareTo(until) < 0; more = reader.next()) {
+                int order = 1;
+                while (write < writesEnd && order > 0 && (order = reader.compareTo(writes.name(write))) >= 0) {
+                    visitWrite(write++, visitor);
+                }
+                if (order != 0) {
+                    visitor.visit(
+                            reader.name(),
+                            reader.nameLength(),
+                            reader.array(),
+                            reader.valueStart(),
+                            reader.valueLength());
+                }
+            }
+        }
+        while (write < writesEnd) {
+            visitWrite(write++, visitor);
+        }
+    }
+
+    /** Stored bytes that a codec refuses are a fault of the job, and must not pass for a bad input record. */
+    static <T> T decode(Codec<T> codec, byte[] bytes, int offset, int length) {
+        try {
+            return codec.decode(bytes, offset, length);
+        } catch (BadRecordException e) {
+            throw new IllegalStateException("stored state does not suit its codec: " + e.getMessage(), e);
+        }
+    }
+
+    /** Returns the end of the unbroken row of pages that covers two names. */
+    private int requirePages(int first, byte[] from, byte[] until, int readAheadBytes) {
+        byte[] knownUntil = from;
+        int index = first;
+        while (CellNames.compare(knownUntil, until) < 0) {
+            if (index < 0 || index == key.pageCount() || CellNames.compare(key.page(index).from, knownUntil) > 0) {
+                throw miss(knownUntil, CellNames.endOfState(from), readAheadBytes);
+            }
+            CachedPage page = key.page(index++);
+            page.usedLately = true;
+            bytesRead += page.cells.length;
+            knownUntil = page.until;
+        }
+        return index;
+    }
+
+    private void visitWrite(int index, CellVisitor visitor) {
+        byte[] value = writes.value(index);
+        if (value != null) {
+            visitor.visit(writes.name(index), writes.name(index).length, value, 0, value.length);
+        }
+    }
+
+    /** The more a call has read, the more is loaded, so that one which reads a lot is not run again very often. */
+    private Miss miss(byte[] from, byte[] until, int readAheadBytes) {
+        if (missed == null) {
+            missed = new PageQuery(
+                    key.key, from, until, (int) Math.min(readAheadBytes + 4 * bytesRead, MAX_READ_AHEAD_BYTES));
+        }
+        return miss;
+    }
+
+    private record DeclaredState(Class<?> kind, byte[] start) {}
+
+    private byte[] startOf(String name, Class<?> kind) {
+        DeclaredState state = states.get(name);
+        if (state == null) {
+            state = new DeclaredState(kind, CellNames.startOf(name));
+            states.put(name, state);
+        }
+        if (state.kind() != kind) {
+            throw new IllegalArgumentException("state '" + name + "' is declared by both a " + kind.getSimpleName()
+                    + " and a " + state.kind().getSimpleName() + "; rename one");
+        }
+        return state.start();
+    }
+}

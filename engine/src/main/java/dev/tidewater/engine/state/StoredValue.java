@@ -1,0 +1,23 @@
+package dev.tidewater.engine.state;
+
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.ValueState;
+import org.jspecify.annotations.Nullable;
+
+/** A value is the one cell whose sub-key is empty. */
+record StoredValue<T>(StateAccess access, byte[] name, Codec<T> codec) implements ValueState<T> {
+    @Override
+    public @Nullable T get() {
+        return access.get(name, codec, false);
+    }
+
+    @Override
+    public void set(T value) {
+        access.put(name, codec.encode(value));
+    }
+
+    @Override
+    public void clear() {
+        access.put(name, null);
+    }
+}

@@ -1,0 +1,87 @@
+package dev.tidewater.engine.state;
+
+import dev.tidewater.engine.cell.CellNames;
+import dev.tidewater.engine.cell.CellWriter;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One call's writes, sorted by name and kept apart until the call has returned. */
+public final class WriteSet {
+    private final List<byte[]> names = new ArrayList<>();
+    private final List<byte @Nullable []> values = new ArrayList<>();
+    private long bytes;
+
+    public boolean isEmpty() {
+        return names.isEmpty();
+    }
+
+    /** Counts overwritten cells too. */
+    public long bytes() {
+        return bytes;
+    }
+
+    /** The length of the value if just one was set, and otherwise -1. */
+    public int soleValueLength() {
+        byte[] value = values.size() == 1 ? values.getFirst() : null;
+        return value == null ? -1 : value.length;
+    }
+
+    /** Encodes the writes as cells, with their deletions. */
+    public void writeTo(CellWriter cells) {
+        for (int i = 0; i < size(); i++) {
+            writeTo(cells, i);
+        }
+    }
+
+    void writeTo(CellWriter cells, int index) {
+        byte[] name = names.get(index);
+        byte[] value = values.get(index);
+        cells.add(name, name.length, value == null ? name : value, 0, value == null ? -1 : value.length);
+    }
+
+    void clear() {
+        names.clear();
+        values.clear();
+        bytes = 0;
+    }
+
+    int size() {
+        return names.size();
+    }
+
+    byte[] name(int index) {
+        return names.get(index);
+    }
+
+    /** Null for a deletion. */
+    byte @Nullable [] value(int index) {
+        return values.get(index);
+    }
+
+    /** As {@link Collections#binarySearch}. */
+    int find(byte[] name) {
+        if (names.isEmpty() || CellNames.compare(name, names.getLast()) > 0) {
+            return -1 - names.size();
+        }
+        return Collections.binarySearch(names, name, CellNames::compare);
+    }
+
+    /** The index of the first write that is not before a name. */
+    int ceiling(byte[] name) {
+        int index = find(name);
+        return index >= 0 ? index : -1 - index;
+    }
+
+    void put(byte[] name, byte @Nullable [] value) {
+        bytes += name.length + (value == null ? 0 : value.length) + 8;
+        int index = find(name);
+        if (index >= 0) {
+            values.set(index, value);
+        } else {
+            names.add(-1 - index, name);
+            values.add(-1 - index, value);
+        }
+    }
+}

@@ -1,0 +1,140 @@
+package dev.tidewater.engine.worker;
+
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Partitioner;
+import dev.tidewater.engine.commit.JournalRecord.OutputBatch;
+import dev.tidewater.engine.commit.OutputBuffer;
+import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.port.OutputRecords;
+import dev.tidewater.engine.port.OutputRecords.Header;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.protocol.Layout;
+import dev.tidewater.engine.protocol.Topics;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The commit that has not been sealed yet: its number, its size, and the outputs of all ranges. */
+final class CommitDraft {
+    private static final int LONGEST_REASON = 1000;
+
+    /** One topic's buffers, made when first used. They last for the term, because they count its sequences. */
+    private record Topic(int id, String name, @Nullable OutputBuffer[] buffers) {}
+
+    private final Job<?, ?> job;
+    private final Map<String, Topic> topics = new HashMap<>();
+    private final List<Topic> topicOfOutput;
+    private final List<OutputBuffer> used = new ArrayList<>();
+    private long number = 1;
+    private long bytes;
+
+    CommitDraft(Job<?, ?> job, Layout layout) {
+        this.job = job;
+        for (Layout.Topic topic : layout.outputs()) {
+            topics.put(topic.name(), new Topic(topics.size(), topic.name(), new OutputBuffer[topic.partitions()]));
+        }
+        job.outputTopics().forEach(this::topic);
+        this.topicOfOutput =
+                job.outputs().stream().map(output -> topic(output.topic())).toList();
+    }
+
+    long number() {
+        return number;
+    }
+
+    long bytes() {
+        return bytes;
+    }
+
+    void grow(int moreBytes) {
+        bytes += moreBytes;
+    }
+
+    /**
+     * Adds one call's outputs. An upsert overwrites the last record that its event's key emitted to an upsert output in
+     * this commit, if that has the same key and size.
+     *
+     * @param lastUpsert what the previous call for the same key in this commit returned, or -1
+     */
+    long addOutputs(List<JobCall.Emitted> emitted, long lastUpsert) {
+        long upsert = lastUpsert;
+        for (int i = 0; i < emitted.size(); i++) {
+            JobCall.Emitted record = emitted.get(i);
+            Topic topic = topicOfOutput.get(record.output());
+            int partition =
+                    Keys.partition(Partitioner.MURMUR2, record.key(), 0, record.key().length, topic.buffers().length);
+            OutputBuffer buffer = buffer(topic, partition);
+            long place = ((long) partition * topics.size() + topic.id()) << Integer.SIZE;
+            boolean upserts = job.outputs().get(record.output()).upserts();
+            boolean samePlace = upsert >>> Integer.SIZE == place >>> Integer.SIZE;
+            if (!(upserts && samePlace && buffer.replace((int) upsert, record.key(), record.value()))) {
+                int position = buffer.add(record.key(), record.value());
+                bytes += buffer.size() - position;
+                upsert = upserts ? place | position : samePlace ? -1 : upsert;
+            }
+        }
+        return upsert;
+    }
+
+    /** Returns false if the job has nowhere to put it. */
+    boolean addDeadLetter(int partition, Records records, int index, String reason) {
+        String name = job.deadLetterTopic();
+        if (name == null
+                || records.keyLengths()[index] + records.valueLengths()[index]
+                        > Topics.MAX_JOB_RECORD_BYTES - 8 * LONGEST_REASON) {
+            return false;
+        }
+        Topic topic = topic(name);
+        OutputBuffer buffer = buffer(topic, partition % topic.buffers().length);
+        int before = buffer.size();
+        buffer.add(new OutputRecords.Entry(
+                copy(records.data(), records.keyStarts()[index], records.keyLengths()[index]),
+                copy(records.data(), records.valueStarts()[index], records.valueLengths()[index]),
+                List.of(
+                        new Header("reason", reason.substring(0, Math.min(reason.length(), LONGEST_REASON))),
+                        new Header("partition", Integer.toString(partition)),
+                        new Header("offset", Long.toString(records.offsets()[index])))));
+        bytes += buffer.size() - before;
+        return true;
+    }
+
+    /** Takes the outputs, and becomes the draft of the next commit. */
+    List<OutputBatch> seal() {
+        List<OutputBatch> batches = new ArrayList<>();
+        used.forEach(buffer -> buffer.drainTo(batches));
+        used.clear();
+        number++;
+        bytes = 0;
+        return batches;
+    }
+
+    private Topic topic(String name) {
+        Topic topic = topics.get(name);
+        if (topic == null) {
+            throw new IllegalStateException("this worker's job writes " + name
+                    + ", which the controller's job does not. Run the same job on both");
+        }
+        return topic;
+    }
+
+    /** The caller must add to it. */
+    private OutputBuffer buffer(Topic topic, int partition) {
+        OutputBuffer buffer = topic.buffers()[partition];
+        if (buffer == null) {
+            buffer = new OutputBuffer(new Partition(topic.name(), partition));
+            topic.buffers()[partition] = buffer;
+        }
+        if (buffer.isEmpty()) {
+            used.add(buffer);
+        }
+        return buffer;
+    }
+
+    private static byte @Nullable [] copy(byte[] data, int start, int length) {
+        return length < 0 ? null : Arrays.copyOfRange(data, start, start + length);
+    }
+}

@@ -1,0 +1,208 @@
+package dev.tidewater.engine.worker;
+
+import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.checkpoint.RecoveryPoint;
+import dev.tidewater.engine.checkpoint.Restatement;
+import dev.tidewater.engine.commit.FencedAppender;
+import dev.tidewater.engine.commit.JournalRecord;
+import dev.tidewater.engine.commit.JournalRecord.Commit;
+import dev.tidewater.engine.commit.Publisher;
+import dev.tidewater.engine.migration.Facilities;
+import dev.tidewater.engine.port.Loop;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Rare;
+import dev.tidewater.engine.protocol.Admission;
+import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.protocol.Topics;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Commits all of a term's ranges with one append, one commit at a time, and publishes each commit's outputs after it. */
+final class Committer {
+    /** Processing waits when this many full commits' worth of outputs are unpublished. */
+    private static final int MOST_UNPUBLISHED_COMMITS = 4;
+
+    private final Facilities facilities;
+    private final Loop loop;
+    private final Settings settings;
+    private final CommitDraft draft;
+    private final Collection<HeldRange> ranges;
+    private final Runnable wake;
+    private final FencedAppender<JournalRecord> journal;
+    private final Publisher publisher;
+
+    private List<Runnable> waiters = new ArrayList<>();
+    private boolean wanted;
+    private boolean urgent;
+    private boolean mustRestate;
+    private boolean timerSet;
+    private long sealedNanos;
+    private long restatedNanos;
+
+    private long counted;
+    private Restatement restatement = Restatement.NONE;
+    private RecoveryPoint recoveryPoint;
+
+    Committer(
+            Facilities facilities,
+            Topics topics,
+            CommitDraft draft,
+            Collection<HeldRange> ranges,
+            Runnable wake,
+            Runnable onFenced) {
+        this.facilities = facilities;
+        this.loop = facilities.ports().loop();
+        this.settings = facilities.settings();
+        this.draft = draft;
+        this.ranges = ranges;
+        this.wake = wake;
+        Admission admission = facilities.admission();
+        this.journal = new FencedAppender<>(
+                facilities.ports(),
+                new Partition(topics.journal(), admission.journal()),
+                JournalRecord.FORMAT,
+                admission.startOffset(),
+                new JournalRecord.Fence(admission.term())::equals,
+                onFenced);
+        this.publisher = Publisher.ofOwnTerm(facilities.ports(), admission.producerId(), wake);
+        this.recoveryPoint = new RecoveryPoint(1, admission.startOffset());
+        this.sealedNanos = loop.nanos();
+        this.restatedNanos = loop.nanos();
+    }
+
+    boolean hasRoom() {
+        return draft.bytes() < settings.commitBytes()
+                && publisher.backlogBytes() < (long) MOST_UNPUBLISHED_COMMITS * settings.commitBytes();
+    }
+
+    void commitSoon() {
+        wanted = true;
+    }
+
+    void restateSoon() {
+        mustRestate = true;
+        wanted = true;
+        wake.run();
+    }
+
+    /** A release does not wait for the commit interval, since another range's events are waiting for it. */
+    void restateNow() {
+        urgent = true;
+        restateSoon();
+    }
+
+    /** Runs an action when the commit that is now a draft counts, which also shows that the term is not yet fenced. */
+    void afterNextCommit(Runnable action) {
+        waiters.add(action);
+        wanted = true;
+    }
+
+    void sealIfDue() {
+        long now = loop.nanos();
+        // Even an idle term commits now and then, which is how it would find that it cannot.
+        boolean overdue = now - restatedNanos >= 2 * settings.failureTimeout().toNanos();
+        if (journal.isBusy() || !(wanted || overdue)) {
+            return;
+        }
+        long waitNanos = sealedNanos + settings.commitInterval().toNanos() - now;
+        if (waitNanos <= 0 || urgent || draft.bytes() >= settings.commitBytes()) {
+            seal(now);
+        } else if (!timerSet) {
+            timerSet = true;
+            loop.schedule(waitNanos, () -> {
+                timerSet = false;
+                wake.run();
+            });
+        }
+    }
+
+    /** The number of the last commit that counts. */
+    long counted() {
+        return counted;
+    }
+
+    /** The last one that counts. */
+    Restatement restatement() {
+        return restatement;
+    }
+
+    RecoveryPoint recoveryPoint() {
+        return recoveryPoint;
+    }
+
+    long stalledNanos() {
+        return journal.stalledNanos();
+    }
+
+    List<String> problems() {
+        return Stream.concat(journal.problem().stream(), publisher.problem().stream())
+                .toList();
+    }
+
+    private void seal(long now) {
+        RecoveryPoint here = new RecoveryPoint(draft.number(), journal.expectedOffset());
+        List<JournalRecord.Section> sections = new ArrayList<>();
+        List<HeldRange> released = new ArrayList<>();
+        for (HeldRange range : ranges) {
+            range.seal(here.commit(), here.seekOffset()).ifPresent(sections::add);
+            if (range.sealRelease()) {
+                released.add(range);
+            }
+        }
+        int payloadBytes = (int) draft.bytes() + 64 * sections.size();
+        Commit commit = new Commit(
+                facilities.admission().term(),
+                here.commit(),
+                loop.wallMillis(),
+                publisher.publishedThrough(),
+                restateIfDue(now),
+                sections,
+                draft.seal());
+        List<Runnable> waiting = waiters;
+        waiters = new ArrayList<>();
+        wanted = false;
+        urgent = false;
+        sealedNanos = now;
+
+        byte[] record = JournalRecord.FORMAT.encode(commit, payloadBytes);
+        facilities.tally().journalBytes += record.length;
+        journal.append(record, offset -> {
+            facilities.pacer().onCommit(loop.nanos() - now);
+            onCounted(commit, here, released);
+            waiting.forEach(Runnable::run);
+            wake.run();
+        });
+        wake.run();
+    }
+
+    private Optional<Restatement> restateIfDue(long now) {
+        if (!mustRestate && now - restatedNanos < settings.failureTimeout().toNanos() / 2) {
+            return Optional.empty();
+        }
+        mustRestate = false;
+        restatedNanos = now;
+        List<Checkpoint> checkpoints =
+                ranges.stream().flatMap(range -> range.restate().stream()).toList();
+        return Optional.of(new Restatement(checkpoints, facilities.shelf().settledBelow()));
+    }
+
+    private void onCounted(Commit commit, RecoveryPoint here, List<HeldRange> released) {
+        counted = commit.number();
+        facilities.tally().commits++;
+        publisher.add(commit);
+        commit.restatement().ifPresent(restated -> {
+            restatement = restated;
+            if (!released.isEmpty() && publisher.backlogBytes() > 0) {
+                facilities.ports().witness().saw(Rare.RELEASE_WAITED_FOR_OUTPUTS);
+            }
+            // A successor that began any sooner could publish a key's newer results ahead of these.
+            publisher.whenPublished(() -> {
+                recoveryPoint = here;
+                released.forEach(HeldRange::close);
+            });
+        });
+    }
+}

@@ -1,0 +1,71 @@
+package dev.tidewater.engine.worker;
+
+import dev.tidewater.engine.migration.Facilities;
+import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.port.Loop;
+import dev.tidewater.engine.protocol.Admission;
+import dev.tidewater.engine.protocol.Exchange;
+import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.Report;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** A term's heartbeats, sent to the leader while it answers and to every controller when it does not. */
+final class ControllerLink {
+    private final Facilities facilities;
+    private final Loop loop;
+    private final List<Address> controllers;
+    private final Supplier<Report> report;
+    private List<Address> leader = List.of();
+    private long heardNanos;
+    private long version = -1;
+    private long serial;
+    private boolean reportScheduled;
+
+    ControllerLink(Facilities facilities, List<Address> controllers, Supplier<Report> report) {
+        this.facilities = facilities;
+        this.loop = facilities.ports().loop();
+        this.controllers = controllers;
+        this.report = report;
+    }
+
+    void start() {
+        reportSoon();
+        loop.schedule(facilities.settings().heartbeatInterval(), this::start);
+    }
+
+    /** Whether this is news for this term. An older assignment could begin again an epoch that is over. */
+    boolean accept(Message.Assignment assignment) {
+        boolean isNews = assignment.admission().equals(facilities.admission()) && assignment.version() > version;
+        if (isNews) {
+            version = assignment.version();
+            heardFrom(assignment.controller());
+        }
+        return isNews;
+    }
+
+    void heardFrom(Address controller) {
+        leader = List.of(controller);
+        heardNanos = loop.nanos();
+    }
+
+    void reportSoon() {
+        if (!reportScheduled) {
+            reportScheduled = true;
+            loop.schedule(0, this::send);
+        }
+    }
+
+    private void send() {
+        reportScheduled = false;
+        Admission admission = facilities.admission();
+        Exchange exchange = facilities.exchange();
+        Message.Heartbeat heartbeat = new Message.Heartbeat(
+                admission.term(), admission.nonce(), exchange.address(), ++serial, version, report.get());
+        // A deposed leader may go on answering, so now and then all are told.
+        boolean isSure = serial % 3 != 0
+                && loop.nanos() - heardNanos
+                        < 2 * facilities.settings().heartbeatInterval().toNanos();
+        (isSure ? leader : controllers).forEach(controller -> exchange.send(controller, heartbeat));
+    }
+}

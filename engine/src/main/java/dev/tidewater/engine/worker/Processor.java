@@ -1,0 +1,279 @@
+package dev.tidewater.engine.worker;
+
+import dev.tidewater.engine.cell.PageQuery;
+import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.commit.JournalRecord;
+import dev.tidewater.engine.input.InputBatch;
+import dev.tidewater.engine.input.InputQueue;
+import dev.tidewater.engine.input.PartitionCheck;
+import dev.tidewater.engine.lineage.Lineage;
+import dev.tidewater.engine.migration.RangeState;
+import dev.tidewater.engine.port.Loop;
+import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.protocol.RangeStatus;
+import dev.tidewater.engine.protocol.ReadAnswer;
+import dev.tidewater.engine.protocol.Tally;
+import dev.tidewater.engine.state.CachedKey;
+import dev.tidewater.engine.state.RangeCache;
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies one epoch's events, strictly in order. When the next one misses, the range waits and the loop runs the others;
+ * meanwhile the events behind it are rehearsed, so that their misses are loaded together rather than one by one.
+ */
+final class Processor {
+    private static final Logger LOG = LoggerFactory.getLogger(Processor.class);
+
+    private static final int EVENTS_PER_TURN = 1024;
+    private static final int EVENTS_PER_CLOCK_READING = 16;
+    private static final int LOOK_AHEAD_EVENTS = 8192;
+    private static final int MOST_LOADS = 1024;
+
+    /** Rehearsing doubles an event's cost. It pays at once if misses are this close together, and else only in a long wait. */
+    private static final int DENSE_MISS_EVENTS = 32;
+
+    private static final long LONG_WAIT_NANOS = Duration.ofMillis(1).toNanos();
+
+    private final Workshop workshop;
+    private final Loop loop;
+    private final Tally tally;
+    private final InputQueue input;
+    private final RangeState state;
+    private final RangeCache cache;
+    private final LoadMeter load;
+    private final ChangedCells changes = new ChangedCells();
+    private Checkpoint sealed;
+    private long countedOffset;
+    private boolean stopped;
+    private long stopOffset;
+
+    private boolean waiting;
+    private long lookAheadAtNanos;
+    private int eventsSinceMiss;
+    private String hold = "";
+    private long holdUntilNanos;
+
+    Processor(Workshop workshop, Checkpoint start, InputQueue input, RangeState state) {
+        this.workshop = workshop;
+        this.loop = workshop.facilities().ports().loop();
+        this.tally = workshop.facilities().tally();
+        this.input = input;
+        this.state = state;
+        this.cache = state.cache();
+        this.load = new LoadMeter(start.range().slice(), loop.nanos());
+        this.sealed = start;
+        this.countedOffset = start.offset();
+        this.holdUntilNanos = loop.nanos();
+    }
+
+    RangeState state() {
+        return state;
+    }
+
+    /** Returns whether it could go on at once. */
+    boolean process(long deadlineNanos) {
+        boolean more = applyEvents(deadlineNanos);
+        if (input.position() != sealed.offset()) {
+            workshop.committer().commitSoon();
+        }
+        if (waiting && loop.nanos() >= lookAheadAtNanos) {
+            more = lookAhead(deadlineNanos);
+        }
+        return more;
+    }
+
+    void tick() {
+        state.tick();
+        load.tick(loop.nanos());
+    }
+
+    void stop() {
+        stopOffset = position();
+        stopped = true;
+        cache.keep(null);
+    }
+
+    Optional<JournalRecord.Section> seal(long commit, long seekOffset) {
+        long offset = position();
+        if (offset == sealed.offset()) {
+            return Optional.empty();
+        }
+        sealed = sealed.advancedTo(offset);
+        byte[] groups = changes.drain();
+        if (groups.length > 0) {
+            state.lineage().add(new Lineage.Change(commit, seekOffset, tally.journalBytes, loop.nanos(), groups));
+        }
+        boolean beforeLanding = groups.length > 0 && !state.hasLanded();
+        workshop.committer().afterNextCommit(() -> {
+            countedOffset = offset;
+            tally.commitsBeforeLanding += beforeLanding ? 1 : 0;
+        });
+        return Optional.of(new JournalRecord.Section(sealed.epoch(), offset, groups));
+    }
+
+    /** As of the last commit sealed. */
+    Checkpoint checkpoint() {
+        return sealed.withLineage(state.lineage().layers(), state.lineage().spans());
+    }
+
+    /** Labels what a key's state gives now with the input that it reflects, or with the part of that which counts. */
+    ReadAnswer answer(Optional<byte[]> view, int hash, boolean countedOnly) {
+        return new ReadAnswer(
+                view, sealed.epoch(), countedOnly ? countedOffset : Math.max(position(), sealed.offsetOf(hash)));
+    }
+
+    RangeStatus status() {
+        return new RangeStatus(
+                sealed.range(),
+                sealed.epoch(),
+                state.hasLanded() ? RangeStatus.Phase.SETTLED : RangeStatus.Phase.LANDING,
+                countedOffset,
+                input.lag(),
+                load.rates(),
+                state.lineage().bytes(),
+                state.bytesLeft(),
+                (hold.isEmpty() ? input.problem() : Optional.of(hold)).or(state::problem));
+    }
+
+    private long position() {
+        return stopped ? stopOffset : input.position();
+    }
+
+    private boolean applyEvents(long deadlineNanos) {
+        if (!hold.isEmpty() && loop.nanos() < holdUntilNanos) {
+            return false;
+        }
+        for (int events = 0; !waiting && !input.isEmpty(); events++) {
+            boolean turnIsOver = events == EVENTS_PER_TURN
+                    || (events % EVENTS_PER_CLOCK_READING == 0 && loop.nanos() > deadlineNanos);
+            if (turnIsOver || !workshop.committer().hasRoom()) {
+                return turnIsOver;
+            }
+            if (!apply(input.headBatch(), input.headIndex())) {
+                return false;
+            }
+            load.count(input.headBatch().hashes()[input.headIndex()]);
+            input.removeHead();
+            hold = "";
+            eventsSinceMiss++;
+            tally.events++;
+        }
+        return false;
+    }
+
+    /** Returns whether the event is done with. */
+    private boolean apply(InputBatch batch, int index) {
+        JobCall<?, ?> call = workshop.call();
+        Records records = batch.records();
+        if (records.keyLengths()[index] <= 0) {
+            return reject(batch, index, "no key");
+        }
+        if (!call.belongsIn(sealed.range().partition(), records, index)) {
+            PartitionCheck check = workshop.inputs().partitionCheck();
+            hold = check.problem().orElse("");
+            return check.isUnchangedAfter(batch) && reject(batch, index, "its key belongs in another partition");
+        }
+        CachedKey key = keyOf(batch, index);
+        return switch (call.run(key, records, index)) {
+            case JobCall.Outcome.Done _ -> {
+                accept(key, call);
+                yield true;
+            }
+            case JobCall.Outcome.Missed(PageQuery query) -> {
+                await(key, query);
+                yield false;
+            }
+            case JobCall.Outcome.Rejected(String reason) -> reject(batch, index, reason);
+            case JobCall.Outcome.Failed(Throwable error) -> holdAt(batch, index, "the function threw " + error, error);
+        };
+    }
+
+    private void accept(CachedKey key, JobCall<?, ?> call) {
+        CommitDraft draft = workshop.draft();
+        long commit = draft.number();
+        int group = key.groupPosition(commit);
+        if (!call.writes().isEmpty()) {
+            cache.apply(key, call.writes(), commit);
+            int before = changes.size();
+            group = changes.add(key, call.writes(), group);
+            draft.grow(changes.size() - before);
+        }
+        key.mark(commit, group, draft.addOutputs(call.emitted(), key.upsertPosition(commit)));
+    }
+
+    private boolean reject(InputBatch batch, int index, String reason) {
+        if (!workshop.draft().addDeadLetter(sealed.range().partition(), batch.records(), index, reason)) {
+            return holdAt(
+                    batch, index, "a bad record (" + reason + ") has no dead-letter topic that can take it", null);
+        }
+        tally.deadLetters++;
+        return true;
+    }
+
+    private boolean holdAt(InputBatch batch, int index, String why, @Nullable Throwable error) {
+        String message = "held at offset " + batch.records().offsets()[index] + ": " + why;
+        if (hold.isEmpty()) {
+            LOG.error("{} {} is {}", sealed.range(), sealed.epoch(), message, error);
+        }
+        hold = message;
+        holdUntilNanos =
+                loop.nanos() + workshop.facilities().settings().failureTimeout().toNanos();
+        return false;
+    }
+
+    private void await(CachedKey key, PageQuery query) {
+        waiting = true;
+        tally.misses++;
+        boolean dense = eventsSinceMiss < DENSE_MISS_EVENTS || !state.hasLanded();
+        eventsSinceMiss = 0;
+        lookAheadAtNanos = loop.nanos() + (dense ? 0 : LONG_WAIT_NANOS);
+        if (!dense) {
+            loop.schedule(LONG_WAIT_NANOS, workshop.wake());
+        }
+        cache.keep(key);
+        cache.load(key, query, () -> {
+            waiting = false;
+            workshop.wake().run();
+        });
+    }
+
+    /** Returns whether it stopped only for want of time. */
+    private boolean lookAhead(long deadlineNanos) {
+        if (cache.loadsInFlight() < MOST_LOADS) {
+            input.lookAhead(LOOK_AHEAD_EVENTS, (batch, index) -> {
+                if (batch.records().keyLengths()[index] > 0) {
+                    rehearse(batch, index);
+                }
+                return cache.loadsInFlight() < MOST_LOADS && loop.nanos() <= deadlineNanos;
+            });
+        }
+        return loop.nanos() > deadlineNanos;
+    }
+
+    /** Runs an event for its misses alone, again after each load, until it has none. */
+    private void rehearse(InputBatch batch, int index) {
+        if (stopped || batch.records().offsets()[index] < input.position()) {
+            return;
+        }
+        CachedKey key = keyOf(batch, index);
+        if (key.isLoading()) {
+            // Its own miss may be a different one. If so, it is found when the event's turn comes.
+            return;
+        }
+        if (workshop.call().rehearse(key, batch.records(), index) instanceof JobCall.Outcome.Missed(PageQuery query)) {
+            tally.misses++;
+            eventsSinceMiss = 0;
+            cache.load(key, query, () -> rehearse(batch, index));
+        }
+    }
+
+    private CachedKey keyOf(InputBatch batch, int index) {
+        Records records = batch.records();
+        return cache.key(
+                batch.hashes()[index], records.data(), records.keyStarts()[index], records.keyLengths()[index]);
+    }
+}

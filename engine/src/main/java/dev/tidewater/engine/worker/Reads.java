@@ -1,0 +1,72 @@
+package dev.tidewater.engine.worker;
+
+import dev.tidewater.engine.cell.PageQuery;
+import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Response;
+import dev.tidewater.engine.state.CachedKey;
+import dev.tidewater.engine.state.RangeCache;
+import java.util.Collection;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * Answers reads by key. A read sees the current state, and its answer is held until a commit sealed after that counts.
+ * By then what it saw is committed, and the term cannot have been fenced before the read came.
+ */
+final class Reads {
+    private static final int MOST_WAITING = 10_000;
+
+    private final Workshop workshop;
+    private final Collection<HeldRange> ranges;
+    private int waiting;
+
+    Reads(Workshop workshop, Collection<HeldRange> ranges) {
+        this.workshop = workshop;
+        this.ranges = ranges;
+    }
+
+    void serve(Request.Read read, Consumer<Response> reply) {
+        int partition = workshop.call().partitionOf(read.key());
+        int hash = Keys.hash(read.key());
+        Optional<Processor> owner = ranges.stream()
+                .filter(range -> range.range().contains(partition, hash))
+                .flatMap(range -> range.whileOpen().stream())
+                .findFirst();
+        if (owner.isEmpty()) {
+            reply.accept(new Response.Declined("the key's range is changing hands"));
+        } else if (waiting >= MOST_WAITING || owner.get().state().cache().loadsInFlight() >= MOST_WAITING) {
+            reply.accept(new Response.Declined("too many reads are waiting"));
+        } else {
+            evaluate(owner.get(), read, reply);
+        }
+    }
+
+    private void evaluate(Processor owner, Request.Read read, Consumer<Response> reply) {
+        RangeCache cache = owner.state().cache();
+        CachedKey key = cache.key(read.key());
+        switch (workshop.call().view(key, view -> answer(owner, key, view, read.allowStale(), reply))) {
+            // Ownership is looked up afresh after the load, since the range may have been released meanwhile.
+            case JobCall.Outcome.Missed(PageQuery query) -> cache.load(key, query, () -> serve(read, reply));
+            case JobCall.Outcome.Failed(Throwable error) ->
+                reply.accept(new Response.Declined("the job's view threw " + error));
+            case JobCall.Outcome.Done _, JobCall.Outcome.Rejected _ -> {}
+        }
+    }
+
+    private void answer(
+            Processor owner, CachedKey key, Optional<byte[]> view, boolean allowStale, Consumer<Response> reply) {
+        boolean atOnce = allowStale && key.lastCommit() <= workshop.committer().counted();
+        Response value = new Response.Value(owner.answer(view, key.hash(), atOnce));
+        if (atOnce) {
+            reply.accept(value);
+            return;
+        }
+        waiting++;
+        workshop.committer().afterNextCommit(() -> {
+            waiting--;
+            reply.accept(value);
+        });
+        workshop.wake().run();
+    }
+}

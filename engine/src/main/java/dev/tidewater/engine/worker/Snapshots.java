@@ -1,0 +1,53 @@
+package dev.tidewater.engine.worker;
+
+import dev.tidewater.engine.migration.Facilities;
+import dev.tidewater.engine.migration.RangeState;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+
+/** Staggers a term's snapshots, and holds processing back when they cannot keep up with it. */
+final class Snapshots {
+    private static final int MOST_AT_ONCE = 2;
+
+    private final Facilities facilities;
+    private final Collection<HeldRange> ranges;
+    private long recentBytes;
+
+    Snapshots(Facilities facilities, Collection<HeldRange> ranges) {
+        this.facilities = facilities;
+        this.ranges = ranges;
+    }
+
+    void startDue(long countedCommit) {
+        List<RangeState> open = ranges.stream()
+                .flatMap(range -> range.whileOpen().stream())
+                .map(Processor::state)
+                .sorted(Comparator.comparingLong(state -> state.upkeep().oldestChangeNanos()))
+                .toList();
+        recentBytes =
+                open.stream().mapToLong(state -> state.lineage().recentBytes()).sum();
+        long running =
+                open.stream().filter(state -> state.upkeep().isSnapshotting()).count();
+        for (RangeState state : open) {
+            if (running < MOST_AT_ONCE && state.upkeep().snapshotIfDue(countedCommit, pressure() > 1.5)) {
+                running++;
+            }
+        }
+    }
+
+    /** A range is held back only if a snapshot or a merge of its own would free it. */
+    boolean hasRoomFor(HeldRange range) {
+        return range.whileOpen()
+                .map(Processor::state)
+                .filter(state -> state.upkeep().isFarBehind()
+                        || (pressure() > 2 && state.lineage().recentBytes() > 0))
+                .isEmpty();
+    }
+
+    private double pressure() {
+        return Math.max(
+                facilities.memory().pressure(),
+                (double) recentBytes / facilities.settings().snapshotJournalBytes());
+    }
+}

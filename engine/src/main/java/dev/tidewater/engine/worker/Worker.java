@@ -1,0 +1,137 @@
+package dev.tidewater.engine.worker;
+
+import dev.tidewater.api.Job;
+import dev.tidewater.engine.checkpoint.RunName;
+import dev.tidewater.engine.client.Client;
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.port.Backoff;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.protocol.Exchange;
+import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.protocol.Topics;
+import dev.tidewater.engine.protocol.WorkerInfo;
+import java.io.IOException;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One worker process. It lives one term after another: when a term is fenced, it forgets everything and joins again. */
+public final class Worker {
+    private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
+
+    private final Ports ports;
+    private final Settings settings;
+    private final Topics topics;
+    private final Job<?, ?> job;
+    private final WorkerInfo info;
+    private final List<Address> controllers;
+    private final Runnable onDismissed;
+    private final Exchange exchange;
+    private final Client client;
+
+    private Worker(
+            Ports ports,
+            Settings settings,
+            String jobName,
+            Job<?, ?> job,
+            WorkerInfo info,
+            List<Address> controllers,
+            Runnable onDismissed) {
+        this.ports = ports;
+        this.settings = settings;
+        this.topics = new Topics(jobName);
+        this.job = job;
+        this.info = info;
+        this.controllers = List.copyOf(controllers);
+        this.onDismissed = onDismissed;
+        this.exchange = new Exchange(ports.loop(), ports.network(), ports.random());
+        this.client = new Client(ports.loop(), exchange, ports.random(), settings, controllers);
+    }
+
+    /** @param onDismissed runs when the job has released this worker and nobody needs its state any more */
+    public static Worker start(
+            Ports ports,
+            Settings settings,
+            String jobName,
+            Job<?, ?> job,
+            WorkerInfo info,
+            List<Address> controllers,
+            Runnable onDismissed) {
+        Worker worker = new Worker(ports, settings, jobName, job, info, controllers, onDismissed);
+        worker.beginLife();
+        return worker;
+    }
+
+    public Client client() {
+        return client;
+    }
+
+    private void beginLife() {
+        exchange.handleWith(new Exchange.Handler() {});
+        new Backoff(ports.loop())
+                .<Result.Done>persist(
+                        then -> ports.tasks().submit(Tasks.Kind.UPKEEP, this::clearDisk, then),
+                        done -> new Applicant().apply());
+    }
+
+    /** Nothing says how old a file from an earlier life is, or whether it is whole. */
+    private Result.Done clearDisk() throws IOException {
+        for (String name : ports.disk().list()) {
+            if (RunName.parse(name).isPresent()) {
+                ports.disk().delete(name);
+            }
+        }
+        return Result.Done.DONE;
+    }
+
+    private void onTermEnded(Term term, WorkerTerm.Ending ending) {
+        switch (ending) {
+            case FENCED -> {
+                LOG.warn("Term {} was fenced; joining again with no state", term);
+                beginLife();
+            }
+            case DISMISSED -> {
+                LOG.info("Term {} is dismissed: all its state has landed elsewhere", term);
+                exchange.handleWith(new Exchange.Handler() {});
+                onDismissed.run();
+            }
+        }
+    }
+
+    /** Asks to join until it is admitted. Its nonce keeps it from taking up a term that an earlier life has used. */
+    private final class Applicant implements Exchange.Handler {
+        private final long nonce = ports.random().nextLong();
+        private boolean admitted;
+
+        void apply() {
+            if (!admitted) {
+                exchange.handleWith(this);
+                controllers.forEach(controller -> exchange.send(controller, new Message.Join(nonce, info)));
+                ports.loop().schedule(settings.heartbeatInterval(), this::apply);
+            }
+        }
+
+        @Override
+        public void onNotice(Message.Notice notice) {
+            if (notice instanceof Message.Assignment assignment
+                    && assignment.admission().nonce() == nonce) {
+                admitted = true;
+                Term term = assignment.admission().term();
+                LOG.info("Joined as term {}", term);
+                WorkerTerm.start(
+                        ports,
+                        settings,
+                        topics,
+                        job,
+                        exchange,
+                        controllers,
+                        assignment,
+                        ending -> onTermEnded(term, ending));
+            }
+        }
+    }
+}

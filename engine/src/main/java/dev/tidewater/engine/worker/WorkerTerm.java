@@ -1,0 +1,214 @@
+package dev.tidewater.engine.worker;
+
+import dev.tidewater.api.Job;
+import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.input.Inputs;
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.migration.Departures;
+import dev.tidewater.engine.migration.Facilities;
+import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.port.Lifetime;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.protocol.Exchange;
+import dev.tidewater.engine.protocol.Grant;
+import dev.tidewater.engine.protocol.Layout;
+import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.Report;
+import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Response;
+import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.protocol.Topics;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/** One term: the epochs that it holds, and the turns that they take on the loop. */
+final class WorkerTerm implements Exchange.Handler {
+    enum Ending {
+        FENCED,
+        DISMISSED
+    }
+
+    private static final long STEP_NANOS = Duration.ofMillis(1).toNanos();
+    private static final int MOST_EARLY_HANDOVERS = 4096;
+
+    private final Lifetime lifetime;
+    private final Ports ports;
+    private final Facilities facilities;
+    private final Consumer<Ending> onEnded;
+    private final TreeMap<Epoch, HeldRange> ranges = new TreeMap<>();
+    private final Workshop workshop;
+    private final Snapshots snapshots;
+    private final Departures departures;
+    private final Reads reads;
+    private final ControllerLink link;
+
+    /** A handover can outrun the assignment that asks for it, but never begins an epoch by itself. */
+    private final LinkedHashMap<Epoch, Checkpoint> handovers = new LinkedHashMap<>();
+
+    private boolean stepScheduled;
+    private int firstToRun;
+
+    private WorkerTerm(
+            Ports outer,
+            Settings settings,
+            Topics topics,
+            Job<?, ?> job,
+            Exchange exchange,
+            List<Address> controllers,
+            Message.Assignment first,
+            Consumer<Ending> onEnded) {
+        this.lifetime = new Lifetime(outer);
+        this.ports = lifetime.ports();
+        this.onEnded = onEnded;
+        Layout layout = first.layout();
+        this.facilities = Facilities.open(ports, settings, topics, layout, first.admission(), exchange);
+        this.link = new ControllerLink(facilities, controllers, this::report);
+        CommitDraft draft = new CommitDraft(job, layout);
+        Committer committer =
+                new Committer(facilities, topics, draft, ranges.values(), this::wake, () -> end(Ending.FENCED));
+        Inputs inputs = new Inputs(ports, settings, job.inputTopic(), layout.inputPartitions(), this::wake);
+        this.workshop = new Workshop(
+                facilities, new JobCall<>(job, layout), inputs, draft, committer, this::wake, link::reportSoon);
+        this.snapshots = new Snapshots(facilities, ranges.values());
+        this.departures = new Departures(
+                facilities, epoch -> Optional.ofNullable(ranges.get(epoch)).flatMap(HeldRange::frozenCopy));
+        this.reads = new Reads(workshop, ranges.values());
+    }
+
+    static void start(
+            Ports ports,
+            Settings settings,
+            Topics topics,
+            Job<?, ?> job,
+            Exchange exchange,
+            List<Address> controllers,
+            Message.Assignment first,
+            Consumer<Ending> onEnded) {
+        WorkerTerm term = new WorkerTerm(ports, settings, topics, job, exchange, controllers, first, onEnded);
+        exchange.handleWith(term);
+        term.link.start();
+        term.tick();
+        term.onNotice(first);
+    }
+
+    @Override
+    public void onNotice(Message.Notice notice) {
+        switch (notice) {
+            case Message.Assignment assignment -> {
+                if (link.accept(assignment)) {
+                    take(assignment);
+                }
+            }
+            case Message.Handover(Checkpoint closing) -> {
+                handovers.put(closing.epoch(), closing);
+                if (handovers.size() > MOST_EARLY_HANDOVERS) {
+                    handovers.pollFirstEntry();
+                }
+                ranges.values().forEach(range -> range.beginIfReady(handovers));
+            }
+            case Message.Unchanged(Address controller) -> link.heardFrom(controller);
+            case Message.Evicted(long nonce)
+            when nonce == facilities.admission().nonce() -> end(Ending.FENCED);
+            case Message.Evicted _, Message.Join _, Message.Heartbeat _ -> {}
+        }
+    }
+
+    @Override
+    public void onRequest(Request request, Consumer<Response> reply) {
+        switch (request) {
+            case Request.OfSource ofSource -> departures.serve(ofSource, reply);
+            case Request.Read read -> reads.serve(read, reply);
+            case Request.OfController _ -> Exchange.Handler.super.onRequest(request, reply);
+        }
+    }
+
+    private void take(Message.Assignment assignment) {
+        if (assignment.dismissed()) {
+            end(Ending.DISMISSED);
+            return;
+        }
+        Set<Epoch> granted = assignment.grants().stream().map(Grant::epoch).collect(Collectors.toSet());
+        for (Epoch epoch : List.copyOf(ranges.keySet())) {
+            if (!granted.contains(epoch)) {
+                Objects.requireNonNull(ranges.remove(epoch)).drop();
+            }
+        }
+        for (Grant grant : assignment.grants()) {
+            HeldRange range = ranges.computeIfAbsent(grant.epoch(), epoch -> new HeldRange(workshop, grant));
+            range.update(grant);
+            range.beginIfReady(handovers);
+        }
+        link.reportSoon();
+        wake();
+    }
+
+    private void wake() {
+        if (!stepScheduled) {
+            stepScheduled = true;
+            ports.loop().schedule(0, this::step);
+        }
+    }
+
+    /** About a millisecond of processing, after which answers and messages get their turn. */
+    private void step() {
+        stepScheduled = false;
+        long deadlineNanos = ports.loop().nanos() + STEP_NANOS;
+        List<HeldRange> inTurn = new ArrayList<>(ranges.values());
+        Collections.rotate(inTurn, -firstToRun++);
+        boolean more = false;
+        for (HeldRange range : inTurn) {
+            if (workshop.committer().hasRoom() && snapshots.hasRoomFor(range)) {
+                more |= range.process(deadlineNanos);
+            }
+        }
+        workshop.committer().sealIfDue();
+        workshop.inputs().refill();
+        facilities.memory().sweep();
+        if (more) {
+            wake();
+        }
+    }
+
+    private void tick() {
+        long bytesToMove = 0;
+        for (HeldRange range : ranges.values()) {
+            range.tick();
+            bytesToMove += range.bytesToMove();
+        }
+        facilities.pacer().tick(bytesToMove);
+        snapshots.startDue(workshop.committer().counted());
+        wake();
+        ports.loop().schedule(facilities.settings().tickInterval(), this::tick);
+    }
+
+    private Report report() {
+        Committer committer = workshop.committer();
+        return new Report(
+                committer.restatement(),
+                committer.recoveryPoint(),
+                ranges.values().stream()
+                        .flatMap(range -> range.unloggedClosing().stream())
+                        .toList(),
+                ranges.values().stream()
+                        .flatMap(range -> range.status().stream())
+                        .toList(),
+                Duration.ofNanos(committer.stalledNanos()).toMillis(),
+                facilities.tally().toCounters(facilities.memory().usedBytes()),
+                committer.problems());
+    }
+
+    private void end(Ending ending) {
+        ranges.values().forEach(HeldRange::drop);
+        lifetime.end();
+        onEnded.accept(ending);
+    }
+}
