@@ -1,0 +1,91 @@
+package dev.tidewater.engine;
+
+import static com.tngtech.archunit.base.DescribedPredicate.describe;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import com.tngtech.archunit.lang.ArchRule;
+import org.junit.jupiter.api.Test;
+
+/** The simulator can replay the engine only if all that varies from run to run reaches it through its ports. */
+class ArchitectureTest {
+    private static final JavaClasses ENGINE = new ClassFileImporter()
+            .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+            .importPackages("dev.tidewater.engine");
+
+    @Test
+    void usesNoLibraryThatReachesOutside() {
+        classes()
+                .should()
+                .onlyDependOnClassesThat()
+                .resideInAnyPackage(
+                        "",
+                        "java..",
+                        "dev.tidewater.api..",
+                        "dev.tidewater.engine..",
+                        "com.dynatrace.hash4j..",
+                        "net.jpountz.lz4..",
+                        "org.jspecify..",
+                        "org.slf4j")
+                .check(ENGINE);
+    }
+
+    @Test
+    void startsNoThreadsAndWaitsForNone() {
+        noClassLike("java\\.lang\\.(Thread.*|Process.*)|java\\.util\\.Timer.*").check(ENGINE);
+        // Tasks run on the port's threads, so what they share with the loop may need a concurrent type.
+        noClassLike(
+                        "java\\.util\\.concurrent\\.(.*Executor.*|.*Future.*|ForkJoin.*|.*Blocking.*|CountDownLatch|Semaphore|locks\\.LockSupport)")
+                .check(ENGINE);
+        noCallLike("java\\..*\\.(parallel\\w*|wait)\\(.*").check(ENGINE);
+    }
+
+    @Test
+    void readsNoClock() {
+        noClassLike("java\\.time\\.(Clock|InstantSource)|java\\.util\\.(Date|Calendar)")
+                .check(ENGINE);
+        noCallLike("java\\.lang\\.System\\.(nanoTime|currentTimeMillis)\\(.*|java\\.time\\..*\\.now\\(.*")
+                .check(ENGINE);
+    }
+
+    @Test
+    void drawsNoRandomnessOfItsOwn() {
+        noClassLike("java\\..*(SecureRandom|ThreadLocalRandom)").check(ENGINE);
+        noCallLike("java\\.util\\.(Splittable)?Random\\.<init>\\(\\)|.*\\.RandomGenerator\\.(getDefault|of)\\(.*")
+                .check(ENGINE);
+        noCallLike("java\\..*\\.(random|randomUUID|identityHashCode)\\(.*|.*\\.shuffle\\(java\\.util\\.List\\)")
+                .check(ENGINE);
+    }
+
+    @Test
+    void touchesNoFileSocketOrEnvironment() {
+        noClassLike(
+                        "java\\.(net|nio\\.file|nio\\.channels)\\..*|java\\.io\\.(RandomAccess)?File(?!NotFound).*|java\\.lang\\.Runtime")
+                .check(ENGINE);
+        noCallLike("java\\.lang\\.System\\.(in|out|err|(getenv|getProperty|exit)\\(.*)")
+                .check(ENGINE);
+    }
+
+    @Test
+    void hasNoCyclesAmongItsPackages() {
+        slices().matching("dev.tidewater.engine.(**)").should().beFreeOfCycles().check(ENGINE);
+    }
+
+    private static ArchRule noClassLike(String pattern) {
+        return noClasses().should().dependOnClassesThat().haveNameMatching(pattern);
+    }
+
+    private static ArchRule noCallLike(String pattern) {
+        return noClasses()
+                .should()
+                .accessTargetWhere(describe(
+                        "it matches " + pattern,
+                        (JavaAccess<?> access) ->
+                                access.getTarget().getFullName().matches(pattern)));
+    }
+}
