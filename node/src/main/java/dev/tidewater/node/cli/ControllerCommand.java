@@ -1,0 +1,38 @@
+package dev.tidewater.node.cli;
+
+import dev.tidewater.node.host.Nodes;
+import dev.tidewater.node.problem.ProblemException;
+import dev.tidewater.node.setup.Endpoint;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        sortOptions = false,
+        description = {
+            "Runs one controller.",
+            "It stands by while another leads. 'tidewater rescale N' starts a new job."
+        })
+final class ControllerCommand implements Runnable {
+    @Option(names = "--listen", required = true, paramLabel = "HOST:PORT", description = "For other nodes.")
+    private Endpoint listen;
+
+    @Option(
+            names = "--partitions",
+            paramLabel = "N",
+            description = "Creates missing topics, with this many partitions.")
+    private @Nullable Integer partitions;
+
+    @Mixin
+    private NodeOptions node;
+
+    @Override
+    public void run() {
+        if (partitions != null && partitions < 1) {
+            throw new ProblemException("--partitions must be at least 1, not " + partitions);
+        }
+        Nodes.runController(node.toConfig(listen), Optional.ofNullable(partitions));
+    }
+}

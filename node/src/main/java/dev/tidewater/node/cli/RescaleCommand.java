@@ -1,0 +1,35 @@
+package dev.tidewater.node.cli;
+
+import dev.tidewater.node.problem.ProblemException;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        description = {
+            "Runs the job on more or fewer workers, without stopping it.",
+            "Spares are used first. A local cluster starts any more that it needs. Released workers exit."
+        })
+final class RescaleCommand implements Runnable {
+    @Parameters(paramLabel = "WORKERS", description = "How many workers the job shall have.")
+    private int workers;
+
+    @ArgGroup(multiplicity = "1")
+    private Target target;
+
+    @Mixin
+    private Waiting waiting;
+
+    @Override
+    public void run() {
+        if (workers < 1) {
+            throw new ProblemException("a job needs at least 1 worker; 'tidewater down' stops a local cluster");
+        }
+        waiting.carryOut(
+                target,
+                job -> target.local()
+                        .map(cluster -> cluster.rescale(workers, job))
+                        .orElseGet(() -> job.rescale(workers)));
+    }
+}

@@ -1,0 +1,99 @@
+package dev.tidewater.node.cli;
+
+import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.engine.protocol.RangeStatus.Phase;
+import dev.tidewater.node.document.Status;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+
+/** A job's status for people: the verdict first, then the reasons, then the figures. */
+final class StatusReport {
+    private StatusReport() {}
+
+    static String of(Status status, boolean withRanges) {
+        SequencedSet<String> problems = problems(status);
+        StringBuilder text = new StringBuilder("%s is %s: %s, %s, %s.\n"
+                .formatted(
+                        status.job(),
+                        problems.isEmpty() ? "healthy" : "NOT healthy",
+                        Words.count(status.activeWorkers(), "worker"),
+                        Words.count(status.spares().size(), "spare"),
+                        Words.count(status.partitions(), "partition")));
+        problems.forEach(problem -> text.append("  ! ").append(problem).append('\n'));
+        if (status.plan().number() > 0) {
+            text.append(progress(status.plan())).append('\n');
+        }
+        text.append("Kafka %s, HTTP %s, controller %s\n\n"
+                .formatted(status.bootstrap(), status.http(), status.controller()));
+        text.append(workers(status));
+        return withRanges ? text.append('\n').append(ranges(status)).toString() : text.toString();
+    }
+
+    static String progress(JobStatus.Plan plan) {
+        String state = plan.finished()
+                ? "finished"
+                : Words.count(plan.movingRanges(), "range") + " moving, " + Words.bytes(plan.bytesLeft()) + " left";
+        return "Plan %d (%s): %s.".formatted(plan.number(), plan.reason(), state);
+    }
+
+    static SequencedSet<String> problems(Status status) {
+        SequencedSet<String> problems = new LinkedHashSet<>(status.problems());
+        for (Status.Worker worker : status.workers()) {
+            for (Status.Range range : worker.ranges()) {
+                range.problem()
+                        .filter(problem -> status.problems().stream().noneMatch(told -> told.contains(problem)))
+                        .ifPresent(problem -> problems.add(range.range() + " on " + worker.id() + ": " + problem));
+            }
+        }
+        if (!problems.isEmpty()) {
+            return problems;
+        }
+        if (status.wantedWorkers() == 0) {
+            problems.add("the job has not been started; 'tidewater rescale N' starts it on N workers");
+        } else if (status.activeWorkers() < status.wantedWorkers()) {
+            problems.add("it should have " + Words.count(status.wantedWorkers(), "worker") + "; start more");
+        } else if (!status.running()) {
+            problems.add("some ranges are waiting for their new owners to take them up");
+        }
+        return problems;
+    }
+
+    private static Table workers(Status status) {
+        Table table = new Table(2, "WORKER", "ROLE", "PID", "TERM", "RANGES", "MOVING", "EVENTS/S", "LAG", "STATE");
+        for (Status.Worker worker : status.workersAndSpares()) {
+            List<Status.Range> ranges = worker.ranges();
+            table.add(
+                    worker.id(),
+                    worker.role(),
+                    worker.pid(),
+                    worker.term(),
+                    ranges.size(),
+                    ranges.stream().filter(range -> !range.is(Phase.SETTLED)).count(),
+                    ranges.stream().mapToLong(Status.Range::eventsPerSecond).sum(),
+                    ranges.stream().mapToLong(Status.Range::lag).sum(),
+                    Words.bytes(ranges.stream().mapToLong(Status.Range::bytes).sum()));
+        }
+        return table;
+    }
+
+    private static Table ranges(Status status) {
+        Table table =
+                new Table(3, "RANGE", "WORKER", "PHASE", "EPOCH", "OFFSET", "EVENTS/S", "LAG", "STATE", "TO LAND");
+        for (Status.Worker worker : status.workers()) {
+            for (Status.Range range : worker.ranges()) {
+                table.add(
+                        range.range(),
+                        worker.id(),
+                        range.phase(),
+                        range.epoch(),
+                        range.offset(),
+                        range.eventsPerSecond(),
+                        range.lag(),
+                        Words.bytes(range.bytes()),
+                        Words.bytes(range.bytesLeft()));
+            }
+        }
+        return table;
+    }
+}

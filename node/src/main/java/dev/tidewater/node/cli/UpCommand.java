@@ -1,0 +1,161 @@
+package dev.tidewater.node.cli;
+
+import dev.tidewater.api.Job;
+import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.node.document.Status;
+import dev.tidewater.node.host.Services;
+import dev.tidewater.node.local.Blueprint;
+import dev.tidewater.node.local.LocalCluster;
+import dev.tidewater.node.problem.ProblemException;
+import dev.tidewater.node.setup.Endpoint;
+import dev.tidewater.node.setup.Jobs;
+import dev.tidewater.node.setup.Overrides;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        sortOptions = false,
+        description = {
+            "Starts a cluster on this machine, and returns once its job is running.",
+            "Run on a directory again, it starts whatever is not running; options left out stay as they were."
+        })
+final class UpCommand implements Runnable {
+    private static final int DEFAULT_PARTITIONS = 40;
+
+    @Option(names = "--dir", required = true, paramLabel = "DIR", description = "Holds the cluster's data and logs.")
+    private Path directory;
+
+    @Option(names = "--job", paramLabel = "NAME", description = "The job to run, such as metering.")
+    private @Nullable String job;
+
+    @Option(names = "--workers", paramLabel = "N", description = "How many workers run it.")
+    private @Nullable Integer workers;
+
+    @Option(names = "--spares", paramLabel = "N", description = "Idle workers, for a rescale or a failure. Default: 0.")
+    private @Nullable Integer spares;
+
+    @Option(names = "--controllers", paramLabel = "N", description = "One leads, the others stand by. Default: 1.")
+    private @Nullable Integer controllers;
+
+    @Option(names = "--partitions", paramLabel = "N", description = "For topics that are missing. Default: 40.")
+    private @Nullable Integer partitions;
+
+    @Option(names = "--bootstrap", paramLabel = "HOST:PORT", description = "A Kafka to use. Default: start one.")
+    private @Nullable String bootstrap;
+
+    @Option(names = "--store", paramLabel = "LOCATION", description = NodeOptions.STORE + " Default: DIR/store.")
+    private @Nullable String store;
+
+    @Option(names = "--set", paramLabel = "NAME=VALUE", description = NodeOptions.SET)
+    private @Nullable List<String> settings;
+
+    @Option(names = "--worker-heap", paramLabel = "SIZE", description = "Each worker's heap. Default: 2g.")
+    private @Nullable String workerHeap;
+
+    @Option(names = "--worker-jvm-option", paramLabel = "OPTION", description = "Given to each worker's JVM.")
+    private @Nullable List<String> workerJvmOptions;
+
+    @Override
+    public void run() {
+        LocalCluster cluster = new LocalCluster(directory);
+        Optional<Blueprint> before = cluster.blueprint();
+        Blueprint blueprint = blueprint(before);
+        Job<?, ?> definition = Jobs.named(blueprint.job());
+        Overrides.apply(Settings.DEFAULTS, blueprint.settings());
+        before.ifPresent(old -> requireSameData(old, blueprint));
+        // Nodes would wait for these to come up. Somebody who has just named them wants to hear that they are not.
+        blueprint
+                .bootstrap()
+                .ifPresent(kafka -> Services.requireKafka(
+                        Endpoint.parseAll(kafka), blueprint.job(), definition, blueprint.partitions()));
+        blueprint.store().ifPresent(Services::requireStore);
+        Status status = cluster.up(blueprint);
+        System.out.printf(
+                "%s is running on %s, with %s.%n",
+                status.job(),
+                Words.count(status.activeWorkers(), "worker"),
+                Words.count(status.spares().size(), "spare"));
+        System.out.printf(
+                "Kafka: %s (topic %s, %s)%nHTTP:  %s%n",
+                status.bootstrap(),
+                definition.inputTopic(),
+                Words.count(status.partitions(), "partition"),
+                status.http());
+        status.problems().forEach(problem -> System.out.println("Problem: " + problem));
+    }
+
+    private Blueprint blueprint(Optional<Blueprint> before) {
+        if (workerHeap != null && !workerHeap.matches("[0-9]+[mMgG]")) {
+            throw new ProblemException("--worker-heap " + workerHeap + ": give a size such as 512m or 2g");
+        }
+        return new Blueprint(
+                given(job, before.map(Blueprint::job)).orElseThrow(() -> missing("--job")),
+                atLeast(
+                        1,
+                        "--workers",
+                        given(workers, before.map(Blueprint::workers)).orElseThrow(() -> missing("--workers"))),
+                atLeast(
+                        0,
+                        "--spares",
+                        given(spares, before.map(Blueprint::spares)).orElse(0)),
+                atLeast(
+                        1,
+                        "--controllers",
+                        given(controllers, before.map(Blueprint::controllers)).orElse(1)),
+                atLeast(
+                        1,
+                        "--partitions",
+                        given(partitions, before.map(Blueprint::partitions)).orElse(DEFAULT_PARTITIONS)),
+                given(bootstrap, before.flatMap(Blueprint::bootstrap)),
+                given(store, before.flatMap(Blueprint::store)).map(UpCommand::absolute),
+                given(settings, before.map(Blueprint::settings)).orElse(List.of()),
+                given(workerHeap, before.flatMap(Blueprint::workerHeap)),
+                given(workerJvmOptions, before.map(Blueprint::workerJvmOptions)).orElse(List.of()));
+    }
+
+    /** The control log names snapshots, so neither is any use with a different other. A server's address may change. */
+    private void requireSameData(Blueprint old, Blueprint now) {
+        if (!old.job().equals(now.job())) {
+            throw differs("runs the job " + old.job());
+        }
+        if (old.bootstrap().isPresent() != now.bootstrap().isPresent()) {
+            throw differs("runs its own Kafka");
+        }
+        if (!old.store().map(UpCommand::withoutQuery).equals(now.store().map(UpCommand::withoutQuery))) {
+            throw differs("keeps its snapshots in " + old.store().orElse("its own directory"));
+        }
+    }
+
+    private ProblemException differs(String fact) {
+        return new ProblemException("the cluster in " + directory + " " + fact + "; to change that, use a new --dir");
+    }
+
+    private static String withoutQuery(String location) {
+        return location.replaceFirst("\\?.*", "");
+    }
+
+    private static String absolute(String location) {
+        return location.contains("://")
+                ? location
+                : Path.of(location).toAbsolutePath().normalize().toString();
+    }
+
+    private static <T> Optional<T> given(@Nullable T option, Optional<T> lastTime) {
+        return option != null ? Optional.of(option) : lastTime;
+    }
+
+    private static int atLeast(int least, String option, int value) {
+        if (value < least) {
+            throw new ProblemException(option + " must be at least " + least + ", not " + value);
+        }
+        return value;
+    }
+
+    private static ProblemException missing(String option) {
+        return new ProblemException("a new cluster needs " + option + "; see 'tidewater up --help'");
+    }
+}

@@ -1,0 +1,36 @@
+package dev.tidewater.node.cli;
+
+import dev.tidewater.node.host.Nodes;
+import dev.tidewater.node.setup.Endpoint;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        sortOptions = false,
+        description = {"Runs one worker.", "It joins as a spare, and exits with 0 once a plan has released it."})
+final class WorkerCommand implements Callable<Integer> {
+    @Option(names = "--id", required = true, paramLabel = "ID", description = "It replaces any worker with this id.")
+    private String id;
+
+    @Option(names = "--dir", required = true, paramLabel = "DIR", description = "For its cache, which may be lost.")
+    private Path directory;
+
+    @Option(
+            names = "--listen",
+            paramLabel = "HOST:PORT",
+            description = "For other nodes. Default: a free port on loopback.")
+    private Endpoint listen = new Endpoint(Endpoint.LOOPBACK, 0);
+
+    @Mixin
+    private NodeOptions node;
+
+    @Override
+    public Integer call() throws IOException {
+        Nodes.runWorker(node.toConfig(listen), id, directory.toAbsolutePath().normalize());
+        return 0;
+    }
+}

@@ -1,0 +1,14 @@
+package dev.tidewater.node.document;
+
+import dev.tidewater.engine.protocol.Command;
+
+/** The body of {@code POST /v1/rescale}. */
+public record Rescale(int workers) {
+    /** Throws {@link IllegalArgumentException} if it makes no sense. */
+    public Command toCommand() {
+        if (workers < 1) {
+            throw new IllegalArgumentException("a job needs at least 1 worker, not " + workers);
+        }
+        return new Command.Rescale(workers);
+    }
+}

@@ -1,0 +1,134 @@
+package dev.tidewater.node.document;
+
+import dev.tidewater.engine.protocol.Counters;
+import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.engine.protocol.RangeStatus;
+import dev.tidewater.engine.protocol.WorkerInfo;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * The answer to {@code GET /v1/status}; {@link JobStatus} explains the figures.
+ *
+ * @param http the base URL of the node that answered
+ * @param controller the address of the controller that leads
+ * @param workers all that are not spares
+ */
+public record Status(
+        String job,
+        String bootstrap,
+        String http,
+        String controller,
+        boolean running,
+        int wantedWorkers,
+        int partitions,
+        List<String> problems,
+        JobStatus.Plan plan,
+        List<Worker> workers,
+        List<Worker> spares) {
+
+    public static Status of(JobStatus status, String bootstrap, String http) {
+        List<Worker> all = status.workers().stream().map(Worker::of).toList();
+        return new Status(
+                status.job(),
+                bootstrap,
+                http,
+                status.controller().text(),
+                status.running(),
+                status.wantedWorkers(),
+                status.partitions(),
+                status.problems(),
+                status.plan(),
+                all.stream().filter(worker -> !worker.is(JobStatus.Role.SPARE)).toList(),
+                all.stream().filter(worker -> worker.is(JobStatus.Role.SPARE)).toList());
+    }
+
+    public List<Worker> workersAndSpares() {
+        return Stream.concat(workers.stream(), spares.stream()).toList();
+    }
+
+    public long activeWorkers() {
+        return workers.stream()
+                .filter(worker -> worker.is(JobStatus.Role.ACTIVE))
+                .count();
+    }
+
+    public Status withProblems(List<String> more) {
+        List<String> all = Stream.concat(problems.stream(), more.stream()).toList();
+        return new Status(
+                job, bootstrap, http, controller, running, wantedWorkers, partitions, all, plan, workers, spares);
+    }
+
+    private static String lowerCase(Enum<?> value) {
+        return value.name().toLowerCase(Locale.ROOT);
+    }
+
+    /** A worker in its present term. */
+    public record Worker(
+            String id,
+            long pid,
+            String dir,
+            String address,
+            String http,
+            long term,
+            String role,
+            Counters counters,
+            List<Range> ranges) {
+
+        static Worker of(JobStatus.Worker worker) {
+            WorkerInfo info = worker.info();
+            return new Worker(
+                    info.id(),
+                    info.pid(),
+                    info.dir(),
+                    info.address().text(),
+                    info.http(),
+                    worker.term().number(),
+                    lowerCase(worker.role()),
+                    worker.counters(),
+                    worker.ranges().stream().map(Range::of).toList());
+        }
+
+        public boolean is(JobStatus.Role wanted) {
+            return role.equals(lowerCase(wanted));
+        }
+    }
+
+    /** A range, which holds the key hashes {@code from} up to but not including {@code until}. */
+    public record Range(
+            String range,
+            int partition,
+            int from,
+            int until,
+            long epoch,
+            String phase,
+            long offset,
+            long lag,
+            long eventsPerSecond,
+            long bytes,
+            long bytesLeft,
+            Optional<String> problem) {
+
+        static Range of(RangeStatus status) {
+            return new Range(
+                    status.range().toString(),
+                    status.range().partition(),
+                    status.range().slice().from(),
+                    status.range().slice().until(),
+                    status.epoch().number(),
+                    lowerCase(status.phase()),
+                    status.offset(),
+                    status.lag(),
+                    status.eventsPerSecond(),
+                    status.bytes(),
+                    status.bytesLeft(),
+                    status.problem());
+        }
+
+        public boolean is(RangeStatus.Phase wanted) {
+            return phase.equals(lowerCase(wanted));
+        }
+    }
+}

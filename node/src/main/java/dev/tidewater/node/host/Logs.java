@@ -1,0 +1,66 @@
+package dev.tidewater.node.host;
+
+import ch.qos.logback.classic.AsyncAppender;
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.LoggerContext;
+import ch.qos.logback.classic.encoder.PatternLayoutEncoder;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.ConsoleAppender;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One line an event on standard output, at the level that {@code TIDEWATER_LOG} names. This is code, not a logback.xml,
+ * which would impose itself on every module that depends on this one.
+ */
+final class Logs {
+    private static final String PATTERN = "%d{yyyy-MM-dd HH:mm:ss.SSS} %-5level %logger{0}: %msg%n";
+    private static final String KAFKA = "org.apache.kafka";
+    private static final int QUEUED_LINES = 8192;
+
+    private Logs() {}
+
+    static void start() {
+        LoggerContext context = context();
+        context.reset();
+        Logger root = context.getLogger(Logger.ROOT_LOGGER_NAME);
+        root.setLevel(Level.WARN);
+        root.addAppender(appender(context));
+        context.getLogger("dev.tidewater").setLevel(Level.toLevel(System.getenv("TIDEWATER_LOG"), Level.INFO));
+        context.getLogger(KAFKA).setLevel(Level.OFF);
+        Runtime.getRuntime().addShutdownHook(new Thread(Logs::flush, "flush-logs"));
+    }
+
+    /** While a node starts, it says what is wrong with Kafka in one line of its own. */
+    static void includeKafkaWarnings() {
+        context().getLogger(KAFKA).setLevel(Level.WARN);
+    }
+
+    /** Writes what is queued, and nothing after it. */
+    static void flush() {
+        context().stop();
+    }
+
+    private static AsyncAppender appender(LoggerContext context) {
+        PatternLayoutEncoder encoder = new PatternLayoutEncoder();
+        encoder.setContext(context);
+        encoder.setPattern(PATTERN);
+        encoder.start();
+        ConsoleAppender<ILoggingEvent> console = new ConsoleAppender<>();
+        console.setContext(context);
+        console.setEncoder(encoder);
+        console.start();
+        // A busy disk may cost lines, but it must never stall the engine's loop.
+        AsyncAppender queue = new AsyncAppender();
+        queue.setContext(context);
+        queue.setQueueSize(QUEUED_LINES);
+        queue.setNeverBlock(true);
+        queue.addAppender(console);
+        queue.start();
+        return queue;
+    }
+
+    private static LoggerContext context() {
+        return (LoggerContext) LoggerFactory.getILoggerFactory();
+    }
+}

@@ -1,0 +1,49 @@
+package dev.tidewater.node.host;
+
+import dev.tidewater.engine.client.Client;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.engine.protocol.ReadAnswer;
+import dev.tidewater.engine.protocol.Verdict;
+import dev.tidewater.node.http.JobAccess;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Carries calls from HTTP threads to the engine's loop, and their answers back. */
+final class LoopAccess implements JobAccess {
+    /** The client answers sooner by itself, unless the loop is stuck. */
+    private static final long TIMEOUT_SECONDS = 12;
+
+    private final Executor loop;
+    private final Client client;
+
+    LoopAccess(Executor loop, Client client) {
+        this.loop = loop;
+        this.client = client;
+    }
+
+    @Override
+    public Result<ReadAnswer> read(byte[] key, boolean allowStale) {
+        return ask(then -> client.read(key, allowStale, then));
+    }
+
+    @Override
+    public Result<JobStatus> status() {
+        return ask(client::status);
+    }
+
+    @Override
+    public Result<Verdict> command(Command command) {
+        return ask(then -> client.command(command, then));
+    }
+
+    private <T> Result<T> ask(Consumer<Consumer<Result<T>>> call) {
+        CompletableFuture<Result<T>> answer = new CompletableFuture<>();
+        loop.execute(() -> call.accept(answer::complete));
+        Result<T> late = Result.failed(Result.Fault.UNAVAILABLE, "this node is too busy; ask another");
+        return answer.completeOnTimeout(late, TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+    }
+}

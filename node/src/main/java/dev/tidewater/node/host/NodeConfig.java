@@ -1,0 +1,30 @@
+package dev.tidewater.node.host;
+
+import dev.tidewater.api.Job;
+import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.node.setup.Endpoint;
+import java.util.List;
+
+/**
+ * What workers and controllers alike are told.
+ *
+ * @param advertisedHost the name by which other nodes reach this one
+ */
+public record NodeConfig(
+        String jobName,
+        Job<?, ?> job,
+        Settings settings,
+        List<Endpoint> bootstrap,
+        List<Endpoint> controllers,
+        String store,
+        Endpoint listen,
+        Endpoint http,
+        String advertisedHost) {
+
+    List<Address> controllerAddresses() {
+        return controllers.stream()
+                .map(controller -> new Address(controller.toString()))
+                .toList();
+    }
+}

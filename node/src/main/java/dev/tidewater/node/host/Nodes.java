@@ -1,0 +1,141 @@
+package dev.tidewater.node.host;
+
+import dev.tidewater.adapters.disk.LocalDisk;
+import dev.tidewater.adapters.runtime.EventLoop;
+import dev.tidewater.adapters.runtime.TaskPools;
+import dev.tidewater.adapters.transport.TcpNetwork;
+import dev.tidewater.engine.client.Client;
+import dev.tidewater.engine.control.Controller;
+import dev.tidewater.engine.port.Disk;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Store;
+import dev.tidewater.engine.protocol.WorkerInfo;
+import dev.tidewater.engine.worker.Worker;
+import dev.tidewater.node.http.ApiServer;
+import dev.tidewater.node.problem.ProblemException;
+import dev.tidewater.node.setup.Endpoint;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes this process a worker or a controller. There is no orderly shutdown, because a node must be safe to kill at any
+ * moment anyway: it holds its threads, sockets and files until the process ends.
+ */
+public final class Nodes {
+    private static final Logger LOG = LoggerFactory.getLogger(Nodes.class);
+    private static final int EXIT_CRASHED = 70;
+
+    private final NodeConfig config;
+    private final Store store;
+    private final ApiServer api;
+    private final EventLoop loop;
+    private final CompletableFuture<Boolean> dismissed = new CompletableFuture<>();
+
+    private Nodes(NodeConfig config) {
+        Logs.start();
+        Thread.setDefaultUncaughtExceptionHandler((_, failure) -> crash(failure));
+        this.config = config;
+        this.store = Services.openStore(config.store());
+        this.api = bindApi(config);
+        this.loop = new EventLoop("engine", Nodes::crash);
+    }
+
+    /** Returns when the worker is dismissed. */
+    public static void runWorker(NodeConfig config, String id, Path directory) throws IOException {
+        try (var _ = DirectoryLock.take(directory)) {
+            // The worker empties its disk, so that must not be a directory in which anybody keeps anything else.
+            new Nodes(config).work(id, directory, new LocalDisk(directory.resolve("runs")));
+        }
+    }
+
+    /** Never returns. */
+    public static void runController(NodeConfig config, Optional<Integer> partitionsOfNewTopics) {
+        new Nodes(config).control(partitionsOfNewTopics);
+    }
+
+    private void work(String id, Path directory, Disk disk) {
+        TcpNetwork network = bindNetwork();
+        Services.awaitKafka(config);
+        Services.awaitController(config);
+        Services.prepareTopics(config, Optional.empty());
+        Ports ports = ports(network, disk);
+        WorkerInfo info = new WorkerInfo(
+                id, network.address(), api.url(), ProcessHandle.current().pid(), directory.toString());
+        LOG.info("Worker {} of {} listens at {}, with its API at {}", id, config.jobName(), info.address(), api.url());
+        run(() -> Worker.start(
+                        ports,
+                        config.settings(),
+                        config.jobName(),
+                        config.job(),
+                        info,
+                        config.controllerAddresses(),
+                        () -> dismissed.complete(true))
+                .client());
+        LOG.info("Worker {} has been released, and exits", id);
+    }
+
+    private void control(Optional<Integer> partitionsOfNewTopics) {
+        Services.awaitKafka(config);
+        Services.prepareTopics(config, partitionsOfNewTopics);
+        TcpNetwork network = bindNetwork();
+        Ports ports = ports(network, new NoDisk());
+        LOG.info(
+                "A controller of {} listens at {}, with its API at {}", config.jobName(), network.address(), api.url());
+        run(() -> Controller.start(
+                        ports, config.settings(), config.jobName(), config.job(), config.controllerAddresses())
+                .client());
+    }
+
+    private void run(Supplier<Client> startEngine) {
+        Logs.includeKafkaWarnings();
+        loop.execute(() -> api.serve(new LoopAccess(loop, startEngine.get()), Endpoint.join(config.bootstrap())));
+        dismissed.join();
+    }
+
+    private Ports ports(TcpNetwork network, Disk disk) {
+        // A seed from the clock would be the same in processes that start together.
+        SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
+        return new Ports(loop, Services.openLog(config, loop), network, new TaskPools(loop), disk, store, random);
+    }
+
+    private TcpNetwork bindNetwork() {
+        try {
+            return TcpNetwork.bind(config.listen().resolve(), config.advertisedHost(), loop);
+        } catch (IOException e) {
+            throw cannotListen("--listen", config.listen(), e);
+        }
+    }
+
+    private static ApiServer bindApi(NodeConfig config) {
+        Endpoint http = config.http();
+        boolean everywhere = http.resolve().getAddress().isAnyLocalAddress();
+        try {
+            return ApiServer.bind(http.resolve(), everywhere ? config.advertisedHost() : http.host());
+        } catch (IOException e) {
+            throw cannotListen("--http", http, e);
+        }
+    }
+
+    private static ProblemException cannotListen(String option, Endpoint endpoint, IOException cause) {
+        return new ProblemException(
+                "cannot listen at " + endpoint + " (" + cause.getMessage() + "); choose another " + option, cause);
+    }
+
+    /** Nothing that is committed depends on this process, so it is safer dead than in a state that nobody foresaw. */
+    private static void crash(Throwable failure) {
+        try {
+            LOG.error("Thread {} failed", Thread.currentThread().getName(), failure);
+            Logs.flush();
+            System.err.println("tidewater: this node crashed: " + failure);
+        } finally {
+            Runtime.getRuntime().halt(EXIT_CRASHED);
+        }
+    }
+}

@@ -1,0 +1,120 @@
+package dev.tidewater.node.host;
+
+import dev.tidewater.adapters.kafka.KafkaLog;
+import dev.tidewater.adapters.kafka.KafkaSetupException;
+import dev.tidewater.adapters.kafka.KafkaTopics;
+import dev.tidewater.adapters.snapshots.OpenStore;
+import dev.tidewater.adapters.snapshots.Stores;
+import dev.tidewater.api.Job;
+import dev.tidewater.engine.protocol.Topics;
+import dev.tidewater.node.problem.ProblemException;
+import dev.tidewater.node.remote.Poll;
+import dev.tidewater.node.setup.Endpoint;
+import dev.tidewater.node.setup.Jobs;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Kafka, the store and the controllers, as a node finds them when it starts. They may start in any order. */
+public final class Services {
+    private static final Logger LOG = LoggerFactory.getLogger(Services.class);
+    private static final Duration REMINDER_INTERVAL = Duration.ofSeconds(10);
+
+    private Services() {}
+
+    /** Creates the job's missing topics, or throws: it does not wait for Kafka. */
+    public static void requireKafka(List<Endpoint> bootstrap, String jobName, Job<?, ?> job, int partitions) {
+        Logs.start();
+        unreachable(bootstrap)
+                .or(() -> tryTopics(bootstrap, jobName, job, Optional.of(partitions)))
+                .ifPresent(obstacle -> {
+                    throw new ProblemException(obstacle);
+                });
+    }
+
+    /** Throws unless the store answers now. */
+    public static void requireStore(String location) {
+        Logs.start();
+        openStore(location).close();
+    }
+
+    static OpenStore openStore(String location) {
+        try {
+            return Stores.open(location);
+        } catch (IOException | IllegalArgumentException e) {
+            throw new ProblemException("--store " + location + ": " + e.getMessage(), e);
+        }
+    }
+
+    static void awaitKafka(NodeConfig config) {
+        await(() -> unreachable(config.bootstrap()));
+    }
+
+    static KafkaLog openLog(NodeConfig config, Executor loop) {
+        return KafkaLog.connect(clientConfig(config.bootstrap()), loop);
+    }
+
+    /** A controller listens only once the topics exist, so after this a missing topic is not a matter of time. */
+    static void awaitController(NodeConfig config) {
+        await(() -> anyListens(config.controllers())
+                ? Optional.empty()
+                : Optional.of("no controller listens at " + Endpoint.join(config.controllers())));
+    }
+
+    /** Throws if a topic is missing, unless there is a number of partitions to create it with. */
+    static void prepareTopics(NodeConfig config, Optional<Integer> partitions) {
+        await(() -> tryTopics(config.bootstrap(), config.jobName(), config.job(), partitions));
+    }
+
+    /** Returns an obstacle that time may remove, and throws for any other. */
+    private static Optional<String> tryTopics(
+            List<Endpoint> bootstrap, String jobName, Job<?, ?> job, Optional<Integer> partitions) {
+        try (KafkaTopics kafka = KafkaTopics.connect(clientConfig(bootstrap))) {
+            if (partitions.isPresent()) {
+                kafka.createMissing(new Topics(jobName), Jobs.topicsOf(job), partitions.get());
+            } else {
+                kafka.requirePresent(new Topics(jobName), Jobs.topicsOf(job));
+            }
+            return Optional.empty();
+        } catch (KafkaSetupException e) {
+            if (e.getCause() instanceof TimeoutException) {
+                return Optional.ofNullable(e.getMessage());
+            }
+            throw new ProblemException(String.valueOf(e.getMessage()), e);
+        }
+    }
+
+    /** A bare connection fails at once, where Kafka's client would retry until its timeout. */
+    private static Optional<String> unreachable(List<Endpoint> bootstrap) {
+        return anyListens(bootstrap)
+                ? Optional.empty()
+                : Optional.of(
+                        "cannot reach Kafka at " + Endpoint.join(bootstrap) + "; start it, or correct --bootstrap");
+    }
+
+    private static void await(Supplier<Optional<String>> obstacle) {
+        Optional<String> found = obstacle.get();
+        while (found.isPresent()) {
+            LOG.info("Waiting: {}", found.get());
+            Poll untilReminder = new Poll(REMINDER_INTERVAL);
+            while (found.isPresent() && untilReminder.again()) {
+                found = obstacle.get();
+            }
+        }
+    }
+
+    private static boolean anyListens(List<Endpoint> endpoints) {
+        return endpoints.stream().anyMatch(Endpoint::acceptsConnections);
+    }
+
+    private static Map<String, String> clientConfig(List<Endpoint> bootstrap) {
+        return Map.of("bootstrap.servers", Endpoint.join(bootstrap));
+    }
+}

@@ -1,0 +1,16 @@
+package dev.tidewater.node.http;
+
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.engine.protocol.ReadAnswer;
+import dev.tidewater.engine.protocol.Verdict;
+
+/** The engine's client for threads other than its loop. Each call blocks, for a few seconds at most. */
+public interface JobAccess {
+    Result<ReadAnswer> read(byte[] key, boolean allowStale);
+
+    Result<JobStatus> status();
+
+    Result<Verdict> command(Command command);
+}

@@ -1,0 +1,29 @@
+package dev.tidewater.node.local;
+
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * How a local cluster was asked to be. Later commands start their processes from it.
+ *
+ * @param bootstrap another Kafka to use; without one, the cluster runs its own
+ * @param store another store to use; without one, snapshots stay in the cluster's directory, wherever that is moved
+ * @param settings as given to {@code --set}
+ */
+public record Blueprint(
+        String job,
+        int workers,
+        int spares,
+        int controllers,
+        int partitions,
+        Optional<String> bootstrap,
+        Optional<String> store,
+        List<String> settings,
+        Optional<String> workerHeap,
+        List<String> workerJvmOptions) {
+
+    Blueprint withWorkers(int count) {
+        return new Blueprint(
+                job, count, spares, controllers, partitions, bootstrap, store, settings, workerHeap, workerJvmOptions);
+    }
+}

@@ -1,0 +1,79 @@
+package dev.tidewater.node.local;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.tidewater.node.document.Json;
+import dev.tidewater.node.problem.ProblemException;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/** A local cluster's files. */
+record ClusterDirectory(Path root) {
+    Path log(String id) {
+        return root.resolve("logs").resolve(id + ".log");
+    }
+
+    Path kafka() {
+        return root.resolve("kafka");
+    }
+
+    Path store() {
+        return root.resolve("store");
+    }
+
+    Path worker(String id) {
+        return root.resolve("workers").resolve(id);
+    }
+
+    Optional<ClusterRecord> find() {
+        if (!Files.exists(recordFile())) {
+            return Optional.empty();
+        }
+        try {
+            return Optional.of(Json.read(Files.readAllBytes(recordFile()), ClusterRecord.class));
+        } catch (IOException | IllegalArgumentException e) {
+            throw new ProblemException("cannot read " + recordFile() + ": " + e.getMessage(), e);
+        }
+    }
+
+    ClusterRecord read() {
+        return find().orElseThrow(() ->
+                new ProblemException("there is no cluster in " + root + "; start one with 'tidewater up'"));
+    }
+
+    /** Only under the lock. Readers need none, because the file is replaced in one step. */
+    void write(ClusterRecord record) {
+        try {
+            Path draft = root.resolve("cluster.json.draft");
+            Files.write(draft, Json.writeIndented(record), CREATE, WRITE, TRUNCATE_EXISTING, SYNC);
+            Files.move(draft, recordFile(), StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            throw new ProblemException("cannot write " + recordFile() + ": " + e, e);
+        }
+    }
+
+    /** Runs an action while no other command starts or stops this cluster's processes. */
+    <T> T locked(Supplier<T> action) {
+        try {
+            Files.createDirectories(root.resolve("logs"));
+            try (FileChannel file = FileChannel.open(root.resolve("cluster.lock"), CREATE, WRITE);
+                    var _ = file.lock()) {
+                return action.get();
+            }
+        } catch (IOException e) {
+            throw new ProblemException("cannot use " + root + " for a cluster: " + e, e);
+        }
+    }
+
+    private Path recordFile() {
+        return root.resolve("cluster.json");
+    }
+}

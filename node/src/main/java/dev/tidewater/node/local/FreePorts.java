@@ -1,0 +1,42 @@
+package dev.tidewater.node.local;
+
+import dev.tidewater.node.problem.ProblemException;
+import dev.tidewater.node.setup.Endpoint;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * Loopback ports for processes that will bind them seconds from now. They lie below the kernel's own range, from which
+ * any outgoing connection could take one meanwhile.
+ */
+final class FreePorts {
+    private static final int FIRST = 10_000;
+    private static final int END = 32_000;
+    private static final int TRIES = 1_000;
+    private static final Set<Integer> GIVEN_OUT = new HashSet<>();
+
+    private FreePorts() {}
+
+    static synchronized Endpoint next() {
+        for (int i = 0; i < TRIES; i++) {
+            Endpoint endpoint =
+                    new Endpoint(Endpoint.LOOPBACK, ThreadLocalRandom.current().nextInt(FIRST, END));
+            if (GIVEN_OUT.add(endpoint.port()) && isFree(endpoint)) {
+                return endpoint;
+            }
+        }
+        throw new ProblemException("found no free port on " + Endpoint.LOOPBACK + " from " + FIRST + " to " + END);
+    }
+
+    static boolean isFree(Endpoint endpoint) {
+        try (ServerSocket socket = new ServerSocket()) {
+            socket.bind(endpoint.resolve());
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+}

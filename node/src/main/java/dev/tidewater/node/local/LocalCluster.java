@@ -1,0 +1,202 @@
+package dev.tidewater.node.local;
+
+import dev.tidewater.node.document.Planned;
+import dev.tidewater.node.document.Status;
+import dev.tidewater.node.problem.ProblemException;
+import dev.tidewater.node.remote.Poll;
+import dev.tidewater.node.remote.RemoteJob;
+import dev.tidewater.node.remote.UnavailableException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What operator commands do to a cluster on this machine. */
+public final class LocalCluster {
+    private static final Duration START_PATIENCE = Duration.ofMinutes(3);
+    private static final Duration TAKEOVER_PATIENCE = Duration.ofSeconds(15);
+    private static final Duration EXIT_PATIENCE = Duration.ofSeconds(30);
+
+    private final ClusterDirectory directory;
+
+    public LocalCluster(Path root) {
+        try {
+            // Workers are recognised by their directories, so every command must spell this one alike.
+            this.directory =
+                    new ClusterDirectory(root.toFile().getCanonicalFile().toPath());
+        } catch (IOException e) {
+            throw new ProblemException("cannot use " + root + " for a cluster: " + e.getMessage(), e);
+        }
+    }
+
+    /** Empty if no cluster has been started here. */
+    public Optional<Blueprint> blueprint() {
+        return directory.find().map(ClusterRecord::blueprint);
+    }
+
+    /** Starts whichever processes are not running, and returns once the job is. If it fails, it stops them again. */
+    public Status up(Blueprint blueprint) {
+        return directory.locked(() -> {
+            Starter starter = new Starter(directory, recordFor(blueprint));
+            return undoingOnFailure(starter, () -> {
+                directory.write(starter.record());
+                starter.startServices();
+                int running = starter.record().alive(Member.WORKER).size();
+                starter.startWorkers(blueprint.workers() + blueprint.spares() - running);
+                return awaitRunning(starter, blueprint);
+            });
+        });
+    }
+
+    /** Returns how many processes were running. */
+    public int down() {
+        directory.read();
+        return directory.locked(() -> {
+            List<Member> alive = directory.read().alive();
+            Stopper.stop(alive);
+            return alive.size();
+        });
+    }
+
+    /** Starts the workers that are lacking and lets them join first, so that the rescale is one plan. */
+    public Planned rescale(int workers, RemoteJob job) {
+        return directory.locked(() -> {
+            Starter starter = new Starter(directory, directory.read());
+            undoingOnFailure(starter, () -> awaitWorkers(starter, workers, job));
+            Planned planned = job.rescale(workers);
+            directory.write(starter.record().with(starter.record().blueprint().withWorkers(workers)));
+            return planned;
+        });
+    }
+
+    /** Waits for the workers that a plan has released, which exit by themselves. */
+    public void awaitExits(Status before, RemoteJob job) {
+        Set<Long> pids =
+                before.workersAndSpares().stream().map(Status.Worker::pid).collect(Collectors.toSet());
+        Supplier<List<String>> lingering =
+                () -> Census.of(directory, directory.read(), job.status(TAKEOVER_PATIENCE)).joining().stream()
+                        .filter(member -> pids.contains(member.pid()))
+                        .map(Member::id)
+                        .toList();
+        if (!Poll.until(EXIT_PATIENCE, () -> lingering.get().isEmpty())) {
+            throw new ProblemException("the plan has finished, but the workers " + lingering.get()
+                    + " have left the job without exiting; are they paused?");
+        }
+    }
+
+    public RemoteJob job() {
+        List<String> urls = urlsOf(directory.read());
+        if (urls.isEmpty()) {
+            throw new ProblemException(
+                    "the cluster is down; start it with 'tidewater up --dir " + directory.root() + "'");
+        }
+        return new RemoteJob(urls);
+    }
+
+    /** The broker or controllers that have died, which the job's own status cannot name. */
+    public List<String> problems() {
+        return directory.read().processes().stream()
+                .filter(member -> !member.is(Member.WORKER) && !member.isAlive())
+                .map(member -> "%s is not running (see %s); 'tidewater up --dir %s' starts it again"
+                        .formatted(member.id(), directory.log(member.id()), directory.root()))
+                .toList();
+    }
+
+    private ClusterRecord recordFor(Blueprint blueprint) {
+        Optional<ClusterRecord> before = directory.find();
+        if (before.isEmpty() || before.get().alive().isEmpty()) {
+            return ClusterRecord.lay(blueprint, System.getenv().getOrDefault("TIDEWATER_LIB", ""), before);
+        }
+        Blueprint running = before.get().blueprint();
+        if (running.controllers() != blueprint.controllers()
+                || !running.settings().equals(blueprint.settings())) {
+            throw new ProblemException(
+                    "the cluster in " + directory.root()
+                            + " is running, and all its nodes must agree on --controllers and --set; run 'tidewater down' first");
+        }
+        return before.get().with(blueprint);
+    }
+
+    private Status awaitRunning(Starter starter, Blueprint blueprint) {
+        RemoteJob job = new RemoteJob(urlsOf(starter.record()));
+        int processes = blueprint.workers() + blueprint.spares();
+        Poll poll = new Poll(START_PATIENCE);
+        String obstacle;
+        do {
+            starter.checkChildren();
+            try {
+                Status status = job.status();
+                Census census = Census.of(directory, starter.record(), status);
+                // A job that comes back smaller releases workers that were meant to be its spares.
+                starter.startWorkers(
+                        processes - census.usable() - census.joining().size());
+                if (census.usable() < processes || census.dead() > 0) {
+                    obstacle = census.usable() + " of " + processes + " workers have joined";
+                } else if (status.wantedWorkers() != blueprint.workers()) {
+                    obstacle = "plan " + job.rescale(blueprint.workers()).plan() + " has only just been made";
+                } else if (!status.running() || status.activeWorkers() != blueprint.workers()) {
+                    obstacle = "not every range has been taken up " + status.problems();
+                } else {
+                    return status;
+                }
+            } catch (UnavailableException e) {
+                obstacle = e.getMessage();
+            }
+        } while (poll.again());
+        throw gaveUp("the job is not running", obstacle);
+    }
+
+    private Census awaitWorkers(Starter starter, int workers, RemoteJob job) {
+        Poll poll = new Poll(START_PATIENCE);
+        Census census;
+        do {
+            starter.checkChildren();
+            census = Census.of(directory, starter.record(), job.status(TAKEOVER_PATIENCE));
+            if (census.usable() >= workers) {
+                return census;
+            }
+            // Any other worker that is alive but not listed may be paused or on its way out, so it is not counted on.
+            long coming = census.joining().stream()
+                    .filter(starter.started()::contains)
+                    .count();
+            starter.startWorkers(workers - census.usable() - (int) coming);
+        } while (poll.again());
+        throw gaveUp("the new workers are not ready", census.usable() + " of " + workers + " have joined");
+    }
+
+    private ProblemException gaveUp(String what, @Nullable String obstacle) {
+        return new ProblemException("%s after %d s: %s; see the logs in %s"
+                .formatted(
+                        what,
+                        START_PATIENCE.toSeconds(),
+                        obstacle,
+                        directory.root().resolve("logs")));
+    }
+
+    /** Ctrl-C counts as a failure. */
+    private static <T> T undoingOnFailure(Starter starter, Supplier<T> action) {
+        Thread undo = new Thread(starter::abandon, "undo-start");
+        Runtime.getRuntime().addShutdownHook(undo);
+        try {
+            return action.get();
+        } catch (RuntimeException e) {
+            starter.abandon();
+            throw e;
+        } finally {
+            starter.keep();
+        }
+    }
+
+    /** Controllers come first, being the only nodes that a rescale leaves alone. */
+    private static List<String> urlsOf(ClusterRecord record) {
+        return Stream.concat(record.alive(Member.CONTROLLER).stream(), record.alive(Member.WORKER).stream())
+                .flatMap(member -> member.http().stream())
+                .toList();
+    }
+}

@@ -1,0 +1,179 @@
+package dev.tidewater.node.local;
+
+import dev.tidewater.node.problem.ProblemException;
+import dev.tidewater.node.setup.Endpoint;
+import java.io.File;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Starts processes for one command, which holds the cluster's lock, and answers for them until that command ends. */
+final class Starter {
+    private static final int FEW_CORES = 4;
+
+    private final ClusterDirectory directory;
+    private final List<Child> children = new ArrayList<>();
+    private ClusterRecord record;
+    private boolean finished;
+
+    private record Child(Member member, Process process, long logStart) {}
+
+    Starter(ClusterDirectory directory, ClusterRecord record) {
+        this.directory = directory;
+        this.record = record;
+    }
+
+    ClusterRecord record() {
+        return record;
+    }
+
+    /** Starts the broker and the controllers, unless they are running. */
+    void startServices() {
+        if (record.blueprint().bootstrap().isEmpty() && !record.isRunning(Member.BROKER)) {
+            List<String> arguments = List.of(
+                    "--dir=" + directory.kafka(),
+                    "--port=" + Endpoint.parse(record.bootstrap()).port(),
+                    "--controller-port=" + FreePorts.next().port());
+            start(Member.BROKER, Member.BROKER, arguments, Optional.empty());
+        }
+        for (int i = 0; i < record.controllers().size(); i++) {
+            String id = "c" + (i + 1);
+            if (!record.isRunning(id)) {
+                String listen = "--listen=" + record.controllers().get(i);
+                startNode(
+                        id,
+                        Member.CONTROLLER,
+                        listen,
+                        "--partitions=" + record.blueprint().partitions());
+            }
+        }
+    }
+
+    /** Gives each the lowest id that is free, so that directories are reused. */
+    void startWorkers(int count) {
+        int started = 0;
+        for (int number = 1; started < count; number++) {
+            String id = "w" + number;
+            if (!record.isRunning(id)) {
+                startNode(id, Member.WORKER, "--id=" + id, "--dir=" + directory.worker(id));
+                started++;
+            }
+        }
+    }
+
+    /** Throws if a process has failed. A worker that exits with 0 was dismissed, which is no failure. */
+    void checkChildren() {
+        for (Child child : children) {
+            Process process = child.process();
+            if (!process.isAlive() && !(child.member().is(Member.WORKER) && process.exitValue() == 0)) {
+                String id = child.member().id();
+                throw new ProblemException("%s exited with code %d: %s (see %s)"
+                        .formatted(id, process.exitValue(), lastWords(child), directory.log(id)));
+            }
+        }
+    }
+
+    /** Stops what it started, and starts nothing more. A shutdown hook may call this. */
+    synchronized void abandon() {
+        if (!finished) {
+            finished = true;
+            Stopper.stop(started());
+        }
+    }
+
+    /** Leaves what it started running, whatever becomes of this process. */
+    synchronized void keep() {
+        finished = true;
+    }
+
+    List<Member> started() {
+        return children.stream().map(Child::member).toList();
+    }
+
+    private void startNode(String id, String kind, String... own) {
+        Endpoint http = FreePorts.next();
+        List<String> arguments = new ArrayList<>(List.of(own));
+        arguments.add("--job=" + record.blueprint().job());
+        arguments.add("--bootstrap=" + record.bootstrap());
+        arguments.add("--controllers=" + String.join(",", record.controllers()));
+        arguments.add(
+                "--store=" + record.blueprint().store().orElse(directory.store().toString()));
+        arguments.add("--http=" + http);
+        if (Runtime.getRuntime().availableProcessors() <= FEW_CORES) {
+            // JVMs that start on the same few cores can starve a healthy worker for longer than the default allows.
+            arguments.add("--set=failure-timeout=5s");
+        }
+        record.blueprint().settings().forEach(setting -> arguments.add("--set=" + setting));
+        start(id, kind, arguments, Optional.of("http://" + http));
+    }
+
+    private synchronized void start(String id, String kind, List<String> arguments, Optional<String> http) {
+        if (finished) {
+            throw new ProblemException("interrupted while starting " + id);
+        }
+        File log = directory.log(id).toFile();
+        ProcessBuilder builder = new ProcessBuilder(detacher(), launcher(), kind)
+                .directory(directory.root().toFile())
+                .redirectInput(new File("/dev/null"))
+                .redirectOutput(Redirect.appendTo(log))
+                .redirectErrorStream(true);
+        builder.command().addAll(arguments);
+        builder.environment().put("TIDEWATER_LIB", record.lib());
+        builder.environment().merge("TIDEWATER_WORKER_OPTS", workerJvmOptions(), (given, own) -> given + " " + own);
+        long logStart = log.length();
+        try {
+            Process process = builder.start();
+            Member member = new Member(
+                    id, kind, process.pid(), StartTimes.of(process.pid()).orElse(""), http);
+            children.add(new Child(member, process, logStart));
+            record = record.with(member);
+            directory.write(record);
+        } catch (IOException e) {
+            throw new ProblemException("cannot start " + id + ": " + e.getMessage(), e);
+        }
+    }
+
+    private String workerJvmOptions() {
+        Blueprint blueprint = record.blueprint();
+        return Stream.concat(
+                        blueprint.workerHeap().map(heap -> "-Xmx" + heap).stream(),
+                        blueprint.workerJvmOptions().stream())
+                .collect(Collectors.joining(" "));
+    }
+
+    /** Shields a process from its terminal's signals, and keeps its pid. macOS has only the weaker of the two. */
+    private static String detacher() {
+        return Stream.of("/usr/bin/setsid", "/bin/setsid")
+                .filter(path -> Files.isExecutable(Path.of(path)))
+                .findFirst()
+                .orElse("nohup");
+    }
+
+    private static String launcher() {
+        return Path.of(System.getProperty("tidewater.home", "."), "tidewater")
+                .toAbsolutePath()
+                .toString();
+    }
+
+    /** Our processes end with their cause. A JVM that cannot start begins with it, and ends with boilerplate. */
+    private String lastWords(Child child) {
+        try (var log = Files.newInputStream(directory.log(child.member().id()))) {
+            log.skipNBytes(child.logStart());
+            return new String(log.readAllBytes(), StandardCharsets.UTF_8)
+                    .lines()
+                    .filter(line -> !line.isBlank() && !line.startsWith("\t") && !line.startsWith("Error: "))
+                    .reduce((_, later) -> later)
+                    .orElse("it printed no cause")
+                    .replaceFirst("^tidewater: ", "");
+        } catch (IOException e) {
+            return "its log is unreadable";
+        }
+    }
+}

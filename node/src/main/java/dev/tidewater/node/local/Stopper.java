@@ -1,0 +1,38 @@
+package dev.tidewater.node.local;
+
+import dev.tidewater.node.problem.ProblemException;
+import dev.tidewater.node.remote.Poll;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/** Stops processes: controllers first, so that none mistakes this for a failure, and the broker last. */
+final class Stopper {
+    /** Nodes have nothing to save, so this is only for one that is paused or stuck. */
+    private static final Duration NODE_GRACE = Duration.ofSeconds(3);
+
+    private static final Duration BROKER_GRACE = Duration.ofSeconds(20);
+    private static final Duration AFTER_KILL = Duration.ofSeconds(30);
+
+    private Stopper() {}
+
+    static void stop(List<Member> members) {
+        stop(members, Member.CONTROLLER, NODE_GRACE);
+        stop(members, Member.WORKER, NODE_GRACE);
+        stop(members, Member.BROKER, BROKER_GRACE);
+    }
+
+    private static void stop(List<Member> members, String kind, Duration grace) {
+        List<Member> group = members.stream().filter(member -> member.is(kind)).toList();
+        BooleanSupplier gone = () -> group.stream().noneMatch(Member::isAlive);
+        group.forEach(Member::terminate);
+        if (!Poll.until(grace, gone)) {
+            group.forEach(Member::kill);
+            if (!Poll.until(AFTER_KILL, gone)) {
+                List<Long> pids =
+                        group.stream().filter(Member::isAlive).map(Member::pid).toList();
+                throw new ProblemException("could not stop the processes " + pids + "; are they another user's?");
+            }
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** Failures that an operator can act on. */
+package dev.tidewater.node.problem;

@@ -1,0 +1,37 @@
+package dev.tidewater.node.remote;
+
+import dev.tidewater.node.problem.ProblemException;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+
+/** Paces a loop that waits for a condition, and gives it a deadline. */
+public final class Poll {
+    private static final Duration INTERVAL = Duration.ofMillis(100);
+
+    private final long deadlineNanos;
+
+    public Poll(Duration patience) {
+        this.deadlineNanos = System.nanoTime() + patience.toNanos();
+    }
+
+    /** Returns whether the condition came true in time. */
+    public static boolean until(Duration patience, BooleanSupplier condition) {
+        Poll poll = new Poll(patience);
+        while (!condition.getAsBoolean()) {
+            if (!poll.again()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Pauses, and returns whether there is time for another try. */
+    public boolean again() {
+        LockSupport.parkNanos(INTERVAL.toNanos());
+        if (Thread.currentThread().isInterrupted()) {
+            throw new ProblemException("interrupted while waiting");
+        }
+        return System.nanoTime() - deadlineNanos < 0;
+    }
+}

@@ -1,0 +1,149 @@
+package dev.tidewater.node.remote;
+
+import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
+import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
+import static java.net.HttpURLConnection.HTTP_OK;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
+
+import dev.tidewater.node.document.Failure;
+import dev.tidewater.node.document.Json;
+import dev.tidewater.node.document.KeyPath;
+import dev.tidewater.node.document.Planned;
+import dev.tidewater.node.document.Repartition;
+import dev.tidewater.node.document.Rescale;
+import dev.tidewater.node.document.Status;
+import dev.tidewater.node.problem.ProblemException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls the API of whichever node answers, starting with the one that did last. It uses {@link HttpURLConnection},
+ * because building an {@code HttpClient} costs half a second of CPU.
+ */
+public final class RemoteJob {
+    private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
+    private static final int ANSWER_TIMEOUT_MILLIS = 15_000;
+
+    private final List<String> urls;
+
+    public RemoteJob(List<String> urls) {
+        this.urls = new ArrayList<>(urls);
+    }
+
+    public Status status() {
+        return get("/v1/status").as(Status.class);
+    }
+
+    /** Keeps asking while the job is unavailable, as it is when a standby controller takes over. */
+    public Status status(Duration patience) {
+        Poll poll = new Poll(patience);
+        while (true) {
+            try {
+                return status();
+            } catch (UnavailableException e) {
+                if (!poll.again()) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    public Optional<byte[]> read(byte[] key, boolean allowStale) {
+        Answer answer = get(KeyPath.of(key) + (allowStale ? "?stale=true" : ""));
+        return answer.code() == HTTP_NOT_FOUND ? Optional.empty() : Optional.of(answer.okBody());
+    }
+
+    public Planned rescale(int workers) {
+        return call("/v1/rescale", Json.write(new Rescale(workers))).as(Planned.class);
+    }
+
+    public Planned repartition(Repartition request) {
+        return call("/v1/repartition", Json.write(request)).as(Planned.class);
+    }
+
+    private Answer get(String path) {
+        return call(path, null);
+    }
+
+    private Answer call(String path, byte @Nullable [] command) {
+        String firstFailure = null;
+        for (int tries = 0; tries < urls.size(); tries++) {
+            String url = urls.getFirst();
+            boolean connected = false;
+            try {
+                HttpURLConnection connection = connect(url + path, command);
+                connected = true;
+                return exchange(url, connection, command);
+            } catch (IOException e) {
+                Collections.rotate(urls, -1);
+                if (connected && command != null) {
+                    // A split that is sent twice splits twice.
+                    throw new UnavailableException(url + " took the command but did not answer (" + e.getMessage()
+                            + "); 'tidewater status' shows whether it took effect");
+                }
+                firstFailure = firstFailure != null ? firstFailure : url + " (" + e.getMessage() + ")";
+            }
+        }
+        String others = urls.size() > 1 ? " or " + (urls.size() - 1) + " other addresses" : "";
+        throw new UnavailableException("no node answers at " + firstFailure + others);
+    }
+
+    private static HttpURLConnection connect(String url, byte @Nullable [] body) throws IOException {
+        HttpURLConnection connection =
+                (HttpURLConnection) URI.create(url).toURL().openConnection();
+        connection.setConnectTimeout(CONNECT_TIMEOUT_MILLIS);
+        connection.setReadTimeout(ANSWER_TIMEOUT_MILLIS);
+        if (body != null) {
+            connection.setDoOutput(true);
+            connection.setRequestProperty("Content-Type", "application/json");
+            // Streaming also stops the JDK from resending a POST by itself.
+            connection.setFixedLengthStreamingMode(body.length);
+        }
+        connection.connect();
+        return connection;
+    }
+
+    private static Answer exchange(String url, HttpURLConnection connection, byte @Nullable [] body)
+            throws IOException {
+        if (body != null) {
+            connection.getOutputStream().write(body);
+        }
+        int code = connection.getResponseCode();
+        try (InputStream in = code < HTTP_BAD_REQUEST ? connection.getInputStream() : connection.getErrorStream()) {
+            return new Answer(url, code, in == null ? new byte[0] : in.readAllBytes());
+        }
+    }
+
+    private record Answer(String url, int code, byte[] body) {
+        <T extends Record> T as(Class<T> type) {
+            return parse(okBody(), type);
+        }
+
+        byte[] okBody() {
+            if (code == HTTP_OK) {
+                return body;
+            }
+            String error = parse(body, Failure.class).error();
+            throw code == HTTP_UNAVAILABLE
+                    ? new UnavailableException(url + " cannot answer just now: " + error)
+                    : new ProblemException(error);
+        }
+
+        private <T extends Record> T parse(byte[] text, Class<T> type) {
+            try {
+                return Json.read(text, type);
+            } catch (IllegalArgumentException e) {
+                throw new ProblemException(
+                        url + " answered " + code + ", but " + e.getMessage() + "; is it a node's HTTP address?", e);
+            }
+        }
+    }
+}

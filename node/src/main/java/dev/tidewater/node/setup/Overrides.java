@@ -1,0 +1,80 @@
+package dev.tidewater.node.setup;
+
+import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.node.problem.ProblemException;
+import java.lang.reflect.RecordComponent;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Applies {@code --set name=value}. The names are those of {@link Settings} in kebab-case, so a new one needs no code here. */
+public final class Overrides {
+    private static final Pattern QUANTITY = Pattern.compile("([0-9]{1,18})([A-Za-z]*)");
+    private static final Map<String, Long> NANOS =
+            Map.of("us", 1_000L, "ms", 1_000_000L, "s", 1_000_000_000L, "m", 60_000_000_000L, "h", 3_600_000_000_000L);
+    private static final Map<String, Long> BYTES =
+            Map.of("", 1L, "B", 1L, "KiB", 1L << 10, "MiB", 1L << 20, "GiB", 1L << 30);
+    private static final Set<String> MAY_BE_ZERO = Set.of("commit-interval");
+
+    private Overrides() {}
+
+    /** Of two assignments to one name, the later wins. */
+    public static Settings apply(Settings base, List<String> assignments) {
+        try {
+            Map<String, Class<?>> types = new LinkedHashMap<>();
+            Map<String, Object> values = new LinkedHashMap<>();
+            for (RecordComponent component : Settings.class.getRecordComponents()) {
+                String name = component.getName().replaceAll("(?=[A-Z])", "-").toLowerCase(Locale.ROOT);
+                types.put(name, component.getType());
+                values.put(name, component.getAccessor().invoke(base));
+            }
+            for (String assignment : assignments) {
+                String[] sides = assignment.split("=", 2);
+                Class<?> type = types.get(sides[0]);
+                if (type == null || sides.length < 2) {
+                    throw new ProblemException("--set " + assignment + ": write NAME=VALUE, with one of the names "
+                            + String.join(", ", types.keySet()));
+                }
+                values.put(sides[0], parse(sides[0], sides[1], type));
+            }
+            return Settings.class
+                    .getConstructor(types.values().toArray(Class<?>[]::new))
+                    .newInstance(values.values().toArray());
+        } catch (ReflectiveOperationException e) {
+            throw new ProblemException("the settings " + assignments + " do not work: " + e.getCause(), e);
+        }
+    }
+
+    private static Object parse(String name, String text, Class<?> type) {
+        try {
+            if (type == Duration.class) {
+                return Duration.ofNanos(quantity(name, text, NANOS, "a duration such as 10ms or 2s"));
+            }
+            long number = quantity(name, text, BYTES, "a size such as 4096 or 512MiB");
+            if (type == int.class) {
+                return Math.toIntExact(number);
+            }
+            return number;
+        } catch (ArithmeticException e) {
+            throw new ProblemException("--set " + name + "=" + text + ": that is too large", e);
+        }
+    }
+
+    private static long quantity(String name, String text, Map<String, Long> units, String expected) {
+        Matcher parts = QUANTITY.matcher(text);
+        Long unit = parts.matches() ? units.get(parts.group(2)) : null;
+        if (unit == null) {
+            throw new ProblemException("--set " + name + "=" + text + ": give " + expected);
+        }
+        long value = Math.multiplyExact(Long.parseLong(parts.group(1)), unit);
+        if (value == 0 && !MAY_BE_ZERO.contains(name)) {
+            throw new ProblemException("--set " + name + "=" + text + ": it must be above zero");
+        }
+        return value;
+    }
+}

@@ -1,0 +1,79 @@
+package dev.tidewater.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What the launcher does short of running a job. */
+class CommandLineIT {
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            frobnicate                                                   | frobnicate
+            up --dir D --job metering --workers 2 --colour               | --colour
+            up --dir D --job metering --workers 0                        | --workers must be at least 1
+            up --dir D --workers 2                                       | needs --job
+            up --dir D --job nothing --workers 2                         | the jobs are: metering
+            up --dir D --job metering --workers 2 --set cache-bytes=lots | a size such as
+            up --dir D --job metering --workers 2 --bootstrap 127.0.0.1:1 | cannot reach Kafka at 127.0.0.1:1
+            rescale 3                                                    | --dir
+            repartition shuffle --dir D                                  | use split, merge, rebalance or drain
+            down --dir D                                                 | there is no cluster in
+            status --url http://127.0.0.1:1                              | no node answers at http://127.0.0.1:1
+            worker --id w --dir D --job metering --store D --bootstrap kafka --controllers c:1 | is not HOST:PORT
+            """)
+    void aMistakeGetsOneLineAndChangesNothing(String command, String explanation) {
+        Object[] arguments = Stream.of(command.split(" "))
+                .map(word -> word.equals("D") ? directory : word)
+                .toArray();
+
+        assertThat(Run.tidewater(arguments).failsInOneLine()).contains(explanation);
+        assertThat(directory).isEmptyDirectory();
+    }
+
+    @Test
+    void aClusterThatCannotStartShowsWhyAndLeavesNothingRunning() throws IOException {
+        try (TestCluster cluster = new TestCluster(directory)) {
+            Run up = cluster.run("up", "--job=metering", "--workers=1", "--worker-jvm-option=-XX:+NoSuchThing");
+
+            assertThat(up.failsInOneLine()).contains("w1 exited", "NoSuchThing");
+            assertThat(cluster.record().processes()).hasSize(3);
+            assertThat(cluster.running()).isEmpty();
+        }
+    }
+
+    @Test
+    void aDistributionStandsAlone() throws IOException {
+        Path distribution = directory.resolve("with space");
+        Run.tidewater("dist", distribution).succeeds();
+
+        try (Stream<Path> files = Files.walk(distribution)) {
+            assertThat(files).noneMatch(Files::isSymbolicLink);
+        }
+        assertThat(new Run(distribution.resolve("tidewater"), "help").succeeds())
+                .contains("rescale", "demo");
+    }
+
+    @Test
+    void aNodeHasNoServersJars() throws IOException {
+        List<String> jars = List.of(
+                Files.readString(Run.HOME.resolve("node/target/classpath.txt")).split(":"));
+
+        assertThat(jars)
+                .filteredOn(jar -> jar.contains("/org/apache/kafka/"))
+                .singleElement()
+                .asString()
+                .contains("kafka-clients");
+        assertThat(jars).noneMatch(jar -> jar.matches(".*/(s3proxy|tidewater-broker|scala-|jetty-)[^/]*"));
+    }
+}

@@ -1,0 +1,74 @@
+package dev.tidewater.node;
+
+import static org.awaitility.Awaitility.await;
+
+import dev.tidewater.node.document.Json;
+import dev.tidewater.node.document.Status;
+import dev.tidewater.node.local.ClusterRecord;
+import dev.tidewater.node.local.LocalCluster;
+import dev.tidewater.node.local.Member;
+import dev.tidewater.node.remote.UnavailableException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** A local cluster, driven through the launcher as an operator would. */
+record TestCluster(Path directory) implements AutoCloseable {
+    Run run(Object... arguments) {
+        return Run.tidewater(Stream.concat(Stream.of(arguments), Stream.of("--dir", directory))
+                .toArray());
+    }
+
+    /** Asks over HTTP, which is much quicker than starting a JVM. */
+    Status status() {
+        return new LocalCluster(directory).job().status(Run.PATIENCE);
+    }
+
+    Status awaitStatus(Predicate<Status> condition) {
+        return await().atMost(Run.PATIENCE)
+                .ignoreException(UnavailableException.class)
+                .until(this::status, condition);
+    }
+
+    ClusterRecord record() throws IOException {
+        return Json.read(Files.readAllBytes(directory.resolve("cluster.json")), ClusterRecord.class);
+    }
+
+    /** The ids of its processes that the operating system still runs. A zombie has no command. */
+    List<String> running() throws IOException {
+        return record().processes().stream()
+                .filter(member -> ProcessHandle.of(member.pid())
+                        .flatMap(process -> process.info().command())
+                        .isPresent())
+                .map(Member::id)
+                .toList();
+    }
+
+    void kill(String id) throws IOException {
+        Member victim = record().processes().stream()
+                .filter(member -> member.id().equals(id))
+                .findFirst()
+                .orElseThrow();
+        ProcessHandle.of(victim.pid()).orElseThrow().destroyForcibly();
+        await().until(() -> !running().contains(id));
+    }
+
+    void wipe(String subdirectory) throws IOException {
+        try (Stream<Path> files = Files.walk(directory.resolve(subdirectory))) {
+            for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+                Files.delete(file);
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        if (Files.exists(directory.resolve("cluster.json"))) {
+            run("down").succeeds();
+        }
+    }
+}

@@ -1,0 +1,190 @@
+package dev.tidewater.node.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.engine.protocol.ReadAnswer;
+import dev.tidewater.engine.protocol.Verdict;
+import dev.tidewater.node.document.Planned;
+import dev.tidewater.node.document.Repartition;
+import dev.tidewater.node.problem.ProblemException;
+import dev.tidewater.node.remote.RemoteJob;
+import dev.tidewater.node.remote.UnavailableException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ApiServerTest {
+    private final List<Object> asked = new CopyOnWriteArrayList<>();
+    private volatile Result<ReadAnswer> readAnswer = found(Optional.of("{\"events\":7}".getBytes(UTF_8)));
+    private volatile Verdict verdict = new Verdict.Planned(3, 2, 1L << 40);
+    private ApiServer server;
+    private RemoteJob remote;
+
+    @BeforeEach
+    void serve() throws IOException {
+        server = ApiServer.bind(new InetSocketAddress("127.0.0.1", 0), "127.0.0.1");
+        server.serve(new ScriptedJob(), "kafka:9092");
+        remote = new RemoteJob(List.of(server.url()));
+    }
+
+    @AfterEach
+    void stop() {
+        server.close();
+    }
+
+    @Test
+    void answersAReadWithTheViewAndItsPosition() throws Exception {
+        HttpResponse<String> response = send("GET", "/v1/keys/m1", "");
+
+        assertThat(response.statusCode()).isEqualTo(200);
+        assertThat(response.body()).isEqualTo("{\"events\":7}");
+        assertThat(response.headers().firstValue("Tidewater-Epoch")).hasValue("5");
+        assertThat(response.headers().firstValue("Tidewater-Offset")).hasValue("42");
+    }
+
+    @Test
+    void takesKeysAsRawBytes() throws Exception {
+        send("GET", "/v1/keys/a+%2F/%ff?stale=true", "");
+        remote.read(new byte[] {0, '%', '?', (byte) 0x80}, false);
+
+        assertThat(asked).containsExactly("612b2f2fff stale=true", "00253f80 stale=false");
+    }
+
+    @Test
+    void tellsAnAbsentKeyFromOneThatItCannotRead() throws Exception {
+        readAnswer = found(Optional.empty());
+        assertThat(send("GET", "/v1/keys/m1", "").statusCode()).isEqualTo(404);
+        assertThat(remote.read(new byte[] {1}, false)).isEmpty();
+
+        readAnswer = Result.failed(Result.Fault.UNAVAILABLE, "no owner");
+        assertThat(send("GET", "/v1/keys/m1", "").statusCode()).isEqualTo(503);
+        assertThatThrownBy(() -> remote.read(new byte[] {1}, false))
+                .isInstanceOf(UnavailableException.class)
+                .hasMessageContaining("no owner");
+    }
+
+    @Test
+    void passesCommandsOn() {
+        assertThat(remote.rescale(8)).isEqualTo(new Planned(3, 2, 1L << 40));
+        remote.repartition(new Repartition("split", Optional.empty()));
+        remote.repartition(new Repartition("merge", Optional.of("p7")));
+        remote.repartition(new Repartition("drain", Optional.of("w2")));
+
+        assertThat(asked)
+                .containsExactly(
+                        new Command.Rescale(8),
+                        new Command.Split(Optional.empty()),
+                        new Command.Merge(Optional.of(7L)),
+                        new Command.Drain("w2"));
+    }
+
+    @Test
+    void reportsARefusalAsAConflict() throws Exception {
+        verdict = new Verdict.Refused("no such worker");
+
+        assertThat(send("POST", "/v1/rescale", "{\"workers\":2}").statusCode()).isEqualTo(409);
+        assertThatThrownBy(() -> remote.rescale(2))
+                .isExactlyInstanceOf(ProblemException.class)
+                .hasMessage("no such worker");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            POST | /v1/rescale     | {"workers":0}          | 400 | at least 1
+            POST | /v1/rescale     | {"workers":"8"}        | 400 | 'workers'
+            POST | /v1/rescale     | {"workers":4294967297} | 400 | 'workers'
+            POST | /v1/rescale     | {}                     | 400 | missing
+            POST | /v1/rescale     | {                      | 400 | not JSON
+            POST | /v1/rescale     | ''                     | 400 | the document
+            POST | /v1/repartition | {"action":"shuffle"}   | 400 | split, merge
+            POST | /v1/repartition | {"action":"drain"}     | 400 | name the worker
+            GET  | /v1/rescale     | ''                     | 405 | POST
+            GET  | /v1/keys/       | ''                     | 400 | name a key
+            GET  | /v2/status      | ''                     | 404 | nothing at
+            """)
+    void turnsAwayABadRequestWithoutAskingTheJob(String method, String path, String body, int code, String error)
+            throws Exception {
+        HttpResponse<String> response = send(method, path, body);
+
+        assertThat(response.statusCode()).isEqualTo(code);
+        assertThat(response.body()).contains(error);
+        assertThat(asked).isEmpty();
+    }
+
+    @Test
+    void triesAnotherNodeButNeverSendsACommandTwice() throws Exception {
+        String dropsRequests;
+        try (ServerSocket rude = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            dropsRequests = "http://127.0.0.1:" + rude.getLocalPort();
+            Thread.startVirtualThread(() -> hangUpOnOneCaller(rude));
+
+            assertThatThrownBy(() -> new RemoteJob(List.of(dropsRequests, server.url())).rescale(2))
+                    .hasMessageContaining("whether it took effect");
+            assertThat(asked).isEmpty();
+        }
+
+        new RemoteJob(List.of(dropsRequests, server.url())).rescale(2);
+        assertThat(asked).containsExactly(new Command.Rescale(2));
+    }
+
+    private static void hangUpOnOneCaller(ServerSocket socket) {
+        try (var caller = socket.accept()) {
+            caller.getInputStream().read();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private HttpResponse<String> send(String method, String path, String body) throws Exception {
+        try (HttpClient client = HttpClient.newHttpClient()) {
+            HttpRequest request = HttpRequest.newBuilder(URI.create(server.url() + path))
+                    .method(method, HttpRequest.BodyPublishers.ofString(body))
+                    .build();
+            return client.send(request, HttpResponse.BodyHandlers.ofString());
+        }
+    }
+
+    private static Result<ReadAnswer> found(Optional<byte[]> view) {
+        return Result.ok(new ReadAnswer(view, new Epoch(5), 42));
+    }
+
+    private final class ScriptedJob implements JobAccess {
+        @Override
+        public Result<ReadAnswer> read(byte[] key, boolean allowStale) {
+            asked.add(HexFormat.of().formatHex(key) + " stale=" + allowStale);
+            return readAnswer;
+        }
+
+        @Override
+        public Result<JobStatus> status() {
+            return Result.failed(Result.Fault.UNAVAILABLE, "no controller");
+        }
+
+        @Override
+        public Result<Verdict> command(Command command) {
+            asked.add(command);
+            return Result.ok(verdict);
+        }
+    }
+}

@@ -1,0 +1,48 @@
+package dev.tidewater.node.setup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.node.problem.ProblemException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class OverridesTest {
+    @Test
+    void readsUnitsAndLetsTheLaterAssignmentWin() {
+        Settings settings = Overrides.apply(
+                Settings.DEFAULTS,
+                List.of("cache-bytes=1", "commit-interval=25ms", "cache-bytes=3GiB", "block-bytes=8KiB"));
+
+        assertThat(settings.commitInterval()).isEqualTo(Duration.ofMillis(25));
+        assertThat(settings.cacheBytes()).isEqualTo(3L << 30);
+        assertThat(settings.blockBytes()).isEqualTo(8192);
+        assertThat(settings.failureTimeout()).isEqualTo(Settings.DEFAULTS.failureTimeout());
+    }
+
+    @Test
+    void canParseEveryKindOfSettingThatThereIs() {
+        assertThat(Settings.class.getRecordComponents())
+                .allSatisfy(setting -> assertThat(setting.getType()).isIn(Duration.class, int.class, long.class));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "colour=blue, commit-interval",
+        "commit-interval, NAME=VALUE",
+        "commit-interval=10, a duration",
+        "cache-bytes=10ms, a size",
+        "cache-bytes=-1, a size",
+        "block-bytes=2GiB, too large",
+        "failure-timeout=0s, above zero"
+    })
+    void explainsABadAssignment(String assignment, String explanation) {
+        assertThatThrownBy(() -> Overrides.apply(Settings.DEFAULTS, List.of(assignment)))
+                .isInstanceOf(ProblemException.class)
+                .hasMessageContainingAll(assignment, explanation);
+    }
+}
