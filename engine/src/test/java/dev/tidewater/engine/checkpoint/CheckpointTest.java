@@ -1,0 +1,72 @@
+package dev.tidewater.engine.checkpoint;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.run.Layer;
+import dev.tidewater.engine.run.Run;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CheckpointTest {
+    private static final Range WHOLE = Range.whole(3);
+    private static final Range LOW = new Range(3, new Slice(0, 1000));
+    private static final Range HIGH = new Range(3, new Slice(1000, Keys.HASH_LIMIT));
+    private static final Run BIG = new Run("big", 1_000_000, 10, Slice.ALL);
+    private static final Span SPAN = new Span(new Term(1), new Epoch(1), Slice.ALL, 0, 40, 7, 9);
+    private static final Checkpoint PARENT =
+            new Checkpoint(new Epoch(1), WHOLE, 100, List.of(), List.of(new Layer(BIG, Slice.ALL)), List.of(SPAN));
+
+    private final Checkpoint low = Checkpoint.inherit(new Epoch(2), LOW, List.of(PARENT));
+    private final Checkpoint high = Checkpoint.inherit(new Epoch(3), HIGH, List.of(PARENT));
+
+    @Test
+    void aSplitNarrowsTheSameFilesAndSpans() {
+        assertThat(low.offset()).isEqualTo(100);
+        assertThat(low.layers()).containsExactly(new Layer(BIG, LOW.slice()));
+        assertThat(low.spans()).extracting(Span::slice).containsExactly(LOW.slice());
+    }
+
+    @Test
+    void aJoinStartsAtTheLowerOffsetAndSkipsWhatIsAheadUntilItCatchesUp() {
+        Checkpoint joined = Checkpoint.inherit(new Epoch(4), WHOLE, List.of(low.advancedTo(150), high.advancedTo(120)));
+
+        assertThat(joined.offset()).isEqualTo(120);
+        assertThat(joined.offsetOf(999)).isEqualTo(150);
+        assertThat(joined.offsetOf(1000)).isEqualTo(120);
+        assertThat(joined.advancedTo(149).offsetOf(999)).isEqualTo(150);
+        assertThat(joined.advancedTo(150).leads()).isEmpty();
+    }
+
+    @Test
+    void aSliceStaysAheadWhenItsRangeMovesAgainBeforeCatchingUp() {
+        Checkpoint joined = Checkpoint.inherit(new Epoch(4), WHOLE, List.of(low.advancedTo(150), high));
+
+        assertThat(Checkpoint.inherit(new Epoch(5), LOW, List.of(joined)).offsetOf(5))
+                .isEqualTo(150);
+        assertThat(Checkpoint.inherit(new Epoch(6), HIGH, List.of(joined)).leads())
+                .isEmpty();
+    }
+
+    @Test
+    void aJoinPutsASplitRunTogetherAgainBeneathNewerOnes() {
+        Layer newer = new Layer(new Run("newer", 10, 1, LOW.slice()), LOW.slice());
+        Checkpoint snapshotted = low.withLineage(List.of(newer, low.layers().getFirst()), List.of());
+
+        Checkpoint joined = Checkpoint.inherit(new Epoch(4), WHOLE, List.of(snapshotted, high));
+
+        assertThat(joined.layers()).containsExactly(newer, new Layer(BIG, Slice.ALL));
+        assertThat(joined.spans()).extracting(Span::slice).containsExactly(HIGH.slice());
+    }
+
+    @Test
+    void anEpochCannotBeginWithPartOfItsKeysUnaccountedFor() {
+        assertThatThrownBy(() -> Checkpoint.inherit(new Epoch(4), WHOLE, List.of(low)))
+                .hasMessageContaining("not tiled");
+    }
+}

@@ -1,0 +1,218 @@
+package dev.tidewater.engine.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.KeyState;
+import dev.tidewater.api.MapSpec;
+import dev.tidewater.api.MapState;
+import dev.tidewater.api.ValueSpec;
+import dev.tidewater.engine.cell.CellNames;
+import dev.tidewater.engine.cell.CellWriter;
+import dev.tidewater.engine.cell.KeyPages;
+import dev.tidewater.engine.cell.Page;
+import dev.tidewater.engine.cell.PageQuery;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The cache against plain maps, with a source that answers late, in small pages, and only with what has been snapshotted. */
+class RangeCacheTest {
+    private static final MapSpec<Long, String> MAP = new MapSpec<>("map", Codecs.LONG, Codecs.STRING);
+    private static final ValueSpec<String> VALUE = new ValueSpec<>("value", Codecs.STRING);
+    private static final int KEYS = 40;
+
+    private final List<TreeMap<byte[], byte[]>> current = emptyKeys();
+    private final Deque<Runnable> answers = new ArrayDeque<>();
+    private final Memory memory = new Memory(20_000);
+    private final RangeCache cache = new RangeCache(memory, this::load);
+    private final StateAccess access = new StateAccess();
+    private List<TreeMap<byte[], byte[]>> snapshot = emptyKeys();
+    private Random random = new Random(0);
+    private long commit = 1;
+    private int loads;
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    void showsEveryWriteThroughEvictionsAndLateLoads(long seed) {
+        random = new Random(seed);
+        List<TreeMap<Long, String>> maps =
+                Stream.generate(TreeMap<Long, String>::new).limit(KEYS).toList();
+        for (int event = 0; event < 5_000; event++) {
+            int key = random.nextInt(1 + random.nextInt(KEYS));
+            long operations = random.nextLong();
+            TreeMap<Long, String> after =
+                    call(key, state -> changeAndCompare(state.state(MAP), new TreeMap<>(maps.get(key)), operations));
+            maps.get(key).clear();
+            maps.get(key).putAll(after);
+            loadAhead(random.nextInt(KEYS));
+            if (random.nextInt(50) == 0) {
+                takeSnapshot();
+            }
+        }
+        assertThat(loads).isGreaterThan(2_000);
+        takeSnapshot();
+        answers.forEach(Runnable::run);
+        IntStream.range(0, 3).forEach(i -> memory.sweep());
+        assertThat(memory.pressure()).isLessThanOrEqualTo(1);
+        cache.close();
+        assertThat(memory.usedBytes()).isZero();
+    }
+
+    @Test
+    void anInheritedPageNeverReplacesAWriteOrADeletion() {
+        call(0, state -> set(state, "old"));
+        KeyPages old = cache.answer(
+                keyOf(0), new PageQuery(new byte[] {0}, CellNames.startOf("value"), CellNames.LAST, 100), 0);
+        KeyPages copy = new KeyPages(
+                old.key(),
+                old.pages().stream()
+                        .map(page ->
+                                new Page(page.from(), page.until(), page.cells().clone()))
+                        .toList());
+
+        call(0, state -> set(state, "new"));
+        cache.inherit(copy);
+        assertThat(this.<String>call(0, state -> state.state(VALUE).orElse("absent")))
+                .isEqualTo("new");
+
+        call(0, state -> set(state, null));
+        cache.inherit(copy);
+        assertThat(this.<String>call(0, state -> state.state(VALUE).orElse("absent")))
+                .isEqualTo("absent");
+
+        for (int key = 1; key < KEYS; key++) {
+            call(key, state -> set(state, "x".repeat(2_000)));
+        }
+        takeSnapshot();
+        while (!cache.hasEvictedWrites(keyOf(0).hash())) {
+            call(1 + random.nextInt(KEYS - 1), state -> state.state(VALUE).orElse(""));
+        }
+        cache.inherit(copy);
+        assertThat(this.<String>call(0, state -> state.state(VALUE).orElse("absent")))
+                .isEqualTo("absent");
+    }
+
+    @Test
+    void aCallThatSwallowsItsMissHasStillMissed() {
+        access.begin(keyOf(0));
+        try {
+            access.state(VALUE).get();
+        } catch (Throwable swallowed) {
+            access.state(VALUE).set("made up");
+        }
+        assertThat(access.missed()).isNotNull();
+    }
+
+    private static boolean set(KeyState state, String value) {
+        if (value == null) {
+            state.state(VALUE).clear();
+        } else {
+            state.state(VALUE).set(value);
+        }
+        return true;
+    }
+
+    private static TreeMap<Long, String> changeAndCompare(
+            MapState<Long, String> map, TreeMap<Long, String> model, long seed) {
+        Random draw = new Random(seed);
+        for (int left = 1 + draw.nextInt(12); left > 0; left--) {
+            long at = draw.nextInt(300) - 100;
+            long until = at + draw.nextInt(80);
+            String value = "v".repeat(draw.nextInt(30));
+            int kind = draw.nextInt(400);
+            if (kind < 200) {
+                map.put(at, value);
+                model.put(at, value);
+            } else if (kind < 260) {
+                map.remove(at);
+                model.remove(at);
+            } else if (kind < 340) {
+                assertThat(map.get(at)).isEqualTo(model.get(at));
+            } else if (kind < 399) {
+                assertThat(map.entries(at, until))
+                        .isEqualTo(List.copyOf(model.subMap(at, until).entrySet()));
+            } else {
+                map.clear();
+                model.clear();
+            }
+        }
+        return model;
+    }
+
+    private <T> T call(int index, Function<KeyState, T> function) {
+        while (true) {
+            CachedKey key = keyOf(index);
+            access.begin(key);
+            try {
+                T result = function.apply(access);
+                WriteSet writes = access.writes();
+                for (int i = 0; i < writes.size(); i++) {
+                    byte[] value = writes.value(i);
+                    current.get(index).compute(writes.name(i), (name, old) -> value);
+                }
+                cache.apply(key, writes, commit);
+                cache.keep(null);
+                memory.sweep();
+                return result;
+            } catch (StateAccess.Miss miss) {
+                cache.keep(key);
+                cache.load(key, access.missed(), () -> {});
+                while (key.isLoading()) {
+                    answers.removeFirst().run();
+                    memory.sweep();
+                }
+            }
+        }
+    }
+
+    private void loadAhead(int index) {
+        byte[] start = CellNames.startOf("map");
+        cache.load(
+                keyOf(index),
+                new PageQuery(new byte[] {(byte) index}, start, CellNames.endOfState(start), 2_000),
+                () -> {});
+    }
+
+    private void load(PageQuery query, int hash, Consumer<List<Page>> then) {
+        loads++;
+        CellWriter cells = new CellWriter();
+        byte[] until = CellNames.LAST;
+        int limit = 1 + random.nextInt(query.wantedBytes());
+        for (Map.Entry<byte[], byte[]> cell :
+                snapshot.get(query.key()[0]).tailMap(query.from()).entrySet()) {
+            if (cells.size() >= limit) {
+                until = cell.getKey();
+                break;
+            }
+            cells.add(cell.getKey(), cell.getKey().length, cell.getValue(), 0, cell.getValue().length);
+        }
+        Page page = new Page(query.from(), until, cells.toArray());
+        answers.add(() -> then.accept(List.of(page)));
+    }
+
+    private void takeSnapshot() {
+        snapshot = current.stream().map(cells -> new TreeMap<>(cells)).toList();
+        cache.snapshotHolds(commit++);
+    }
+
+    private CachedKey keyOf(int index) {
+        return cache.key(new byte[] {(byte) index});
+    }
+
+    private static List<TreeMap<byte[], byte[]>> emptyKeys() {
+        return Stream.generate(() -> new TreeMap<byte[], byte[]>(CellNames::compare))
+                .limit(KEYS)
+                .toList();
+    }
+}
