@@ -38,6 +38,7 @@ public final class Client {
     /** By partition. Old routes are kept until replaced, so that reads go on while there is no controller. */
     private final Map<Integer, List<Grant.Source>> routes = new HashMap<>();
 
+    private String instance = "";
     private Partitioner partitioner = Partitioner.MURMUR2;
     private int partitions = 1;
 
@@ -90,11 +91,12 @@ public final class Client {
                     request.key(),
                     why -> ownerOf(request.key())
                             .ifPresentOrElse(
-                                    owner -> exchange.call(owner, request, Response.Value.class, callTimeout, then),
+                                    owner -> exchange.call(
+                                            owner, instance, request, Response.Value.class, callTimeout, then),
                                     () -> then.accept(Result.failed(Result.Fault.UNAVAILABLE, why))));
             return;
         }
-        exchange.call(known.get(), request, Response.Value.class, callTimeout, result -> {
+        exchange.call(known.get(), instance, request, Response.Value.class, callTimeout, result -> {
             if (result instanceof Result.Ok) {
                 then.accept(result);
             } else {
@@ -108,6 +110,7 @@ public final class Client {
         tryController(new Request.Locate(key), Response.Owners.class, result -> {
             switch (result) {
                 case Result.Ok<Response.Owners>(Response.Owners owners) -> {
+                    instance = owners.instance();
                     partitioner = owners.partitioner();
                     partitions = owners.partitions();
                     routes.put(partitionOf(key), owners.owners());
@@ -132,7 +135,7 @@ public final class Client {
 
     private <T extends Response> void tryController(Request request, Class<T> answer, Consumer<Result<T>> then) {
         int asked = likelyLeader;
-        exchange.call(controllers.get(asked), request, answer, callTimeout, result -> {
+        exchange.call(controllers.get(asked), "", request, answer, callTimeout, result -> {
             if (result instanceof Result.Failed && likelyLeader == asked) {
                 likelyLeader = (asked + 1) % controllers.size();
             }

@@ -48,7 +48,8 @@ public sealed interface ControlEvent {
             List<Long> journalEnds)
             implements ControlEvent {}
 
-    record Plan(long number, String reason, long startedMillis, int wantedWorkers) {}
+    /** @param order the nonce of the last order carried out, so that a new leader does not carry out its repeat */
+    record Plan(long number, String reason, long startedMillis, int wantedWorkers, long order) {}
 
     /** A new epoch, which succeeds the current epochs that its range overlaps. */
     record Move(Epoch epoch, Range range, Term owner) {}

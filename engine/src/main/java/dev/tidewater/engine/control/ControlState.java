@@ -32,7 +32,7 @@ final class ControlState {
     private final List<Long> journalEnds = new ArrayList<>();
     private long version;
     private Optional<Layout> layout = Optional.empty();
-    private ControlEvent.Plan plan = new ControlEvent.Plan(0, "no plan yet", 0, 0);
+    private ControlEvent.Plan plan = new ControlEvent.Plan(0, "no plan yet", 0, 0, 0);
     private long nextTerm = 1;
     private long nextEpoch = 1;
 

@@ -73,7 +73,7 @@ final class FailureDetector {
             // One at a time: many stuck terms point at Kafka, and moving their ranges would only add to its load.
             nextStallFenceNanos = now + council.failureTimeoutNanos();
             council.ports().witness().saw(Rare.STALLED_WORKER_FENCED);
-            fence.accept(member, "it cannot commit, though its journal partition is well");
+            fence.accept(member, "it cannot commit or release, though its journal partition is well");
         } else if (!presence.probing) {
             probe(member, presence, now);
         }

@@ -55,6 +55,9 @@ final class Leader implements Exchange.Handler {
     @Override
     public void onNotice(Message.Notice notice) {
         switch (notice) {
+            case Message.Join join
+            when !join.job().equals(council.topics().job()) ->
+                LOG.warn("Ignored {}, which runs job {}; check its list of controllers", join.info(), join.job());
             case Message.Join join -> admissions.consider(join).ifPresent(assignments::resend);
             case Message.Heartbeat heartbeat -> onHeartbeat(heartbeat);
             case Message.Assignment _, Message.Unchanged _, Message.Evicted _, Message.Handover _ -> {}

@@ -53,7 +53,7 @@ final class Overview {
                         tenure.range(),
                         state.member(tenure.owner()).address()))
                 .toList();
-        return new Response.Owners(partitioner, partitions, owners);
+        return new Response.Owners(state.layout().instance(), partitioner, partitions, owners);
     }
 
     JobStatus status() {

@@ -34,6 +34,7 @@ final class Plans {
     private final Admissions admissions;
     private final Holdings holdings;
     private final LinkedHashMap<Long, Verdict> verdicts = new LinkedHashMap<>();
+    private long lastOrder;
 
     Plans(Council council, Roster roster, Admissions admissions) {
         this.council = council;
@@ -41,13 +42,22 @@ final class Plans {
         this.roster = roster;
         this.admissions = admissions;
         this.holdings = new Holdings(state, roster);
+        this.lastOrder = state.plan().order();
+        verdicts.put(lastOrder, new Verdict.Planned(state.plan().number(), 0, 0));
     }
 
     Verdict carryOut(Request.Order order) {
         if (verdicts.size() > REMEMBERED_ORDERS) {
             verdicts.pollFirstEntry();
         }
-        return verdicts.computeIfAbsent(order.nonce(), nonce -> switch (order.command()) {
+        return verdicts.computeIfAbsent(order.nonce(), nonce -> {
+            lastOrder = nonce;
+            return carryOut(order.command());
+        });
+    }
+
+    private Verdict carryOut(Command command) {
+        return switch (command) {
             case Command.Rescale(int workers) -> rescale(workers);
             case Command _
             when active().isEmpty() || hasOrphans() ->
@@ -56,7 +66,7 @@ final class Plans {
             case Command.Split(Optional<String> range) -> split(range);
             case Command.Merge(Optional<Long> partition) -> merge(partition);
             case Command.Rebalance _ -> balance("rebalance", wanted(), active());
-        });
+        };
     }
 
     /** Finds owners for ranges that have lost theirs, and fills empty places with workers that have joined. */
@@ -174,7 +184,7 @@ final class Plans {
         Set<Term> before = new TreeSet<>(active());
         Set<Term> after = new TreeSet<>(workers);
         ControlEvent.Plan plan = new ControlEvent.Plan(
-                state.plan().number() + 1, reason, council.ports().loop().wallMillis(), wanted);
+                state.plan().number() + 1, reason, council.ports().loop().wallMillis(), wanted, lastOrder);
         LOG.info(
                 "Plan {} ({}): {} ranges and {} bytes move; {} workers",
                 plan.number(),

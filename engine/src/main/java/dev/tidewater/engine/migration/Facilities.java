@@ -15,6 +15,7 @@ import dev.tidewater.engine.state.Memory;
 public record Facilities(
         Ports ports,
         Settings settings,
+        String instance,
         Admission admission,
         Exchange exchange,
         Memory memory,
@@ -30,6 +31,7 @@ public record Facilities(
         return new Facilities(
                 ports,
                 settings,
+                layout.instance(),
                 admission,
                 exchange,
                 new Memory(settings.cacheBytes()),

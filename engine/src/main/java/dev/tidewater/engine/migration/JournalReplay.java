@@ -58,11 +58,10 @@ public final class JournalReplay {
 
             @Override
             public void onTrimmed() {
-                // Only the oldest is known to be gone. The others start again, without it.
-                LOG.info(
-                        "Gave up reading {} from {}, which has been trimmed",
-                        wants.removeFirst().span(),
-                        journal);
+                // Only the span that the scan began with is known to be gone. The others start again.
+                if (wants.removeIf(want -> want.span().equals(first))) {
+                    LOG.info("Gave up reading {} from {}, which has been trimmed", first, journal);
+                }
                 wants.forEach(want -> read(want.span(), want.then()));
             }
         });

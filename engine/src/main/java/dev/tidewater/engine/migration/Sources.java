@@ -79,7 +79,7 @@ final class Sources {
 
     <T extends Response> void ask(
             Source source, Request.OfSource request, Class<T> answer, Duration timeout, Consumer<Optional<T>> then) {
-        facilities.exchange().call(source.address(), request, answer, timeout, result -> {
+        facilities.exchange().call(source.address(), facilities.instance(), request, answer, timeout, result -> {
             if (closed) {
                 return;
             }

@@ -18,6 +18,11 @@ import org.slf4j.LoggerFactory;
 public final class Exchange implements Network.Listener {
     /** Whatever the node is at the moment: a term, a leader, a standby. */
     public interface Handler {
+        /** The job whose state it holds, if it holds any. */
+        default String instance() {
+            return "";
+        }
+
         default void onNotice(Message.Notice notice) {}
 
         default void onRequest(Request request, Consumer<Response> reply) {
@@ -59,7 +64,12 @@ public final class Exchange implements Network.Listener {
 
     /** Answers exactly once. {@link Result.Fault#REFUSED} means that the peer declined. */
     public <T extends Response> void call(
-            Address peer, Request request, Class<T> answer, Duration timeout, Consumer<Result<T>> then) {
+            Address peer,
+            String instance,
+            Request request,
+            Class<T> answer,
+            Duration timeout,
+            Consumer<Result<T>> then) {
         long id = nextId++;
         pending.put(
                 id,
@@ -76,7 +86,7 @@ public final class Exchange implements Network.Listener {
                                     case Result.Failed<Response>(Result.Fault fault, String detail) ->
                                         Result.failed(fault, detail);
                                 })));
-        network.send(peer, Lane.URGENT, Message.FORMAT.encode(new Message.Call(id, address(), request)));
+        network.send(peer, Lane.URGENT, Message.FORMAT.encode(new Message.Call(id, address(), instance, request)));
         loop.schedule(timeout, () -> fail(id, "did not answer in time"));
     }
 
@@ -100,6 +110,9 @@ public final class Exchange implements Network.Listener {
         }
         switch (message) {
             case Message.Notice notice -> handler.onNotice(notice);
+            case Message.Call call
+            when !call.instance().equals(handler.instance()) ->
+                reply(call, new Response.Declined(address() + " is not, or no longer, the node that was meant"));
             case Message.Call call -> handler.onRequest(call.request(), response -> reply(call, response));
             case Message.Reply reply -> {
                 Pending call = pending.remove(reply.id());

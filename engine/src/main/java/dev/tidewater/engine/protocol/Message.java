@@ -10,8 +10,13 @@ import java.util.List;
 public sealed interface Message {
     WireFormat<Message> FORMAT = new WireFormat<>(Message.class, 1);
 
-    /** A request that wants one reply. */
-    record Call(long id, Address caller, Request request) implements Message {}
+    /**
+     * A request that wants one reply.
+     *
+     * @param instance the job that it is meant for, since ports are reused and all jobs have the same epoch numbers; empty
+     *     for a controller, whose address is configured
+     */
+    record Call(long id, Address caller, String instance, Request request) implements Message {}
 
     /** The answer to a call. */
     record Reply(long id, Response response) implements Message {}
@@ -20,7 +25,7 @@ public sealed interface Message {
     sealed interface Notice extends Message {}
 
     /** Worker to controller, until it has an assignment. */
-    record Join(long nonce, WorkerInfo info) implements Notice {}
+    record Join(String job, long nonce, WorkerInfo info) implements Notice {}
 
     /** Worker to controller. The serial counts heartbeats; the version is that of its assignment. */
     record Heartbeat(Term term, long nonce, Address address, long serial, long version, Report report)
@@ -38,5 +43,5 @@ public sealed interface Message {
     record Evicted(long nonce) implements Notice {}
 
     /** Old owner to new: this epoch is released, and its outputs are published. */
-    record Handover(Checkpoint closing) implements Notice {}
+    record Handover(String instance, Checkpoint closing) implements Notice {}
 }

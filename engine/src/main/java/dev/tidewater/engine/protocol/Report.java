@@ -10,7 +10,7 @@ import java.util.List;
  *
  * @param restatement the last one that counted
  * @param released closing checkpoints whose outputs are published, until the controller has logged them
- * @param stalledMillis how long the commit in flight has been
+ * @param stalledMillis how long its commit in flight, or a release, has been waiting for Kafka
  */
 public record Report(
         Restatement restatement,

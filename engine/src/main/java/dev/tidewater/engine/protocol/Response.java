@@ -21,7 +21,8 @@ public sealed interface Response {
 
     record Value(ReadAnswer answer) implements Response {}
 
-    record Owners(Partitioner partitioner, int partitions, List<Grant.Source> owners) implements Response {}
+    record Owners(String instance, Partitioner partitioner, int partitions, List<Grant.Source> owners)
+            implements Response {}
 
     record Status(JobStatus status) implements Response {}
 

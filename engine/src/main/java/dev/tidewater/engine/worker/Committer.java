@@ -14,8 +14,10 @@ import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.protocol.Admission;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Topics;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -34,6 +36,7 @@ final class Committer {
     private final FencedAppender<JournalRecord> journal;
     private final Publisher publisher;
 
+    private final Deque<Long> releasedNanos = new ArrayDeque<>();
     private List<Runnable> waiters = new ArrayList<>();
     private boolean wanted;
     private boolean urgent;
@@ -133,8 +136,9 @@ final class Committer {
         return recoveryPoint;
     }
 
+    /** How long the commit in flight, or the oldest release that is not finished, has taken. */
     long stalledNanos() {
-        return journal.stalledNanos();
+        return Math.max(journal.stalledNanos(), releasedNanos.isEmpty() ? 0 : loop.nanos() - releasedNanos.getFirst());
     }
 
     List<String> problems() {
@@ -198,10 +202,14 @@ final class Committer {
             if (!released.isEmpty() && publisher.backlogBytes() > 0) {
                 facilities.ports().witness().saw(Rare.RELEASE_WAITED_FOR_OUTPUTS);
             }
+            released.forEach(range -> releasedNanos.add(loop.nanos()));
             // A successor that began any sooner could publish a key's newer results ahead of these.
             publisher.whenPublished(() -> {
                 recoveryPoint = here;
-                released.forEach(HeldRange::close);
+                for (HeldRange range : released) {
+                    releasedNanos.removeFirst();
+                    range.close();
+                }
             });
         });
     }

@@ -130,7 +130,11 @@ final class HeldRange {
         grant.successors().stream()
                 .flatMap(successor -> successor.address().stream())
                 .distinct()
-                .forEach(address -> workshop.facilities().exchange().send(address, new Message.Handover(closing)));
+                .forEach(address -> workshop.facilities()
+                        .exchange()
+                        .send(
+                                address,
+                                new Message.Handover(workshop.facilities().instance(), closing)));
         workshop.reportSoon().run();
     }
 

@@ -110,7 +110,8 @@ public final class Worker {
         void apply() {
             if (!admitted) {
                 exchange.handleWith(this);
-                controllers.forEach(controller -> exchange.send(controller, new Message.Join(nonce, info)));
+                controllers.forEach(
+                        controller -> exchange.send(controller, new Message.Join(topics.job(), nonce, info)));
                 ports.loop().schedule(settings.heartbeatInterval(), this::apply);
             }
         }

@@ -101,6 +101,11 @@ final class WorkerTerm implements Exchange.Handler {
     }
 
     @Override
+    public String instance() {
+        return facilities.instance();
+    }
+
+    @Override
     public void onNotice(Message.Notice notice) {
         switch (notice) {
             case Message.Assignment assignment -> {
@@ -108,7 +113,8 @@ final class WorkerTerm implements Exchange.Handler {
                     take(assignment);
                 }
             }
-            case Message.Handover(Checkpoint closing) -> {
+            case Message.Handover(String instance, Checkpoint closing)
+            when instance.equals(instance()) -> {
                 handovers.put(closing.epoch(), closing);
                 if (handovers.size() > MOST_EARLY_HANDOVERS) {
                     handovers.pollFirstEntry();
@@ -118,7 +124,7 @@ final class WorkerTerm implements Exchange.Handler {
             case Message.Unchanged(Address controller) -> link.heardFrom(controller);
             case Message.Evicted(long nonce)
             when nonce == facilities.admission().nonce() -> end(Ending.FENCED);
-            case Message.Evicted _, Message.Join _, Message.Heartbeat _ -> {}
+            case Message.Handover _, Message.Evicted _, Message.Join _, Message.Heartbeat _ -> {}
         }
     }
 
