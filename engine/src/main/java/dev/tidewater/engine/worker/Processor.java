@@ -47,7 +47,7 @@ final class Processor {
     private final LoadMeter load;
     private final ChangedCells changes = new ChangedCells();
     private Checkpoint sealed;
-    private long countedOffset;
+    private Checkpoint counted;
     private boolean stopped;
     private long stopOffset;
 
@@ -66,7 +66,7 @@ final class Processor {
         this.cache = state.cache();
         this.load = new LoadMeter(start.range().slice(), loop.nanos());
         this.sealed = start;
-        this.countedOffset = start.offset();
+        this.counted = start;
         this.holdUntilNanos = loop.nanos();
     }
 
@@ -109,7 +109,7 @@ final class Processor {
         }
         boolean beforeLanding = groups.length > 0 && !state.hasLanded();
         workshop.committer().afterNextCommit(() -> {
-            countedOffset = offset;
+            counted = counted.advancedTo(offset);
             tally.commitsBeforeLanding += beforeLanding ? 1 : 0;
         });
         return Optional.of(new JournalRecord.Section(sealed.epoch(), offset, groups));
@@ -123,7 +123,9 @@ final class Processor {
     /** Labels what a key's state gives now with the input that it reflects, or with the part of that which counts. */
     ReadAnswer answer(Optional<byte[]> view, int hash, boolean countedOnly) {
         return new ReadAnswer(
-                view, sealed.epoch(), countedOnly ? countedOffset : Math.max(position(), sealed.offsetOf(hash)));
+                view,
+                sealed.epoch(),
+                countedOnly ? counted.offsetOf(hash) : Math.max(position(), sealed.offsetOf(hash)));
     }
 
     RangeStatus status() {
@@ -131,7 +133,7 @@ final class Processor {
                 sealed.range(),
                 sealed.epoch(),
                 state.hasLanded() ? RangeStatus.Phase.SETTLED : RangeStatus.Phase.LANDING,
-                countedOffset,
+                counted.offset(),
                 input.lag(),
                 load.rates(),
                 state.lineage().bytes(),
