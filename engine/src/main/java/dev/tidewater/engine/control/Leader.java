@@ -1,6 +1,7 @@
 package dev.tidewater.engine.control;
 
 import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.checkpoint.RecoveryPoint;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Rare;
@@ -9,6 +10,7 @@ import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -109,13 +111,19 @@ final class Leader implements Exchange.Handler {
 
     private void fence(Member member, String why) {
         LOG.info("Fencing {} ({}): {}", member.id(), member.term(), why);
-        TermCloser.close(council, member.admission(), roster.giveUpOn(member), (closings, fenceOffset) -> {
-            closings.forEach(this::close);
-            decisions.decide(new ControlEvent.TermEnded(member.term(), fenceOffset));
-            roster.forget(member.term());
-            LOG.info("Term {} of {} has ended", member.term(), member.id());
-            reconcile();
-        });
+        RecoveryPoint from = roster.giveUpOn(member);
+        // If the admission never counts, a later leader gives the same number and journal to another producer id, and
+        // this one would publish that term's outputs a second time.
+        decisions.whenDurable(() -> TermCloser.close(
+                council, member.admission(), from, (closings, fenceOffset) -> end(member, closings, fenceOffset)));
+    }
+
+    private void end(Member member, Collection<Checkpoint> closings, long fenceOffset) {
+        closings.forEach(this::close);
+        decisions.decide(new ControlEvent.TermEnded(member.term(), fenceOffset));
+        roster.forget(member.term());
+        LOG.info("Term {} of {} has ended", member.term(), member.id());
+        reconcile();
     }
 
     private void close(Checkpoint closing) {
