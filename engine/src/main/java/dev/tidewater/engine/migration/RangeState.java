@@ -136,14 +136,18 @@ public final class RangeState {
             return;
         }
         Runnable again = () -> load(query, hash, then);
+        Consumer<List<Page>> loaded = pages -> {
+            readBackoff.succeeded();
+            then.accept(pages);
+        };
         Optional<Grant.Source> source = local ? Optional.empty() : sourceFor(hash);
         if (source.isPresent()) {
             if (frozen) {
                 facilities.ports().witness().saw(Rare.FETCH_FORWARDED);
             }
-            firstTouch.fetch(source.get(), query, then, again);
+            firstTouch.fetch(source.get(), query, loaded, again);
         } else if (lineage.isReadable()) {
-            readRuns(query, then, again);
+            readRuns(query, loaded, again);
         } else {
             parkedLoads.add(again);
         }
@@ -162,10 +166,7 @@ public final class RangeState {
     private void readRuns(PageQuery query, Consumer<List<Page>> then, Runnable again) {
         facilities.runLoads().read(lineage.readableLayers(), local, query, result -> {
             switch (result) {
-                case Result.Ok<Page>(Page page) -> {
-                    readBackoff.succeeded();
-                    then.accept(List.of(page));
-                }
+                case Result.Ok<Page>(Page page) -> then.accept(List.of(page));
                 case Result.Failed<Page> failed -> readBackoff.retry(failed.detail(), again);
             }
         });
