@@ -1,0 +1,72 @@
+package dev.tidewater.verify.sim;
+
+import dev.tidewater.verify.sim.Simulation.Outcome;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Many seeds, run side by side, and what they add up to. */
+final class Campaign {
+    private final Coverage coverage = new Coverage();
+    private final List<Outcome> failures = new ArrayList<>();
+    private long simulatedNanos;
+    private long fingerprint;
+
+    private Campaign() {}
+
+    /** @param onFailure told of each failure as it is found, on one thread at a time */
+    static Campaign run(long firstSeed, long seeds, int threads, Consumer<Outcome> onFailure) {
+        Campaign campaign = new Campaign();
+        AtomicLong next = new AtomicLong(firstSeed);
+        Runnable runSeeds = () -> {
+            for (long seed = next.getAndIncrement(); seed < firstSeed + seeds; seed = next.getAndIncrement()) {
+                campaign.add(new Simulation(seed).run(), onFailure);
+            }
+        };
+        List<? extends Future<?>> runners;
+        try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
+            runners =
+                    Stream.generate(() -> pool.submit(runSeeds)).limit(threads).toList();
+        }
+        for (Future<?> runner : runners) {
+            if (runner.state() == Future.State.FAILED) {
+                throw new IllegalStateException("a seed could not be run to its end", runner.exceptionNow());
+            }
+        }
+        return campaign;
+    }
+
+    private synchronized void add(Outcome outcome, Consumer<Outcome> onFailure) {
+        coverage.addRun(outcome.coverage());
+        simulatedNanos += outcome.nanos();
+        fingerprint += outcome.fingerprint();
+        if (outcome.failure() != null) {
+            failures.add(outcome);
+            onFailure.accept(outcome);
+        }
+    }
+
+    /** How many seeds reached each mark. */
+    Coverage coverage() {
+        return coverage;
+    }
+
+    List<Outcome> failures() {
+        return failures.stream().sorted(Comparator.comparingLong(Outcome::seed)).toList();
+    }
+
+    long simulatedNanos() {
+        return simulatedNanos;
+    }
+
+    /** The same for the same seeds and the same code, on any machine and any number of threads. */
+    long fingerprint() {
+        return fingerprint;
+    }
+}

@@ -1,0 +1,150 @@
+package dev.tidewater.verify.sim;
+
+import dev.tidewater.engine.commit.JournalRecord;
+import dev.tidewater.engine.control.ControlEvent;
+import dev.tidewater.engine.control.ControlRecord;
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.OutputRecords.Entry;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.protocol.Admission;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads the control log and the journals as they are replicated, and passes on what counts. It applies the rules of
+ * docs/protocol.md itself, and shares only the decoders with the engine.
+ */
+final class Chronicle implements SimPartition.Observer {
+    private static final Logger LOG = LoggerFactory.getLogger(Chronicle.class);
+
+    private static final class Life {
+        final Admission admission;
+        final Map<Long, Integer> commitHashes = new HashMap<>();
+        long firstFence = -1;
+        boolean wroteAfterFence;
+
+        Life(Admission admission) {
+            this.admission = admission;
+        }
+    }
+
+    private final Coverage coverage;
+    private final OwnershipChecker ownership;
+    private final Map<Term, Life> lives = new HashMap<>();
+    private final Map<Integer, Life> lastInJournal = new HashMap<>();
+    private long generation;
+    private long nextBatch;
+
+    Chronicle(Coverage coverage, OwnershipChecker ownership) {
+        this.coverage = coverage;
+        this.ownership = ownership;
+    }
+
+    @Override
+    public void onReplicated(Partition partition, long offset, Entry entry) {
+        if (partition.topic().equals(Cluster.TOPICS.control())) {
+            onControl(offset, ControlRecord.FORMAT.decode(Objects.requireNonNull(entry.value())));
+        } else if (partition.topic().equals(Cluster.TOPICS.journal())) {
+            byte[] bytes = Objects.requireNonNull(entry.value());
+            switch (JournalRecord.FORMAT.decode(bytes)) {
+                case JournalRecord.Commit commit -> onCommit(partition.index(), offset, commit, Arrays.hashCode(bytes));
+                case JournalRecord.Fence(Term term) -> onFence(term, offset);
+                case JournalRecord.Probe _ -> {}
+            }
+        }
+    }
+
+    /** Where a journal's latest term was first fenced, if it has been. */
+    OptionalLong lastFence(int journal) {
+        Life life = lastInJournal.get(journal);
+        return life == null || life.firstFence < 0 ? OptionalLong.empty() : OptionalLong.of(life.firstFence);
+    }
+
+    private void onControl(long offset, ControlRecord record) {
+        switch (record) {
+            case ControlRecord.Claim claim -> {
+                LOG.debug("control log at {}: {}", offset, claim);
+                generation = offset;
+                nextBatch = 1;
+            }
+            case ControlRecord.Batch batch
+            when batch.generation() != generation -> coverage.reached(Situation.DEPOSED_CONTROLLER_WROTE);
+            case ControlRecord.Batch batch -> {
+                if (batch.number() == nextBatch) {
+                    nextBatch++;
+                    batch.events().forEach(this::onDecision);
+                }
+            }
+        }
+    }
+
+    private void onDecision(ControlEvent event) {
+        LOG.debug("decided: {}", event);
+        if (event instanceof ControlEvent.Admitted(Admission admission)) {
+            Life life = new Life(admission);
+            Life before = lastInJournal.put(admission.journal(), life);
+            if (lives.put(admission.term(), life) != null || (before != null && before.firstFence < 0)) {
+                throw new Violation("P4", admission + " has the number or the journal of a term that is not fenced");
+            }
+        } else if (event instanceof ControlEvent.TermEnded(Term term, long fenceOffset)
+                && fenceOffset != life(term).firstFence) {
+            throw new Violation("P4", event + " is not at the term's first fence, " + life(term).firstFence);
+        }
+        ownership.onDecision(event);
+    }
+
+    private void onFence(Term term, long offset) {
+        Life life = life(term);
+        LOG.debug("fence for {} at {}", term, offset);
+        if (life.firstFence < 0) {
+            life.firstFence = offset;
+            ownership.onFence(term);
+        } else {
+            coverage.reached(life.wroteAfterFence ? Situation.COMMIT_BETWEEN_FENCES : Situation.FENCED_TWICE);
+        }
+    }
+
+    private void onCommit(int journal, long offset, JournalRecord.Commit commit, int hash) {
+        Life life = life(commit.term());
+        String what = "commit " + commit.number() + " of " + commit.term();
+        if (journal != life.admission.journal() || commit.number() > life.commitHashes.size() + 1) {
+            throw new Violation("P4", what + " is out of place at offset " + offset + " of journal " + journal);
+        }
+        Integer earlier = life.commitHashes.put(commit.number(), hash);
+        if (earlier != null && earlier != hash) {
+            throw new Violation("P4", what + " was written twice, with different contents");
+        }
+        if (life.firstFence >= 0) {
+            life.wroteAfterFence = true;
+            boolean reused = !life.equals(lastInJournal.get(journal));
+            coverage.reached(reused ? Situation.RECORD_OF_AN_EARLIER_TERM : Situation.COMMIT_AFTER_FENCE);
+        } else if (earlier != null) {
+            coverage.reached(Situation.COMMIT_WRITTEN_TWICE);
+        } else {
+            if (LOG.isDebugEnabled()) {
+                LOG.debug(
+                        "{} at {}: {} {}",
+                        what,
+                        offset,
+                        commit.sections().stream()
+                                .map(section -> section.epoch() + "@" + section.offset())
+                                .toList(),
+                        commit.restatement().map(String::valueOf).orElse(""));
+            }
+            ownership.onCommit(commit);
+        }
+    }
+
+    private Life life(Term term) {
+        Life life = lives.get(term);
+        if (life == null) {
+            throw new Violation("P4", term + " is in a journal, but the control log has not admitted it");
+        }
+        return life;
+    }
+}

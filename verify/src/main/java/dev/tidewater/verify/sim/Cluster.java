@@ -1,0 +1,168 @@
+package dev.tidewater.verify.sim;
+
+import dev.tidewater.api.Job;
+import dev.tidewater.api.OnFailure;
+import dev.tidewater.engine.client.Client;
+import dev.tidewater.engine.control.Controller;
+import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.port.Network;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Rare;
+import dev.tidewater.engine.protocol.Topics;
+import dev.tidewater.engine.protocol.WorkerInfo;
+import dev.tidewater.engine.worker.Worker;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The shipped workers and controllers, wired to simulated ports. */
+final class Cluster {
+    static final Topics TOPICS = new Topics("ledger");
+
+    private static final Logger LOG = LoggerFactory.getLogger(Cluster.class);
+
+    private final World world;
+    private final Scenario scenario;
+    private final SimKafka kafka;
+    private final SimStore store;
+    private final SimNetwork network;
+    private final Job<String, Event> job;
+    private final List<Machine> controllers = new ArrayList<>();
+    private final List<Machine> workers = new ArrayList<>();
+    private BiConsumer<Machine, Rare> witness = (_, _) -> {};
+    private int breakages;
+
+    Cluster(World world, Scenario scenario) {
+        this.world = world;
+        this.scenario = scenario;
+        this.kafka = new SimKafka(world);
+        this.store = new SimStore(world);
+        this.network = new SimNetwork(world);
+        // What goes to the dead letters must not depend on when it ran, or there would be no one right answer.
+        boolean alwaysBroken = scenario.onFailure() == OnFailure.DEAD_LETTER;
+        this.job = Ledger.job(scenario.partitioner(), scenario.onFailure(), () -> alwaysBroken || breakages > 0);
+        kafka.grow(Ledger.INPUT, scenario.partitions());
+        job.outputTopics().forEach(topic -> kafka.grow(topic, scenario.outputPartitions()));
+        kafka.grow(TOPICS.control(), 1);
+        kafka.grow(TOPICS.journal(), world.dice().between(1, 4));
+        for (int i = 1; i <= scenario.controllers(); i++) {
+            controllers.add(new Machine(world, "c" + i, null));
+        }
+    }
+
+    void start() {
+        controllers.forEach(this::boot);
+        ensureWorkers(scenario.workers() + scenario.spares());
+    }
+
+    /** Adds machines until this many have not been retired. */
+    void ensureWorkers(int count) {
+        while (workers().size() < count) {
+            addWorker("w" + (workers.size() + 1));
+        }
+    }
+
+    Machine addWorker(String id) {
+        workers.add(new Machine(world, "w" + (workers.size() + 1), id));
+        boot(workers.getLast());
+        return workers.getLast();
+    }
+
+    /** Starts the machine's process, unless it runs already or is not wanted. */
+    void boot(Machine machine) {
+        if (machine.alive() || machine.retired()) {
+            return;
+        }
+        LOG.info("starting {}", machine);
+        Network endpoint = machine.boot(world, network);
+        Ports ports = ports(machine, endpoint);
+        String id = machine.workerId();
+        machine.loop().runAfter(world.dice().nanos(0, 30 * Timeline.MILLIS), () -> {
+            machine.client(
+                    id == null
+                            ? Controller.start(ports, scenario.settings(), TOPICS.job(), job, controllerAddresses())
+                                    .client()
+                            : startWorker(machine, id, ports));
+        });
+    }
+
+    private Client startWorker(Machine machine, String id, Ports ports) {
+        WorkerInfo info = new WorkerInfo(id, ports.network().address(), "http://" + machine, machine.lives(), "/data");
+        SimLoop loop = machine.loop();
+        Runnable exit = () -> loop.run(() -> {
+            world.coverage().reached(Situation.WORKER_DISMISSED);
+            machine.retire();
+        });
+        return Worker.start(ports, scenario.settings(), TOPICS.job(), job, info, controllerAddresses(), exit)
+                .client();
+    }
+
+    private Ports ports(Machine machine, Network endpoint) {
+        SimLoop loop = machine.loop();
+        SimStore.Session session = store.connect(machine.host());
+        return new Ports(
+                loop,
+                new SimLog(world, kafka, loop, scenario.logTimeoutNanos()),
+                endpoint,
+                new SimTasks(world, loop, session),
+                machine.disk(),
+                session,
+                world.dice().generator(),
+                mark -> {
+                    world.coverage().reached(mark);
+                    witness.accept(machine, mark);
+                });
+    }
+
+    /** A client on a host of its own, which no fault picks on. */
+    Client connect(SimLoop loop) {
+        Network endpoint = network.bind(loop, new Address(loop.host() + ":7000"));
+        return Client.start(loop, endpoint, world.dice().generator(), scenario.settings(), controllerAddresses());
+    }
+
+    private List<Address> controllerAddresses() {
+        return controllers.stream().map(machine -> machine.address(0)).toList();
+    }
+
+    /** Sets who is told, from inside the engine's own step, that a machine is on a rare path. */
+    void witness(BiConsumer<Machine, Rare> witness) {
+        this.witness = witness;
+    }
+
+    /** Returns what mends it. */
+    Runnable breakJob() {
+        breakages++;
+        return () -> breakages--;
+    }
+
+    List<Machine> controllers() {
+        return controllers;
+    }
+
+    /** Those that are not retired, running or not. */
+    List<Machine> workers() {
+        return workers.stream().filter(machine -> !machine.retired()).toList();
+    }
+
+    List<Machine> machines() {
+        return Stream.concat(controllers.stream(), workers().stream()).toList();
+    }
+
+    Optional<Machine> machineAt(Address address) {
+        return machines().stream()
+                .filter(machine -> address.text().startsWith(machine.host() + ":"))
+                .findFirst();
+    }
+
+    SimKafka kafka() {
+        return kafka;
+    }
+
+    SimStore store() {
+        return store;
+    }
+}

@@ -1,0 +1,44 @@
+package dev.tidewater.verify.sim;
+
+/** What the {@link Nemesis} may do. A fault that has one victim can be aimed at any step of the protocol. */
+enum Fault {
+    KILL,
+    /** A kill that closes no connections. */
+    POWER_LOSS,
+    /** Often past the failure timeout, so that a zombie returns. */
+    PAUSE,
+    KILL_OLD_OWNER,
+    KILL_NEW_OWNER,
+    KILL_BOTH_OWNERS,
+    KILL_A_THIRD,
+    KILL_ALL_WORKERS,
+    KILL_CONTROLLER,
+    /** A standby takes over, and then two think that they lead. */
+    PAUSE_CONTROLLER,
+    /** Starts a second worker under the id of one that still runs. */
+    IMPOSTOR,
+    CUT_OLD_FROM_NEW_OWNER,
+    CUT_FROM_CONTROLLERS,
+    CUT_FROM_PEERS,
+    CUT_FROM_KAFKA,
+    CUT_FROM_STORE,
+    CUT_FROM_EVERYTHING,
+    SPLIT_NETWORK,
+    FALSE_DISCONNECT,
+    FLAKY_NETWORK,
+    FLAKY_KAFKA,
+    LOSE_BROKER,
+    PAUSE_BROKER,
+    /** Replication stops, and then the leader is lost with its tail. */
+    LOSE_BROKER_WITH_TAIL,
+    STORE_DOWN,
+    FLAKY_STORE,
+    FLIP_STORED_BITS,
+    DISK_FULL,
+    FLAKY_DISKS,
+    FLIP_LOCAL_BITS,
+    SLOW_TASKS,
+    CLOCK_JUMP,
+    /** The job's function throws for a while. */
+    BREAK_JOB
+}

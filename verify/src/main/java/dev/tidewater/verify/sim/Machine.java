@@ -1,0 +1,107 @@
+package dev.tidewater.verify.sim;
+
+import dev.tidewater.engine.client.Client;
+import dev.tidewater.engine.port.Address;
+import org.jspecify.annotations.Nullable;
+
+/** A host with its disk, and the latest process that was started on it. */
+final class Machine {
+    private final String host;
+    private final @Nullable String workerId;
+    private final SimDisk disk;
+    private SimLoop loop;
+    private SimNetwork.@Nullable Endpoint endpoint;
+    private @Nullable Client client;
+    private int lives;
+    private boolean retired;
+
+    /** @param workerId null for a controller */
+    Machine(World world, String host, @Nullable String workerId) {
+        this.host = host;
+        this.workerId = workerId;
+        this.disk = new SimDisk(world);
+        this.loop = new SimLoop(world, host);
+        loop.kill();
+    }
+
+    /** Begins a new process. A worker may come back on another port; controllers are found by theirs. */
+    SimNetwork.Endpoint boot(World world, SimNetwork network) {
+        lives++;
+        loop = new SimLoop(world, host);
+        client = null;
+        int port = workerId != null && world.dice().chance(0.5) ? lives : 0;
+        endpoint = network.bind(loop, address(port));
+        return endpoint;
+    }
+
+    Address address(int port) {
+        return new Address(host + ":" + (7000 + port));
+    }
+
+    void kill() {
+        if (endpoint != null && loop.alive()) {
+            endpoint.close();
+        }
+        loop.kill();
+    }
+
+    void losePower() {
+        loop.kill();
+    }
+
+    void resetConnections() {
+        if (endpoint != null) {
+            endpoint.resetConnections();
+        }
+    }
+
+    /** Switches it off for good, as an operator does with a worker that was dismissed. */
+    void retire() {
+        retired = true;
+        kill();
+    }
+
+    boolean retired() {
+        return retired;
+    }
+
+    boolean alive() {
+        return loop.alive();
+    }
+
+    String host() {
+        return host;
+    }
+
+    @Nullable
+    String workerId() {
+        return workerId;
+    }
+
+    int lives() {
+        return lives;
+    }
+
+    SimDisk disk() {
+        return disk;
+    }
+
+    SimLoop loop() {
+        return loop;
+    }
+
+    /** Null until the process has started. */
+    @Nullable
+    Client client() {
+        return client;
+    }
+
+    void client(Client started) {
+        client = started;
+    }
+
+    @Override
+    public String toString() {
+        return host;
+    }
+}

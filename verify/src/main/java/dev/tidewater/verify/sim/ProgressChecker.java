@@ -1,0 +1,108 @@
+package dev.tidewater.verify.sim;
+
+import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.engine.protocol.RangeStatus;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+
+/** P5: when faults stop, everything catches up, every move ends and all garbage is collected, with no operator. */
+final class ProgressChecker {
+    /** Several times the longest delay that a fault can leave behind. */
+    private static final long PATIENCE_NANOS = 60 * Timeline.SECONDS;
+
+    private static final long POLL_NANOS = 100 * Timeline.MILLIS;
+
+    private final World world;
+    private final Cluster cluster;
+    private final Operator operator;
+
+    ProgressChecker(World world, Cluster cluster, Operator operator) {
+        this.world = world;
+        this.cluster = cluster;
+        this.operator = operator;
+    }
+
+    /** Lets time pass until nothing is in the way of a goal. */
+    void await(String goal, Supplier<Optional<String>> obstacle) {
+        long deadline = world.timeline().now() + PATIENCE_NANOS;
+        for (Optional<String> left = obstacle.get(); left.isPresent(); left = obstacle.get()) {
+            if (world.timeline().now() > deadline) {
+                throw new Violation("P5", "waiting for " + goal + ": " + left.get() + "\n" + operator.status());
+            }
+            // The last worker may have been dismissed in favour of one that died. Nobody can run a job on none.
+            cluster.ensureWorkers(1);
+            world.timeline().runFor(POLL_NANOS);
+        }
+    }
+
+    /** Says how the job differs from one at rest, if it does. */
+    Optional<String> unrest() {
+        return operator.status().map(this::unrest).orElse(Optional.of("no controller answers"));
+    }
+
+    private Optional<String> unrest(JobStatus job) {
+        List<RangeStatus> ranges = job.workers().stream()
+                .flatMap(worker -> worker.ranges().stream())
+                .toList();
+        long active = countIn(job, JobStatus.Role.ACTIVE);
+        int machines = cluster.workers().size();
+        if (!job.running() || !job.plan().finished()) {
+            return Optional.of("the plan is not finished");
+        }
+        if (active + countIn(job, JobStatus.Role.SPARE) != job.workers().size()
+                || job.workers().size() != machines) {
+            return Optional.of("the job's workers are not the ones that run");
+        }
+        if (active != Math.min(job.wantedWorkers(), machines)) {
+            return Optional.of("the job does not have the workers that it wants and could have");
+        }
+        if (ranges.stream().mapToLong(range -> range.range().slice().width()).sum()
+                != (long) job.partitions() * Keys.HASH_LIMIT) {
+            return Optional.of("the ranges do not cover the input");
+        }
+        if (active == job.wantedWorkers() && !job.problems().isEmpty()) {
+            return Optional.of("the job reports a problem");
+        }
+        return ranges.stream()
+                .filter(range -> !atRest(range))
+                .map(range -> "a range is not at rest: " + range)
+                .findFirst();
+    }
+
+    private boolean atRest(RangeStatus range) {
+        SimPartition input =
+                cluster.kafka().partitions(Ledger.INPUT).get(range.range().partition());
+        return range.phase() == RangeStatus.Phase.SETTLED
+                && range.problem().isEmpty()
+                && range.lag() == 0
+                && range.offset() == input.extent().end();
+    }
+
+    private static long countIn(JobStatus job, JobStatus.Role role) {
+        return job.workers().stream().filter(worker -> worker.role() == role).count();
+    }
+
+    /** Waits until the store holds just the runs in use, and the journals nothing that counts of what they hold now. */
+    void awaitCollection(Chronicle chronicle, Supplier<Set<String>> runsInUse) {
+        List<SimPartition> journals = List.copyOf(cluster.kafka().partitions(Cluster.TOPICS.journal()));
+        List<Long> ends =
+                journals.stream().map(journal -> journal.extent().end()).toList();
+        await("collection", () -> {
+            for (int i = 0; i < journals.size(); i++) {
+                long garbageEnd = Math.min(ends.get(i), chronicle.lastFence(i).orElse(Long.MAX_VALUE));
+                if (journals.get(i).extent().start() < garbageEnd) {
+                    return Optional.of(
+                            "journal " + i + " still has " + journals.get(i).extent());
+                }
+            }
+            Set<String> inUse = new TreeSet<>(runsInUse.get());
+            return inUse.equals(cluster.store().names())
+                    ? Optional.empty()
+                    : Optional.of("the store has " + cluster.store().names() + " but the job uses " + inUse);
+        });
+    }
+}

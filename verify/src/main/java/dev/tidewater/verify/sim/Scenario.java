@@ -1,0 +1,86 @@
+package dev.tidewater.verify.sim;
+
+import static dev.tidewater.verify.sim.Timeline.MILLIS;
+import static dev.tidewater.verify.sim.Timeline.SECONDS;
+
+import dev.tidewater.api.OnFailure;
+import dev.tidewater.api.Partitioner;
+import dev.tidewater.engine.protocol.Settings;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * What a seed draws before it starts. Each uses only some of the faults, orders and kinds of event, because a run that
+ * has a little of everything never gets deep into anything.
+ *
+ * @param skew how unevenly events fall on keys; 1 is even
+ * @param slots how many entries a key's map can have
+ * @param stormNanos how long load, orders and faults go on
+ */
+record Scenario(
+        int partitions,
+        int outputPartitions,
+        int workers,
+        int spares,
+        int controllers,
+        Settings settings,
+        long logTimeoutNanos,
+        Partitioner partitioner,
+        OnFailure onFailure,
+        int keys,
+        int skew,
+        int slots,
+        int events,
+        List<Event.Kind> kinds,
+        long stormNanos,
+        List<Order> orders,
+        long orderGapNanos,
+        List<Fault> faults,
+        long faultGapNanos) {
+
+    static Scenario draw(Dice dice) {
+        return new Scenario(
+                dice.between(1, 5),
+                dice.between(1, 3),
+                dice.between(1, 5),
+                dice.between(0, 2),
+                dice.between(1, 3),
+                drawSettings(dice),
+                dice.nanos(500 * MILLIS, 3 * SECONDS),
+                dice.pick(List.of(Partitioner.values())),
+                dice.pick(List.of(OnFailure.values())),
+                (int) dice.spread(3, 150),
+                dice.between(1, 4),
+                (int) dice.spread(8, 400),
+                (int) dice.spread(200, 2000),
+                some(dice, Event.Kind.values(), dice.between(3, 40)),
+                dice.nanos(3 * SECONDS, 10 * SECONDS),
+                some(dice, Order.values(), dice.between(1, 8)),
+                dice.spread(300 * MILLIS, 3 * SECONDS),
+                dice.chance(0.08) ? List.of() : some(dice, Fault.values(), (int) dice.spread(1, 16)),
+                dice.spread(200 * MILLIS, 2 * SECONDS));
+    }
+
+    /** Small enough that eviction, snapshots, merges and collection happen all the time. */
+    private static Settings drawSettings(Dice dice) {
+        return new Settings(
+                Duration.ofMillis(dice.spread(5, 80)),
+                (int) dice.spread(300, 100_000),
+                dice.spread(8_000, 1_000_000),
+                dice.spread(1_000, 100_000),
+                Duration.ofMillis(dice.spread(300, 4_000)),
+                (int) dice.spread(64, 2_048),
+                (int) dice.spread(256, 16_384),
+                Duration.ofMillis(dice.spread(500, 10_000)),
+                Duration.ofMillis(dice.spread(600, 2_000)),
+                Duration.ofMillis(dice.spread(200, 2_000)));
+    }
+
+    /** With repeats, which weight them. */
+    private static <T> List<T> some(Dice dice, T[] all, int count) {
+        T[] drawn = Arrays.copyOf(all, count);
+        Arrays.setAll(drawn, _ -> all[dice.below(all.length)]);
+        return List.of(drawn);
+    }
+}

@@ -1,0 +1,101 @@
+package dev.tidewater.verify.sim;
+
+import dev.tidewater.engine.port.Loop;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * One life of a process. All that it does and hears passes through here, so it can be killed or paused between any two
+ * calls to a port: what it sends afterwards is dropped, or held until it wakes.
+ */
+final class SimLoop implements Loop {
+    /** Keeps a process that reschedules itself at once from stopping time. */
+    private static final long TURN_NANOS = 20 * Timeline.MICROS;
+
+    private final World world;
+    private final String host;
+    private final long nanosOrigin;
+    private final Queue<Runnable> heldTimers = new ArrayDeque<>();
+    private final Queue<Runnable> heldTraffic = new ArrayDeque<>();
+    private long wallSkewMillis;
+    private int pauses;
+    private boolean alive = true;
+
+    SimLoop(World world, String host) {
+        this.world = world;
+        this.host = host;
+        // As with System.nanoTime(), only differences mean anything.
+        this.nanosOrigin = world.dice().nanos(-1_000_000 * Timeline.SECONDS, 1_000_000 * Timeline.SECONDS);
+    }
+
+    @Override
+    public long nanos() {
+        return nanosOrigin + world.timeline().now();
+    }
+
+    @Override
+    public long wallMillis() {
+        return world.timeline().wallMillis() + wallSkewMillis;
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable action) {
+        world.timeline().after(Math.max(delayNanos, 0) + TURN_NANOS, () -> runOrHold(action, heldTimers));
+    }
+
+    /** Runs something in this process now, if it can run. */
+    void run(Runnable action) {
+        runOrHold(action, heldTraffic);
+    }
+
+    void runAfter(long delayNanos, Runnable action) {
+        world.timeline().after(delayNanos, () -> run(action));
+    }
+
+    private void runOrHold(Runnable action, Queue<Runnable> held) {
+        if (!alive) {
+            return;
+        }
+        if (pauses > 0) {
+            held.add(action);
+            return;
+        }
+        world.timeline().speaker(host);
+        action.run();
+    }
+
+    /** Returns what wakes the process. */
+    Runnable pause() {
+        pauses++;
+        return this::resume;
+    }
+
+    /** The threads of a process wake in no particular order, so overdue timers may or may not see what came meanwhile. */
+    private void resume() {
+        pauses--;
+        double timersFirst = world.dice().below(3) / 2.0;
+        while (alive && pauses == 0 && !(heldTimers.isEmpty() && heldTraffic.isEmpty())) {
+            boolean timer = heldTraffic.isEmpty()
+                    || (!heldTimers.isEmpty() && world.dice().chance(timersFirst));
+            run((timer ? heldTimers : heldTraffic).remove());
+        }
+    }
+
+    void kill() {
+        alive = false;
+        heldTimers.clear();
+        heldTraffic.clear();
+    }
+
+    void setWallSkewMillis(long skew) {
+        wallSkewMillis = skew;
+    }
+
+    boolean alive() {
+        return alive;
+    }
+
+    String host() {
+        return host;
+    }
+}

@@ -1,0 +1,97 @@
+package dev.tidewater.verify.sim;
+
+import dev.tidewater.verify.sim.Simulation.Outcome;
+import java.io.PrintWriter;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** {@code tidewater simulate}. */
+@Command(
+        name = "simulate",
+        mixinStandardHelpOptions = true,
+        description = "Runs the engine under simulated faults and checks every promise. A seed always runs the same.")
+public final class SimulateCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    @Option(names = "--seeds", paramLabel = "N", description = "How many seeds to run (default: ${DEFAULT-VALUE}).")
+    private long seeds = 200;
+
+    @Option(names = "--from", paramLabel = "S", description = "The first of them (default: ${DEFAULT-VALUE}).")
+    private long from = 1;
+
+    @Option(names = "--threads", paramLabel = "N", description = "How many to run at once (default: one a core).")
+    private int threads = Runtime.getRuntime().availableProcessors();
+
+    @Option(names = "--coverage", description = "Lists how many seeds reached each fault and rare path.")
+    private boolean coverage;
+
+    @Option(names = "--seed", paramLabel = "S", description = "Runs this seed alone.")
+    private @Nullable Long seed;
+
+    @Option(names = "--trace", description = "With --seed: prints what every node logs, in simulated time.")
+    private boolean trace;
+
+    @Override
+    public Integer call() {
+        if (trace && seed == null) {
+            throw new ParameterException(spec.commandLine(), "--trace follows one seed: name it with --seed");
+        }
+        if (seeds < 1 || threads < 1) {
+            throw new ParameterException(spec.commandLine(), "--seeds and --threads must be at least 1");
+        }
+        Trace.silence();
+        PrintWriter out = spec.commandLine().getOut();
+        boolean passed = seed == null ? runMany(out) : runOne(seed, out);
+        out.flush();
+        return passed ? 0 : 1;
+    }
+
+    private boolean runOne(long only, PrintWriter out) {
+        Simulation simulation = new Simulation(only);
+        if (trace) {
+            Trace.follow(simulation.timeline(), out);
+        }
+        Outcome outcome = simulation.run();
+        Throwable failure = outcome.failure();
+        if (failure != null) {
+            failure.printStackTrace(out);
+        }
+        out.printf(
+                "seed %d %s after %.3f simulated seconds; fingerprint %016x%n",
+                only, failure == null ? "passed" : "FAILED", outcome.nanos() / 1e9, outcome.fingerprint());
+        return failure == null;
+    }
+
+    private boolean runMany(PrintWriter out) {
+        Campaign campaign = Campaign.run(from, seeds, threads, failed -> {
+            String reason = String.valueOf(failed.failure()).lines().findFirst().orElse("");
+            out.printf("seed %d FAILED: %s%n", failed.seed(), reason);
+        });
+        if (coverage) {
+            for (Enum<?> mark : Coverage.MARKS) {
+                String kind = mark.getDeclaringClass().getSimpleName();
+                out.printf("%8d  %-9s %s%n", campaign.coverage().count(mark), kind, mark);
+            }
+        }
+        int failed = campaign.failures().size();
+        out.printf(
+                "%d of %d seeds passed in %.1f simulated hours, reaching %d of %d faults and rare paths; fingerprint %016x%n",
+                seeds - failed,
+                seeds,
+                campaign.simulatedNanos() / 3.6e12,
+                Coverage.MARKS.size() - campaign.coverage().missed().size(),
+                Coverage.MARKS.size(),
+                campaign.fingerprint());
+        if (failed > 0) {
+            long first = campaign.failures().getFirst().seed();
+            out.printf("To see why: ./tidewater simulate --seed %d --trace%n", first);
+        }
+        return failed == 0;
+    }
+}

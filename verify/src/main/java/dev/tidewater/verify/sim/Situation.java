@@ -1,0 +1,27 @@
+package dev.tidewater.verify.sim;
+
+/** Rare things that the simulator sees from outside. Those that only the engine can see are its {@code Rare} marks. */
+enum Situation {
+    NO_FAULTS,
+    FAULT_AIMED_AT_A_RARE_PATH,
+    FAULT_AIMED_AT_A_MOVE,
+    UNREPLICATED_TAIL_LOST,
+    DUPLICATE_BATCH_IGNORED,
+    BATCH_OUT_OF_SEQUENCE,
+    WRITE_TO_FULL_DISK,
+    DAMAGED_OBJECT_READ,
+    RESTART_WITH_OLD_DISK,
+    RESTART_WITH_EMPTY_DISK,
+    WORKER_DISMISSED,
+    READ_ANSWERED,
+    STALE_READ_ANSWERED,
+    INPUT_GAINED_PARTITIONS,
+    FENCED_TWICE,
+    COMMIT_AFTER_FENCE,
+    COMMIT_BETWEEN_FENCES,
+    COMMIT_WRITTEN_TWICE,
+    RECORD_OF_AN_EARLIER_TERM,
+    DEPOSED_CONTROLLER_WROTE,
+    RANGE_CAME_BACK,
+    RANGE_MOVED_BEFORE_IT_BEGAN
+}
