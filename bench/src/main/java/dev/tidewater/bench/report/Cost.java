@@ -23,6 +23,11 @@ public record Cost(
         return events / seconds;
     }
 
+    /** Not so when they ran on other machines. */
+    boolean sawWorkers() {
+        return workerCpuSeconds > 0;
+    }
+
     public double workerCores() {
         return workerCpuSeconds / seconds;
     }

@@ -23,6 +23,8 @@ public final class Figures {
     private static final double LONGEST_MILLIS = 2000;
     private static final double CARRY_SECONDS = 5;
     private static final double MOVE_SECONDS = 180;
+    private static final long STEADY_SECONDS = 60;
+    private static final long WINDOW_SECONDS = 30;
 
     private final Recording recording;
     private final List<String> lines = new ArrayList<>();
@@ -69,7 +71,10 @@ public final class Figures {
         if (!rescales.isEmpty()) {
             add("new shares carried after", most(rescales, Stretch::secondsToCarry), "s", "");
             add("rescale duration", most(rescales, Stretch::secondsToFinish), "s", "");
-            lines.add("promise: " + promise(rescales, steadyP99, all.millisAt(100)));
+            boolean shortened = steady.seconds() < STEADY_SECONDS
+                    || rescales.stream().anyMatch(rescale -> rescale.seconds() < WINDOW_SECONDS);
+            lines.add("promise: " + promise(rescales, steadyP99, all.millisAt(100))
+                    + (shortened ? " (in a shortened run)" : ""));
         }
         for (Stretch failover : recording.stretches(Kind.FAILOVER)) {
             add(
@@ -102,7 +107,9 @@ public final class Figures {
                         name.endsWith(" bytes")
                                 ? Words.bytes(count) + " " + name.replace(" bytes", "")
                                 : count + " " + name));
-        details.add(format("%.1f worker cores", stretch.cost().workerCores()));
+        if (stretch.cost().sawWorkers()) {
+            details.add(format("%.1f worker cores", stretch.cost().workerCores()));
+        }
         lines.add("  " + String.join(", ", details));
     }
 
@@ -126,6 +133,12 @@ public final class Figures {
         String rate = format("%.0f events/s for %d s", cost.eventsPerSecond(), stretch.seconds());
         if (stretch.kind() == Kind.HOLD && p99 >= PROMISE_MILLIS) {
             lines.add(format("not held: %s, p99 %.0f ms", stretch.name(), p99));
+        } else if (!cost.sawWorkers()) {
+            add(
+                    stretch.kind() == Kind.HOLD ? "held" : "draining",
+                    cost.eventsPerSecond(),
+                    "events/s",
+                    format("p99 %.1f ms", p99));
         } else if (stretch.kind() == Kind.HOLD) {
             add("held", perCpuSecond(cost), "events per worker CPU-second", format("%s, p99 %.1f ms", rate, p99));
             addCost(cost, (double) cost.events());
@@ -139,7 +152,9 @@ public final class Figures {
         String others = format(
                 "workers; brokers %.2f, bench %.2f",
                 cost.brokerCpuSeconds() / cost.seconds(), cost.benchCpuSeconds() / cost.seconds());
-        add("cores", cost.workerCores(), "", others);
+        if (cost.sawWorkers()) {
+            add("cores", cost.workerCores(), "", others);
+        }
         add("broker bytes an event", cost.brokerBytes() / Math.max(1, events), "", "");
     }
 

@@ -3,6 +3,7 @@ package dev.tidewater.bench.scenario;
 import dev.tidewater.bench.engine.BenchException;
 import dev.tidewater.bench.load.WallClock;
 import dev.tidewater.bench.report.Stretch;
+import dev.tidewater.bench.report.Words;
 import java.time.Duration;
 import java.util.Map;
 import picocli.CommandLine.Command;
@@ -39,7 +40,10 @@ final class Busy extends Scenario {
             rate *= Math.clamp(coresPerWorker * options.workers / cores, 1 / LARGEST_STEP, LARGEST_STEP);
             run.load().sendLive(WallClock.micros(), rate);
         }
-        run.steady(rate);
+        double steadyCores = run.steady(rate).cost().workerCores();
+        run.note(Words.format(
+                "busy: %.0f%% of a core a worker (wanted %.0f%%)",
+                100 * steadyCores / options.workers, 100 * coresPerWorker));
         run.rescale(options.workers, options.peak);
         run.rescale(options.peak, options.workers);
         run.control();

@@ -11,10 +11,10 @@ final class Demo extends Everyday {
     Map<String, String> defaults() {
         return Map.ofEntries(
                 Map.entry("--meters", "4000"),
-                Map.entry("--rate", "2000"),
+                Map.entry("--rate", "1500"),
                 Map.entry("--workers", "2"),
                 Map.entry("--peak", "3"),
-                Map.entry("--partitions", "6"),
+                Map.entry("--partitions", "3"),
                 Map.entry("--worker-heap", "768m"),
                 Map.entry("--warm-up", "15s"),
                 Map.entry("--steady", "15s"),
@@ -28,6 +28,9 @@ final class Demo extends Everyday {
     @Override
     void play(Run run) throws InterruptedException {
         run.settleIn();
+        run.note(
+                "Kafka, the workers and the load shared " + Runtime.getRuntime().availableProcessors()
+                        + " cores, freshly started; './tidewater bench everyday' measures properly.");
         run.announce("Evening comes. New workers take over their keys at once, and the state follows them.");
         run.rescale(options.workers, options.peak);
         run.announce("Night falls. Released workers exit as soon as their last byte has moved.");

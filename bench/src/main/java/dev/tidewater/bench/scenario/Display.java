@@ -27,6 +27,7 @@ final class Display {
     private long printedAnswered;
     private long printedMicros = WallClock.micros();
     private long historyEvents;
+    private long firstLiveSecond = Long.MAX_VALUE;
 
     Display(Load load, Duration interval) {
         this.load = load;
@@ -40,6 +41,10 @@ final class Display {
     /** Until so many events are answered, progress is a bar rather than a latency. */
     void expectHistory(long events) {
         historyEvents = events;
+    }
+
+    void liveFrom(long epochSecond) {
+        firstLiveSecond = epochSecond;
     }
 
     void update(Progress progress) {
@@ -66,12 +71,14 @@ final class Display {
 
     /** Of the worst second since the last line. The second that has just ended is left to be answered first. */
     private String latency() {
-        Recording.Second worst = LongStream.range(printedSecond - 1, WallClock.second() - 1)
+        return LongStream.range(Math.max(firstLiveSecond, printedSecond - 1), WallClock.second() - 1)
                 .mapToObj(second -> Recording.Second.of(load.timelines(), second))
+                .filter(second -> second.latencies().getTotalCount() > 0)
                 .max(Comparator.comparingDouble(second -> second.millisAt(99)))
-                .orElseThrow();
-        double p99 = worst.millisAt(99);
-        return format("p50 %6.1f ms  p99 %6.1f ms %s", worst.millisAt(50), p99, bar(p99 / Figures.PROMISE_MILLIS));
+                .map(worst -> format(
+                        "p50 %6.1f ms  p99 %6.1f ms %s",
+                        worst.millisAt(50), worst.millisAt(99), bar(worst.millisAt(99) / Figures.PROMISE_MILLIS)))
+                .orElse("");
     }
 
     private String backlog(double rate) {

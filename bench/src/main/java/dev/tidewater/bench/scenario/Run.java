@@ -91,6 +91,7 @@ final class Run {
                     "the history was not in until " + WallClock.second() + "; give a later --start-at");
         }
         firstLiveSecond = nextSecond;
+        display.liveFrom(firstLiveSecond);
         load.clock().startAt(nextMicros());
     }
 
@@ -111,10 +112,10 @@ final class Run {
         steady(options.rate);
     }
 
-    void steady(double rate) throws InterruptedException {
+    Stretch steady(double rate) throws InterruptedException {
         announce("Measuring steady latency (a full bar is 500 ms)");
-        watch("steady", Kind.STEADY, options.steady);
         note(format("rate: %.0f events/s", rate));
+        return watch("steady", Kind.STEADY, options.steady);
     }
 
     void control() throws InterruptedException {

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,13 +18,14 @@ final class Site implements AutoCloseable {
     private final Path out;
     private final Engine engine;
     private boolean closed;
+    private volatile boolean exiting;
 
     Site(Options options, Path out) {
         EngineProvider provider = EngineProvider.named(options.engine);
         this.out = out;
         this.directory = newDirectory(options.directory);
         this.engine = provider.create(options.engineSpec(directory));
-        Runtime.getRuntime().addShutdownHook(new Thread(this::close, "clean-up"));
+        Runtime.getRuntime().addShutdownHook(new Thread(this::exit, "clean-up"));
     }
 
     Engine engine() {
@@ -31,7 +33,20 @@ final class Site implements AutoCloseable {
     }
 
     @Override
-    public synchronized void close() {
+    public void close() {
+        cleanUp();
+        // After Ctrl-C the run has failed only because its cluster was taken away, which is nothing to report.
+        while (exiting) {
+            LockSupport.park();
+        }
+    }
+
+    private void exit() {
+        exiting = true;
+        cleanUp();
+    }
+
+    private synchronized void cleanUp() {
         if (closed) {
             return;
         }
