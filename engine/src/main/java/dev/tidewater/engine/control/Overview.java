@@ -57,8 +57,12 @@ final class Overview {
     }
 
     JobStatus status() {
-        List<JobStatus.Worker> workers =
-                state.members().stream().map(this::workerOf).toList();
+        // Whoever sees a spare counts on it for their next command, and plans use only those that are responsive.
+        List<JobStatus.Worker> workers = state.members().stream()
+                .filter(member -> member.role() != Role.SPARE
+                        || roster.reportOf(member.term()).isPresent())
+                .map(this::workerOf)
+                .toList();
         List<Tenure> current =
                 state.tenures().stream().filter(Tenure::isCurrent).toList();
         boolean running = current.stream().allMatch(tenure -> tenure.adopted() && roster.isResponsive(tenure.owner()));
