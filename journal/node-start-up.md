@@ -25,3 +25,11 @@ classes because their format is too old. That does not pay for a training run af
 **Builds and running nodes.** A JVM reads its jars for as long as it lives, and Maven rewrites them in place. So the
 launcher runs everything from a copy under `.run/`, named by its checksum, and a local cluster remembers its copy: a worker
 that a later `rescale` starts runs the same code as its peers.
+
+**Starting on two cores.** With Kafka, a controller and five to eight idle workers on two cores, the longest stall of a
+worker's loop was 0.59 s (two runs), and the default 1.5 s failure timeout fenced nobody. That is little margin for a busy
+worker. But a restart waits about four timeouts, for the old controller and then the old workers: 35 s in all at 5 s,
+against 20 s at 1.5 s. Small machines get 3 s.
+
+Both runs also showed a bug: `rescale 8` became two plans, so `--wait` returned early. The status listed a spare as soon
+as it was admitted, but plans use only those that have sent a heartbeat. Now the status waits for that too.

@@ -10,7 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** One run of the launcher, with what it prints to either stream. */
+/** One run of the launcher, with what it prints to either stream, which stays in target/runs. */
 final class Run implements AutoCloseable {
     static final Path HOME = Path.of(System.getProperty("tidewater.home"));
     static final Duration PATIENCE = Duration.ofMinutes(2);
@@ -25,8 +25,8 @@ final class Run implements AutoCloseable {
                 .toList();
         try {
             description = String.join(" ", command);
-            output = Files.createTempFile("tidewater-run", ".txt");
-            output.toFile().deleteOnExit();
+            output = Files.createTempFile(
+                    Files.createDirectories(HOME.resolve("node/target/runs")), arguments[0] + "-", ".log");
             ProcessBuilder builder =
                     new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(output.toFile());
             builder.environment().put("AWS_ACCESS_KEY_ID", S3Server.KEY_ID);

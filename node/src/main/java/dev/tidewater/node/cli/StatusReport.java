@@ -3,16 +3,14 @@ package dev.tidewater.node.cli;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.RangeStatus.Phase;
 import dev.tidewater.node.document.Status;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SequencedSet;
 
 /** A job's status for people: the verdict first, then the reasons, then the figures. */
 final class StatusReport {
     private StatusReport() {}
 
     static String of(Status status, boolean withRanges) {
-        SequencedSet<String> problems = problems(status);
+        List<String> problems = problems(status);
         StringBuilder text = new StringBuilder("%s is %s: %s, %s, %s.\n"
                 .formatted(
                         status.job(),
@@ -37,26 +35,14 @@ final class StatusReport {
         return "Plan %d (%s): %s.".formatted(plan.number(), plan.reason(), state);
     }
 
-    static SequencedSet<String> problems(Status status) {
-        SequencedSet<String> problems = new LinkedHashSet<>(status.problems());
-        for (Status.Worker worker : status.workers()) {
-            for (Status.Range range : worker.ranges()) {
-                range.problem()
-                        .filter(problem -> status.problems().stream().noneMatch(told -> told.contains(problem)))
-                        .ifPresent(problem -> problems.add(range.range() + " on " + worker.id() + ": " + problem));
-            }
-        }
-        if (!problems.isEmpty()) {
-            return problems;
+    private static List<String> problems(Status status) {
+        if (!status.problems().isEmpty()) {
+            return status.problems();
         }
         if (status.wantedWorkers() == 0) {
-            problems.add("the job has not been started; 'tidewater rescale N' starts it on N workers");
-        } else if (status.activeWorkers() < status.wantedWorkers()) {
-            problems.add("it should have " + Words.count(status.wantedWorkers(), "worker") + "; start more");
-        } else if (!status.running()) {
-            problems.add("some ranges are waiting for their new owners to take them up");
+            return List.of("the job has not been started; 'tidewater rescale N' starts it on N workers");
         }
-        return problems;
+        return status.running() ? List.of() : List.of("some ranges are waiting for an owner to take them up");
     }
 
     private static Table workers(Status status) {

@@ -4,6 +4,7 @@ import dev.tidewater.engine.protocol.Counters;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.WorkerInfo;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -29,8 +30,12 @@ public record Status(
         List<Worker> workers,
         List<Worker> spares) {
 
+    private static final Comparator<Worker> W2_BEFORE_W10 =
+            Comparator.comparingInt((Worker worker) -> worker.id().length()).thenComparing(Worker::id);
+
     public static Status of(JobStatus status, String bootstrap, String http) {
-        List<Worker> all = status.workers().stream().map(Worker::of).toList();
+        List<Worker> all =
+                status.workers().stream().map(Worker::of).sorted(W2_BEFORE_W10).toList();
         return new Status(
                 status.job(),
                 bootstrap,

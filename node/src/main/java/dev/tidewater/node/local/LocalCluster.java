@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -68,9 +69,15 @@ public final class LocalCluster {
     public Planned rescale(int workers, RemoteJob job) {
         return directory.locked(() -> {
             Starter starter = new Starter(directory, directory.read());
-            undoingOnFailure(starter, () -> awaitWorkers(starter, workers, job));
+            Census census = undoingOnFailure(
+                    starter, () -> awaitWorkers(starter, workers, job, first -> first.usable() + first.leaving()));
             Planned planned = job.rescale(workers);
             directory.write(starter.record().with(starter.record().blueprint().withWorkers(workers)));
+            if (census.usable() < workers) {
+                // A leaving worker that was counted on may have been dismissed just before the command.
+                Starter replacer = new Starter(directory, directory.read());
+                undoingOnFailure(replacer, () -> awaitWorkers(replacer, workers, job, Census::usable));
+            }
             return planned;
         });
     }
@@ -152,20 +159,20 @@ public final class LocalCluster {
         throw gaveUp("the job is not running", obstacle);
     }
 
-    private Census awaitWorkers(Starter starter, int workers, RemoteJob job) {
+    private Census awaitWorkers(Starter starter, int workers, RemoteJob job, ToIntFunction<Census> available) {
         Poll poll = new Poll(START_PATIENCE);
         Census census;
         do {
             starter.checkChildren();
             census = Census.of(directory, starter.record(), job.status(TAKEOVER_PATIENCE));
-            if (census.usable() >= workers) {
+            if (available.applyAsInt(census) >= workers) {
                 return census;
             }
             // Any other worker that is alive but not listed may be paused or on its way out, so it is not counted on.
             long coming = census.joining().stream()
                     .filter(starter.started()::contains)
                     .count();
-            starter.startWorkers(workers - census.usable() - (int) coming);
+            starter.startWorkers(workers - available.applyAsInt(census) - (int) coming);
         } while (poll.again());
         throw gaveUp("the new workers are not ready", census.usable() + " of " + workers + " have joined");
     }

@@ -107,8 +107,8 @@ final class Starter {
                 "--store=" + record.blueprint().store().orElse(directory.store().toString()));
         arguments.add("--http=" + http);
         if (Runtime.getRuntime().availableProcessors() <= FEW_CORES) {
-            // JVMs that start on the same few cores can starve a healthy worker for longer than the default allows.
-            arguments.add("--set=failure-timeout=5s");
+            // JVMs that start on the same few cores stall healthy workers for too much of the default.
+            arguments.add("--set=failure-timeout=3s");
         }
         record.blueprint().settings().forEach(setting -> arguments.add("--set=" + setting));
         start(id, kind, arguments, Optional.of("http://" + http));

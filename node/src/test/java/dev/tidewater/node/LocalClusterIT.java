@@ -1,0 +1,239 @@
+package dev.tidewater.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.jr.ob.JSON;
+import dev.tidewater.node.document.Status;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The life of one local cluster. Starting one is slow, so each test goes on from where the last left it. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class LocalClusterIT {
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    static Path directory;
+
+    private static TestCluster cluster;
+    private static StockKafka kafka;
+    private static Vectors vectors;
+    private static Load load;
+
+    @BeforeAll
+    static void up() throws IOException {
+        cluster = new TestCluster(directory);
+        cluster.run(
+                        "up",
+                        "--job=metering",
+                        "--workers=2",
+                        "--spares=1",
+                        "--partitions=" + Vectors.PARTITIONS,
+                        "--worker-heap=256m",
+                        "--set=snapshot-age=3s")
+                .succeeds();
+        kafka = new StockKafka(cluster.status().bootstrap());
+        vectors = new Vectors(kafka);
+        load = new Load(kafka);
+    }
+
+    @AfterAll
+    static void down() {
+        cluster.close();
+    }
+
+    @Test
+    @Order(1)
+    void describesItselfToPeopleAndToScripts() throws IOException {
+        assertThat(cluster.run("status").succeeds())
+                .startsWith("metering is healthy: 2 workers, 1 spare, 4 partitions.");
+
+        var json = JSON.std.mapFrom(
+                Run.tidewater("status", "--json", "--url", cluster.status().http())
+                        .succeeds());
+        assertThat(json)
+                .containsKeys("bootstrap", "http")
+                .containsEntry("running", true)
+                .containsEntry("wanted_workers", 2);
+        assertThat((List<?>) json.get("workers"))
+                .hasSize(2)
+                .allSatisfy(worker -> assertThat(Set.<Object>copyOf(((Map<?, ?>) worker).keySet()))
+                        .contains("id", "pid", "dir", "address", "ranges"));
+    }
+
+    @Test
+    @Order(2)
+    void passesTheVectorsWithARescaleInTheMiddle() throws Exception {
+        vectors.send(vectors.left() / 3);
+        vectors.verifyTopics();
+        Run rescale = cluster.run("rescale", 3, "--wait");
+        vectors.send(vectors.left() / 2);
+        rescale.succeeds();
+        vectors.send(vectors.left());
+
+        vectors.verifyTopics();
+        assertThat(cluster.running())
+                .as("the spare was used")
+                .containsExactlyInAnyOrder("broker", "c1", "w1", "w2", "w3");
+        for (var process : cluster.record().processes()) {
+            if (process.http().isPresent()) {
+                vectors.verifyReads(process.http().get());
+            }
+        }
+        assertThat(JSON.std.anyFrom(cluster.run("get", "basic").succeeds())).isEqualTo(vectors.usageOf("basic"));
+        assertThat(cluster.run("get", "nobody").failsInOneLine()).contains("'nobody'");
+    }
+
+    @Test
+    @Order(3)
+    void growsPastThePartitionCount() throws Exception {
+        long plan = cluster.status().plan().number();
+
+        load.during(() -> cluster.run("rescale", 5, "--wait").succeeds());
+
+        assertThat(cluster.status().plan().number()).as("one plan did it all").isEqualTo(plan + 1);
+        assertThat(cluster.status().workers())
+                .hasSize(5)
+                .allSatisfy(worker -> assertThat(worker.ranges()).isNotEmpty());
+    }
+
+    @Test
+    @Order(4)
+    void shrinksAndItsReleasedWorkersHaveExitedByTheEndOfTheWait() throws Exception {
+        load.during(() -> {
+            cluster.run("rescale", 3, "--wait").succeeds();
+            assertThat(cluster.running()).filteredOn(id -> id.startsWith("w")).hasSize(3);
+        });
+    }
+
+    @Test
+    @Order(5)
+    void endsAtTheLastSizeWhenRescalesOvertakeEachOther() throws Exception {
+        load.during(() -> {
+            cluster.run("rescale", 2).succeeds();
+            cluster.run("rescale", 3, "--wait").succeeds();
+            cluster.awaitStatus(status -> status.plan().finished() && status.activeWorkers() == 3);
+        });
+    }
+
+    @Test
+    @Order(6)
+    void splitsMergesAndRebalances() throws Exception {
+        load.during(() -> {
+            Status.Range whole = cluster.status().workers().getFirst().ranges().getFirst();
+            cluster.run("repartition", "split", whole.range(), "--wait").succeeds();
+            assertThat(rangesOf(whole.partition())).hasSizeGreaterThan(1).doesNotContain(whole.range());
+
+            cluster.run("repartition", "merge", whole.partition(), "--wait").succeeds();
+            assertThat(rangesOf(whole.partition())).containsExactly("p" + whole.partition());
+
+            assertThat(cluster.run("repartition", "rebalance", "--wait").succeeds())
+                    .contains("finished");
+        });
+    }
+
+    @Test
+    @Order(7)
+    void drainsANamedWorker() throws Exception {
+        assertThat(cluster.run("repartition", "drain", "w99").failsInOneLine()).contains("w99");
+        String drained = cluster.status().workers().getFirst().id();
+
+        load.during(() -> cluster.run("repartition", "drain", drained, "--wait").succeeds());
+
+        assertThat(cluster.running()).doesNotContain(drained);
+        assertThat(cluster.status().workers()).map(Status.Worker::id).hasSize(2).doesNotContain(drained);
+    }
+
+    @Test
+    @Order(8)
+    void carriesOnWhenAWorkerIsKilledAndItsDiskIsLost() throws Exception {
+        String victim = cluster.status().workers().getFirst().id();
+
+        load.during(() -> {
+            cluster.kill(victim);
+            cluster.wipe("workers/" + victim);
+            cluster.awaitStatus(status -> status.running() && status.workers().size() == 1);
+        });
+
+        assertThat(cluster.run("status").succeeds()).startsWith("metering is NOT healthy: 1 worker");
+    }
+
+    @Test
+    @Order(9)
+    void comesBackAtAnotherSizeWithEveryWorkersDiskWiped() throws Exception {
+        cluster.run("down").succeeds();
+        assertThat(cluster.running()).isEmpty();
+        assertThat(cluster.run("status").failsInOneLine()).contains("tidewater up");
+        cluster.wipe("workers");
+
+        cluster.run("up", "--workers=1", "--spares=1").succeeds();
+
+        Status status = cluster.status();
+        assertThat(status.activeWorkers()).isEqualTo(1);
+        assertThat(status.spares()).hasSize(1);
+        vectors.verifyReads(status.http());
+        load.during(() -> {});
+        vectors.verifyTopics();
+    }
+
+    @Test
+    @Order(10)
+    void upStartsAKilledControllerAgainAndLeavesTheRestAlone() throws Exception {
+        List<Long> pids = cluster.status().workersAndSpares().stream()
+                .map(Status.Worker::pid)
+                .toList();
+
+        load.during(() -> {
+            cluster.kill("c1");
+            cluster.run("up").succeeds();
+        });
+
+        assertThat(cluster.status().workersAndSpares())
+                .map(Status.Worker::pid)
+                .containsExactlyInAnyOrderElementsOf(pids);
+    }
+
+    @Test
+    @Order(11)
+    void holdsTheJobWhenItsInputGainsPartitions() throws Exception {
+        int rejects = kafka.read("rejects").size();
+        try (var admin = kafka.admin()) {
+            admin.createPartitions(Map.of("readings", NewPartitions.increaseTo(7)))
+                    .all()
+                    .get();
+        }
+        try (var producer = kafka.producer()) {
+            byte[] bill = "{\"ts\":0,\"bill\":true}".getBytes(StandardCharsets.UTF_8);
+            for (int meter = 0; meter < 50; meter++) {
+                producer.send(
+                        new ProducerRecord<>("readings", ("new-" + meter).getBytes(StandardCharsets.UTF_8), bill));
+            }
+        }
+
+        cluster.awaitStatus(status -> status.workers().stream()
+                .flatMap(worker -> worker.ranges().stream())
+                .allMatch(range -> range.problem().isPresent()));
+        assertThat(cluster.run("status").succeeds()).contains("NOT healthy", "readings", "7 partitions");
+        assertThat(kafka.read("rejects")).hasSize(rejects);
+    }
+
+    private static List<String> rangesOf(int partition) {
+        return cluster.status().workers().stream()
+                .flatMap(worker -> worker.ranges().stream())
+                .filter(range -> range.partition() == partition)
+                .map(Status.Range::range)
+                .toList();
+    }
+}
