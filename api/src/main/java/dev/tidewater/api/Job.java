@@ -2,6 +2,8 @@ package dev.tidewater.api;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,7 @@ public record Job<K, V>(
         @Nullable String deadLetterTopic,
         OnFailure onFailure,
         @Nullable View<K> view,
+        @Nullable LongFunction<Map.Entry<K, V>> samples,
         KeyedFunction<K, V> function) {
 
     public Job {
@@ -49,6 +52,7 @@ public record Job<K, V>(
         private OnFailure onFailure = OnFailure.HOLD;
         private @Nullable String deadLetterTopic;
         private @Nullable View<K> view;
+        private @Nullable LongFunction<Map.Entry<K, V>> samples;
 
         private Builder(String topic, Codec<K> keyCodec, Codec<V> valueCodec) {
             this.topic = topic;
@@ -82,9 +86,27 @@ public record Job<K, V>(
             return this;
         }
 
+        /**
+         * Gives made-up events, numbered 0, 1, 2 and on, that a worker runs against scratch state before it joins. The more
+         * they are like real ones, rare kinds included, the less a rescale is felt.
+         */
+        public Builder<K, V> warmingUpOn(LongFunction<Map.Entry<K, V>> samples) {
+            this.samples = samples;
+            return this;
+        }
+
         public Job<K, V> process(KeyedFunction<K, V> function) {
             return new Job<>(
-                    topic, keyCodec, valueCodec, partitioner, outputs, deadLetterTopic, onFailure, view, function);
+                    topic,
+                    keyCodec,
+                    valueCodec,
+                    partitioner,
+                    outputs,
+                    deadLetterTopic,
+                    onFailure,
+                    view,
+                    samples,
+                    function);
         }
     }
 }

@@ -39,6 +39,7 @@ public final class Metering implements JobProvider {
                 .writing(USAGE, NOTICES)
                 .deadLetters("rejects")
                 .answering(Metering::read)
+                .warmingUpOn(Samples::number)
                 .process(Metering::process);
     }
 

@@ -4,6 +4,7 @@ import dev.tidewater.node.host.Nodes;
 import dev.tidewater.node.setup.Endpoint;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -13,7 +14,7 @@ import picocli.CommandLine.Option;
         sortOptions = false,
         description = {"Runs one worker.", "It joins as a spare, and exits with 0 once a plan has released it."})
 final class WorkerCommand implements Callable<Integer> {
-    @Option(names = "--id", required = true, paramLabel = "ID", description = "It replaces any worker with this id.")
+    @Option(names = "--id", required = true, paramLabel = "ID", description = "Unique among the job's workers.")
     private String id;
 
     @Option(names = "--dir", required = true, paramLabel = "DIR", description = "For its cache, which may be lost.")
@@ -25,12 +26,23 @@ final class WorkerCommand implements Callable<Integer> {
             description = "For other nodes. Default: a free port on loopback.")
     private Endpoint listen = new Endpoint(Endpoint.LOOPBACK, 0);
 
+    @Option(
+            names = "--warm-up",
+            paramLabel = "SECONDS",
+            defaultValue = "${env:TIDEWATER_WARM_UP:-4}",
+            description = "For compiling its code before it joins. Default: $TIDEWATER_WARM_UP, or 4.")
+    private int warmUpSeconds;
+
     @Mixin
     private NodeOptions node;
 
     @Override
     public Integer call() throws IOException {
-        Nodes.runWorker(node.toConfig(listen), id, directory.toAbsolutePath().normalize());
+        Nodes.runWorker(
+                node.toConfig(listen),
+                id,
+                directory.toAbsolutePath().normalize(),
+                Duration.ofSeconds(Math.max(0, warmUpSeconds)));
         return 0;
     }
 }

@@ -36,6 +36,12 @@ final class Logs {
         context().getLogger(KAFKA).setLevel(Level.WARN);
     }
 
+    /** What the engine says while it warms up is about a cluster that does not exist. */
+    static void quietEngine(boolean quiet) {
+        context().getLogger("dev.tidewater.engine").setLevel(quiet ? Level.OFF : null);
+        context().getLogger("dev.tidewater.adapters").setLevel(quiet ? Level.OFF : null);
+    }
+
     /** Writes what is queued, and nothing after it. */
     static void flush() {
         context().stop();

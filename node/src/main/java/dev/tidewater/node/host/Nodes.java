@@ -11,12 +11,14 @@ import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Store;
 import dev.tidewater.engine.protocol.WorkerInfo;
 import dev.tidewater.engine.worker.Worker;
+import dev.tidewater.node.drill.Drill;
 import dev.tidewater.node.http.ApiServer;
 import dev.tidewater.node.problem.ProblemException;
 import dev.tidewater.node.setup.Endpoint;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -48,16 +50,31 @@ public final class Nodes {
     }
 
     /** Returns when the worker is dismissed. */
-    public static void runWorker(NodeConfig config, String id, Path directory) throws IOException {
+    public static void runWorker(NodeConfig config, String id, Path directory, Duration warmUp) throws IOException {
         try (var _ = DirectoryLock.take(directory)) {
             // The worker empties its disk, so that must not be a directory in which anybody keeps anything else.
-            new Nodes(config).work(id, directory, new LocalDisk(directory.resolve("runs")));
+            Nodes node = new Nodes(config);
+            node.warmUp(directory.resolve("warm-up"), warmUp);
+            node.work(id, directory, new LocalDisk(directory.resolve("runs")));
         }
     }
 
     /** Never returns. */
     public static void runController(NodeConfig config, Optional<Integer> partitionsOfNewTopics) {
         new Nodes(config).control(partitionsOfNewTopics);
+    }
+
+    private void warmUp(Path directory, Duration duration) {
+        if (duration.isZero()) {
+            return;
+        }
+        Logs.quietEngine(true);
+        try {
+            LOG.info("Warmed up on {} plans", Drill.run(config.job(), directory, duration));
+        } catch (IOException e) {
+            LOG.warn("Starting cold: {}", e.getMessage());
+        }
+        Logs.quietEngine(false);
     }
 
     private void work(String id, Path directory, Disk disk) {

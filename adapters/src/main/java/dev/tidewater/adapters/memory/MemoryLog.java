@@ -1,0 +1,176 @@
+package dev.tidewater.adapters.memory;
+
+import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.Loop;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.wire.ByteWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A log in memory, used on one loop. Topics come into being when first named. Since nothing fails, nothing is sent
+ * twice, and sequences are only remembered, not checked. Published records are not kept.
+ */
+public final class MemoryLog implements Log {
+    private static final Duration LONGEST_WAIT = Duration.ofMillis(100);
+
+    private record Entry(byte @Nullable [] key, byte[] value) {}
+
+    private static final class Shelf {
+        final List<Entry> entries = new ArrayList<>();
+        final Map<Long, Integer> lastSequences = new HashMap<>();
+        final Set<Runnable> waitingReads = new LinkedHashSet<>();
+        long start;
+
+        long end() {
+            return start + entries.size();
+        }
+    }
+
+    private final Loop loop;
+    private final int partitionsOfNewTopics;
+    private final Map<String, Integer> partitionCounts = new HashMap<>();
+    private final Map<Partition, Shelf> shelves = new HashMap<>();
+    private long nextProducerId;
+
+    public MemoryLog(Loop loop, int partitionsOfNewTopics) {
+        this.loop = loop;
+        this.partitionsOfNewTopics = partitionsOfNewTopics;
+    }
+
+    /** Appends as a producer would, and returns the offset. */
+    public long add(Partition partition, byte @Nullable [] key, byte[] value) {
+        Shelf shelf = shelf(partition);
+        shelf.entries.add(new Entry(key, value));
+        shelf.waitingReads.forEach(read -> loop.schedule(0, read));
+        shelf.waitingReads.clear();
+        return shelf.end() - 1;
+    }
+
+    @Override
+    public void append(Partition partition, byte[] record, Consumer<Result<Long>> then) {
+        answer(then, add(partition, null, record));
+    }
+
+    @Override
+    public void read(Partition partition, long offset, int maxBytes, Consumer<Result<Records>> then) {
+        Shelf shelf = shelf(partition);
+        Runnable read = () -> then.accept(
+                offset < shelf.start
+                        ? Result.failed(Result.Fault.TRIMMED, partition + " starts at " + shelf.start)
+                        : Result.ok(recordsOf(shelf, offset, maxBytes)));
+        if (offset < shelf.end()) {
+            loop.schedule(0, read);
+            return;
+        }
+        shelf.waitingReads.add(read);
+        loop.schedule(LONGEST_WAIT, () -> {
+            if (shelf.waitingReads.remove(read)) {
+                read.run();
+            }
+        });
+    }
+
+    @Override
+    public void extent(Partition partition, Consumer<Result<Extent>> then) {
+        answer(then, new Extent(shelf(partition).start, shelf(partition).end()));
+    }
+
+    @Override
+    public void trim(Partition partition, long offset, Consumer<Result<Result.Done>> then) {
+        Shelf shelf = shelf(partition);
+        int count = Math.clamp(offset - shelf.start, 0, shelf.entries.size());
+        shelf.entries.subList(0, count).clear();
+        shelf.start += count;
+        answer(then, Result.Done.DONE);
+    }
+
+    @Override
+    public void countPartitions(String topic, Consumer<Result<Integer>> then) {
+        answer(then, partitionCounts.getOrDefault(topic, partitionsOfNewTopics));
+    }
+
+    @Override
+    public void growTopic(String topic, int partitions, Consumer<Result<Result.Done>> then) {
+        partitionCounts.merge(topic, Math.max(partitions, partitionsOfNewTopics), Math::max);
+        answer(then, Result.Done.DONE);
+    }
+
+    @Override
+    public void newProducerId(Consumer<Result<Long>> then) {
+        answer(then, nextProducerId++);
+    }
+
+    @Override
+    public void publish(
+            Partition partition,
+            long producerId,
+            int firstSequence,
+            int count,
+            byte[] records,
+            Consumer<Result<Result.Done>> then) {
+        shelf(partition).lastSequences.put(producerId, (firstSequence + count - 1) & Integer.MAX_VALUE);
+        answer(then, Result.Done.DONE);
+    }
+
+    @Override
+    public void lastSequence(
+            Partition partition, long producerId, long sinceMillis, Consumer<Result<OptionalInt>> then) {
+        Integer last = shelf(partition).lastSequences.get(producerId);
+        answer(then, last == null ? OptionalInt.empty() : OptionalInt.of(last));
+    }
+
+    private Shelf shelf(Partition partition) {
+        return shelves.computeIfAbsent(partition, it -> new Shelf());
+    }
+
+    private <T> void answer(Consumer<Result<T>> then, T value) {
+        loop.schedule(0, () -> then.accept(Result.ok(value)));
+    }
+
+    private Records recordsOf(Shelf shelf, long offset, int maxBytes) {
+        List<Entry> entries = shelf.entries.subList((int) (offset - shelf.start), shelf.entries.size());
+        int most = entries.size();
+        long[] offsets = new long[most];
+        long[] timestamps = new long[most];
+        int[] keyStarts = new int[most];
+        int[] keyLengths = new int[most];
+        int[] valueStarts = new int[most];
+        int[] valueLengths = new int[most];
+        Arrays.fill(timestamps, loop.wallMillis());
+        ByteWriter data = new ByteWriter(4096);
+        int count = 0;
+        for (; count < most && data.size() < maxBytes; count++) {
+            Entry entry = entries.get(count);
+            offsets[count] = offset + count;
+            keyStarts[count] = data.size();
+            keyLengths[count] =
+                    entry.key() == null ? -1 : data.write(entry.key()).size() - keyStarts[count];
+            valueStarts[count] = data.size();
+            valueLengths[count] = entry.value().length;
+            data.write(entry.value());
+        }
+        return new Records(
+                count,
+                data.array(),
+                offsets,
+                timestamps,
+                keyStarts,
+                keyLengths,
+                valueStarts,
+                valueLengths,
+                offset + count,
+                shelf.end());
+    }
+}

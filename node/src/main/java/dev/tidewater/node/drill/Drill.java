@@ -1,0 +1,178 @@
+package dev.tidewater.node.drill;
+
+import dev.tidewater.adapters.disk.LocalDisk;
+import dev.tidewater.adapters.memory.MemoryLog;
+import dev.tidewater.adapters.runtime.EventLoop;
+import dev.tidewater.adapters.runtime.TaskPools;
+import dev.tidewater.adapters.snapshots.OpenStore;
+import dev.tidewater.adapters.snapshots.Stores;
+import dev.tidewater.adapters.transport.TcpNetwork;
+import dev.tidewater.api.Job;
+import dev.tidewater.engine.client.Client;
+import dev.tidewater.engine.control.Controller;
+import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.port.Lifetime;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.Store;
+import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.protocol.WorkerInfo;
+import dev.tidewater.engine.worker.Worker;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/**
+ * A throwaway cluster inside this process: the real engine and job, on real sockets and files, with a log in memory. Its
+ * workers process the job's samples and pass ranges back and forth, and one of them dies. That takes the JVM through
+ * both sides of a move and through a failover while nobody is waiting.
+ */
+public final class Drill {
+    private static final String NAME = "drill";
+    private static final int WORKERS = 3;
+    private static final Duration BETWEEN_MOVES = Duration.ofMillis(60);
+
+    /** Small enough that eviction, snapshots and merges all happen within a second. */
+    private static final Settings SETTINGS = new Settings(
+            Duration.ofMillis(1),
+            256 << 10,
+            4 << 20,
+            1 << 20,
+            Duration.ofSeconds(1),
+            Settings.DEFAULTS.blockBytes(),
+            64 << 10,
+            Duration.ofMillis(100),
+            Duration.ofMillis(900),
+            Duration.ofMillis(500));
+
+    private record Host(TcpNetwork network, Lifetime lifetime) {}
+
+    private final Job<?, ?> job;
+    private final Path directory;
+    private final CompletableFuture<Long> ended = new CompletableFuture<>();
+    private final EventLoop loop = new EventLoop(NAME, ended::completeExceptionally);
+    private final TaskPools tasks = new TaskPools(loop);
+    private final MemoryLog log = new MemoryLog(loop, WORKERS);
+    private final List<Host> hosts = new ArrayList<>();
+    private final List<LocalDisk> disks = new ArrayList<>();
+    private final SampleFeed feed;
+    private volatile long moves;
+    private boolean lostAWorker;
+
+    private Drill(Job<?, ?> job, Path directory) {
+        this.job = SampleFeed.drillable(job);
+        this.directory = directory;
+        this.feed = new SampleFeed(this.job, log, loop, WORKERS);
+    }
+
+    /**
+     * Runs for about the given time, or up to twice that on a machine too busy to get anywhere in it.
+     *
+     * @param directory is used and then deleted
+     * @return how many plans it got through
+     */
+    public static long run(Job<?, ?> job, Path directory, Duration duration) throws IOException {
+        deleteTree(directory);
+        Drill drill = new Drill(job, directory);
+        try (OpenStore store = Stores.open(directory.resolve("store").toString())) {
+            drill.start(store, duration);
+            drill.ended
+                    .completeOnTimeout(0L, 2 * duration.toMillis(), TimeUnit.MILLISECONDS)
+                    .join();
+            return drill.moves;
+        } catch (CompletionException e) {
+            throw new IOException("the warm-up failed: " + e.getCause(), e);
+        } finally {
+            drill.close();
+        }
+    }
+
+    private void start(Store store, Duration duration) throws IOException {
+        for (int i = 0; i <= WORKERS; i++) {
+            InetAddress loopback = InetAddress.getLoopbackAddress();
+            TcpNetwork network = TcpNetwork.bind(new InetSocketAddress(loopback, 0), loopback.getHostAddress(), loop);
+            disks.add(new LocalDisk(directory.resolve("disk" + i)));
+            hosts.add(new Host(
+                    network,
+                    new Lifetime(
+                            new Ports(loop, log, network, tasks, disks.getLast(), store, new SplittableRandom(i)))));
+        }
+        List<Address> controllers = List.of(hosts.getFirst().network().address());
+        loop.execute(() -> {
+            Client client = Controller.start(hosts.getFirst().lifetime().ports(), SETTINGS, NAME, job, controllers)
+                    .client();
+            for (int i = 1; i <= WORKERS; i++) {
+                WorkerInfo info =
+                        new WorkerInfo(NAME + i, hosts.get(i).network().address(), "", 0, "");
+                Worker.start(hosts.get(i).lifetime().ports(), SETTINGS, NAME, job, info, controllers, () -> {});
+            }
+            long endNanos = loop.nanos() + duration.toNanos();
+            client.command(new Command.Rescale(WORKERS), verdict -> observe(client, endNanos, duration.toNanos()));
+        });
+    }
+
+    private void observe(Client client, long endNanos, long durationNanos) {
+        loop.schedule(
+                BETWEEN_MOVES,
+                () -> client.status(result -> {
+                    if (result instanceof Result.Ok<JobStatus>(JobStatus status) && status.running()) {
+                        feed.keepAheadOf(status);
+                        if (status.plan().finished()) {
+                            act(client, status, endNanos - loop.nanos(), durationNanos);
+                        }
+                    }
+                    observe(client, endNanos, durationNanos);
+                }));
+    }
+
+    private void act(Client client, JobStatus status, long nanosLeft, long durationNanos) {
+        if (nanosLeft <= 0 && lostAWorker) {
+            ended.complete(moves);
+        } else if (nanosLeft < durationNanos / 2 && moves >= 2 && !lostAWorker) {
+            lostAWorker = true;
+            hosts.getLast().lifetime().end();
+            hosts.getLast().network().close();
+        } else {
+            long plan = status.plan().number();
+            moves = plan;
+            Command merge = new Command.Merge(Optional.of(plan % WORKERS));
+            client.command(
+                    plan % 3 == 0
+                            ? merge
+                            : plan % 3 == 1 ? new Command.Split(Optional.empty()) : new Command.Rebalance(),
+                    verdict -> {});
+            client.read(feed.someKey(), false, answer -> {});
+        }
+    }
+
+    private void close() throws IOException {
+        loop.close();
+        tasks.close();
+        hosts.forEach(host -> host.network().close());
+        disks.forEach(LocalDisk::close);
+        deleteTree(directory);
+    }
+
+    private static void deleteTree(Path directory) throws IOException {
+        if (Files.exists(directory)) {
+            try (Stream<Path> paths = Files.walk(directory)) {
+                paths.sorted(Comparator.reverseOrder())
+                        .forEach(path -> path.toFile().delete());
+            }
+        }
+    }
+}

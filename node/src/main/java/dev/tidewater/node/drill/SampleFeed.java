@@ -1,0 +1,95 @@
+package dev.tidewater.node.drill;
+
+import dev.tidewater.adapters.memory.MemoryLog;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.MapSpec;
+import dev.tidewater.api.Output;
+import dev.tidewater.api.ValueSpec;
+import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.port.Loop;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.protocol.JobStatus;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.LongFunction;
+
+/** Puts a job's samples in its input a few at a time, as traffic comes, and no faster than they are processed. */
+final class SampleFeed {
+    private static final Duration INTERVAL = Duration.ofMillis(1);
+    private static final int SAMPLES_PER_INTERVAL = 100;
+    private static final int MOST_UNPROCESSED = 20_000;
+
+    private final Job<?, ?> job;
+    private final MemoryLog log;
+    private final Loop loop;
+    private final int partitions;
+    private long next;
+    private long limit;
+    private byte[] lastKey = {1};
+
+    SampleFeed(Job<?, ?> job, MemoryLog log, Loop loop, int partitions) {
+        this.job = job;
+        this.log = log;
+        this.loop = loop;
+        this.partitions = partitions;
+    }
+
+    /** The job itself, or one that at least exercises the engine if the job has no samples. */
+    static Job<?, ?> drillable(Job<?, ?> job) {
+        if (job.samples() != null) {
+            return job;
+        }
+        ValueSpec<Long> count = new ValueSpec<>("count", Codecs.LONG);
+        MapSpec<Long, Long> recent = new MapSpec<>("recent", Codecs.LONG, Codecs.LONG);
+        Output<Long, Long> counts = Output.upserts("counts", Codecs.LONG, Codecs.LONG);
+        return Job.reading("numbers", Codecs.LONG, Codecs.LONG)
+                .writing(counts)
+                .warmingUpOn(number -> Map.entry(number * 7919 % 20_000, number))
+                .process((key, number, context) -> {
+                    long seen = context.state(count).orElse(0L) + 1;
+                    context.state(count).set(seen);
+                    context.state(recent).put(seen % 16, number);
+                    context.emit(
+                            counts,
+                            key,
+                            number % 64 == 0 ? context.state(recent).entries().size() : seen);
+                });
+    }
+
+    void keepAheadOf(JobStatus status) {
+        boolean started = limit > 0;
+        long[] processed = new long[partitions];
+        status.workers().stream()
+                .flatMap(worker -> worker.ranges().stream())
+                .forEach(range -> processed[range.range().partition()] = Math.max(0, range.offset()));
+        limit = Arrays.stream(processed).sum() + MOST_UNPROCESSED;
+        if (!started) {
+            feed();
+        }
+    }
+
+    byte[] someKey() {
+        return lastKey;
+    }
+
+    private void feed() {
+        for (int i = 0; i < SAMPLES_PER_INTERVAL && next < limit; i++) {
+            add(job, next++);
+        }
+        loop.schedule(INTERVAL, this::feed);
+    }
+
+    private <K, V> void add(Job<K, V> typed, long number) {
+        LongFunction<Map.Entry<K, V>> samples = Objects.requireNonNull(typed.samples());
+        Map.Entry<K, V> sample = samples.apply(number);
+        lastKey = typed.keyCodec().encode(sample.getKey());
+        int partition = Keys.partition(typed.partitioner(), lastKey, 0, lastKey.length, partitions);
+        log.add(
+                new Partition(typed.inputTopic(), partition),
+                lastKey,
+                typed.valueCodec().encode(sample.getValue()));
+    }
+}
