@@ -154,6 +154,7 @@ final class Tidewater implements Engine {
     private URI up(int workers, int spares) throws IOException, InterruptedException {
         List<String> up = command("up", "--job=metering", "--workers=" + workers, "--spares=" + spares);
         up.add("--partitions=" + spec.partitions());
+        up.add("--unflushed");
         spec.bootstrap().ifPresent(bootstrap -> up.add("--bootstrap=" + bootstrap));
         spec.store().ifPresent(store -> up.add("--store=" + store));
         spec.workerHeap().ifPresent(heap -> up.add("--worker-heap=" + heap));

@@ -47,13 +47,22 @@ final class UpCommand implements Runnable {
     @Option(names = "--bootstrap", paramLabel = "HOST:PORT", description = "A Kafka to use. Default: start one.")
     private @Nullable String bootstrap;
 
+    @Option(
+            names = "--unflushed",
+            description =
+                    "Its Kafka does not wait for the disk: far quicker, but a power cut can lose what it acknowledged.")
+    private @Nullable Boolean unflushed;
+
     @Option(names = "--store", paramLabel = "LOCATION", description = NodeOptions.STORE + " Default: DIR/store.")
     private @Nullable String store;
 
     @Option(names = "--set", paramLabel = "NAME=VALUE", description = NodeOptions.SET)
     private @Nullable List<String> settings;
 
-    @Option(names = "--worker-heap", paramLabel = "SIZE", description = "Each worker's heap. Default: 2g.")
+    @Option(
+            names = "--worker-heap",
+            paramLabel = "SIZE",
+            description = "Each worker's heap. Default: 512m to 2g, by the machine's memory.")
     private @Nullable String workerHeap;
 
     @Option(names = "--worker-jvm-option", paramLabel = "OPTION", description = "Given to each worker's JVM.")
@@ -111,6 +120,7 @@ final class UpCommand implements Runnable {
                         "--partitions",
                         given(partitions, before.map(Blueprint::partitions)).orElse(DEFAULT_PARTITIONS)),
                 given(bootstrap, before.flatMap(Blueprint::bootstrap)),
+                given(unflushed, before.map(Blueprint::unflushed)).orElse(false),
                 given(store, before.flatMap(Blueprint::store)).map(UpCommand::absolute),
                 given(settings, before.map(Blueprint::settings)).orElse(List.of()),
                 given(workerHeap, before.flatMap(Blueprint::workerHeap)),

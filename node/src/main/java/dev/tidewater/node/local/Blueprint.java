@@ -7,6 +7,7 @@ import java.util.Optional;
  * How a local cluster was asked to be. Later commands start their processes from it.
  *
  * @param bootstrap another Kafka to use; without one, the cluster runs its own
+ * @param unflushed whether its own Kafka acknowledges writes that are not yet on the disk
  * @param store another store to use; without one, snapshots stay in the cluster's directory, wherever that is moved
  * @param settings as given to {@code --set}
  */
@@ -17,6 +18,7 @@ public record Blueprint(
         int controllers,
         int partitions,
         Optional<String> bootstrap,
+        boolean unflushed,
         Optional<String> store,
         List<String> settings,
         Optional<String> workerHeap,
@@ -24,6 +26,16 @@ public record Blueprint(
 
     Blueprint withWorkers(int count) {
         return new Blueprint(
-                job, count, spares, controllers, partitions, bootstrap, store, settings, workerHeap, workerJvmOptions);
+                job,
+                count,
+                spares,
+                controllers,
+                partitions,
+                bootstrap,
+                unflushed,
+                store,
+                settings,
+                workerHeap,
+                workerJvmOptions);
     }
 }

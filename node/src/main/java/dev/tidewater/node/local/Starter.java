@@ -1,10 +1,12 @@
 package dev.tidewater.node.local;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.tidewater.node.problem.ProblemException;
 import dev.tidewater.node.setup.Endpoint;
 import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,7 +42,8 @@ final class Starter {
             List<String> arguments = List.of(
                     "--dir=" + directory.kafka(),
                     "--port=" + Endpoint.parse(record.bootstrap()).port(),
-                    "--controller-port=" + FreePorts.next().port());
+                    "--controller-port=" + FreePorts.next().port(),
+                    "--set=log.flush.interval.messages=" + (record.blueprint().unflushed() ? Long.MAX_VALUE : 1));
             start(Member.BROKER, Member.BROKER, arguments, Optional.empty());
         }
         for (int i = 0; i < record.controllers().size(); i++) {
@@ -143,9 +146,16 @@ final class Starter {
     private String workerJvmOptions() {
         Blueprint blueprint = record.blueprint();
         return Stream.concat(
-                        blueprint.workerHeap().map(heap -> "-Xmx" + heap).stream(),
+                        Stream.of("-Xmx" + blueprint.workerHeap().orElseGet(Starter::defaultHeap)),
                         blueprint.workerJvmOptions().stream())
                 .collect(Collectors.joining(" "));
+    }
+
+    /** Workers take their whole heap at once, and many of them share this machine. */
+    private static String defaultHeap() {
+        long memoryBytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        return Math.clamp((memoryBytes >> 20) / 32, 512, 2048) + "m";
     }
 
     /** Shields a process from its terminal's signals, and keeps its pid. macOS has only the weaker of the two. */
