@@ -107,7 +107,8 @@ class RunDamageTest {
     void garbageWithAGoodChecksumCausesNothingWorseThanAnIOException() throws IOException {
         byte[] file = store.bytesOf("run");
         byte[] original = file.clone();
-        List<Extent> blocks = allBlocks();
+        List<Extent> directories = new ArrayList<>();
+        List<Extent> blocks = allBlocks(directories);
         Random random = new Random(1);
         int refusedByDecoders = 0;
         for (int round = 0; round < 5000; round++) {
@@ -123,7 +124,10 @@ class RunDamageTest {
                 readAll(remoteReader());
                 remoteReader().merge("merged", List.of(layer, layer), true, () -> false);
             } catch (IOException e) {
-                // A changed length moves the bounds of other blocks, which then do fail their checksums.
+                // A changed length in a directory moves the bounds of other blocks, which then do fail their checksums.
+                assertThat(e.getMessage())
+                        .doesNotContain(
+                                directories.contains(block) ? " at " + start + " fails its checksum" : "checksum");
                 refusedByDecoders += e.getMessage().contains("checksum") ? 0 : 1;
             }
             System.arraycopy(original, 0, file, 0, file.length);
@@ -131,13 +135,16 @@ class RunDamageTest {
         assertThat(refusedByDecoders).isGreaterThan(500);
     }
 
-    private List<Extent> allBlocks() throws IOException {
+    /** Also collects the root and the indexes. */
+    private List<Extent> allBlocks(List<Extent> directories) throws IOException {
         LayerReader reader = new LayerReader(layer, new Copies(disk, store), new BlockCache(0));
         Root root = reader.root();
         assertThat(root.segments().size()).isGreaterThan(1);
         List<Extent> extents = new ArrayList<>(List.of(RunFiles.rootOf(layer.run())));
+        directories.addAll(extents);
         for (int segment = 0; segment < root.segments().size(); segment++) {
             extents.add(root.indexOf(segment));
+            directories.add(root.indexOf(segment));
             Directory blocks = reader.index(root, segment).blocks();
             for (int i = 0; i < blocks.size(); i++) {
                 extents.add(new Extent(blocks.position(i), (int) (blocks.position(i + 1) - blocks.position(i))));
