@@ -1,0 +1,122 @@
+package dev.tidewater.verify.chaos;
+
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import dev.tidewater.verify.chaos.check.Verdict;
+import dev.tidewater.verify.chaos.cluster.Cluster;
+import dev.tidewater.verify.chaos.cluster.Sandbox;
+import dev.tidewater.verify.chaos.record.RecordFiles;
+import dev.tidewater.verify.chaos.record.Recorder;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** {@code tidewater chaos}. */
+@Command(
+        name = "chaos",
+        sortOptions = false,
+        mixinStandardHelpOptions = true,
+        description = "Breaks a real cluster under load, and checks what its clients saw against docs/guarantees.md.")
+public final class ChaosCommand implements Callable<Integer> {
+    private final Path launcher = Path.of(System.getProperty("tidewater.home", "."), "tidewater");
+
+    @Mixin
+    private Options options;
+
+    @Spec
+    private CommandSpec spec;
+
+    @Override
+    public Integer call() throws IOException {
+        validate();
+        // Kafka's clients and the S3 server would report every fault that we make.
+        ((Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME)).setLevel(Level.OFF);
+        if (options.recorded != null) {
+            return conclude(options.recorded, true);
+        }
+        if (options.bootstrap == null && !Sandbox.isInside()) {
+            if (Sandbox.isAvailable()) {
+                List<String> again = new ArrayList<>(List.of(launcher.toString()));
+                again.addAll(spec.commandLine().getParseResult().originalArgs());
+                return Sandbox.enter(again);
+            }
+            System.out.println("SKIPPED: partitions and full disks, which need Linux, root, unshare, ip and nft.");
+        }
+        Path directory = newDirectory();
+        System.out.printf("Seed %d, for %d s, in %s%n", options.seed, options.duration.toSeconds(), directory);
+        try (Recorder recorder = new Recorder(directory.resolve("record"))) {
+            record(directory, recorder);
+        }
+        return conclude(directory, options.keep);
+    }
+
+    private void validate() {
+        require((options.bootstrap == null) == options.urls.isEmpty(), "--bootstrap and --url go together");
+        require(
+                options.minWorkers >= 1 && options.minWorkers <= options.maxWorkers,
+                "--min-workers must be from 1 to --max-workers");
+        require(
+                Stream.of(options.meters, options.rate, options.reads, options.controllers, options.partitions)
+                        .allMatch(count -> count > 0),
+                "--meters, --rate, --reads, --controllers and --partitions must be above zero");
+    }
+
+    private void require(boolean condition, String message) {
+        if (!condition) {
+            throw new ParameterException(spec.commandLine(), message);
+        }
+    }
+
+    private Path newDirectory() throws IOException {
+        if (options.directory == null) {
+            return Files.createTempDirectory("tidewater-chaos-");
+        }
+        Path directory = Files.createDirectories(options.directory).toAbsolutePath();
+        try (Stream<Path> entries = Files.list(directory)) {
+            require(entries.findAny().isEmpty(), directory + " is not empty; give --dir a new directory");
+        }
+        return directory;
+    }
+
+    private void record(Path directory, Recorder recorder) throws IOException {
+        if (options.bootstrap != null) {
+            Trial.run(options, options.bootstrap, options.urls, Optional.empty(), recorder);
+            return;
+        }
+        var shape =
+                new Cluster.Shape(options.controllers, options.maxWorkers + 1, options.partitions, options.settings);
+        try (Cluster cluster = new Cluster(launcher, directory, shape, recorder)) {
+            Trial.run(options, cluster.bootstrap(), cluster.urls(), Optional.of(cluster), recorder);
+        }
+    }
+
+    private static int conclude(Path directory, boolean keep) throws IOException {
+        Verdict verdict = Verdict.of(new RecordFiles(directory.resolve("record")));
+        verdict.print(System.out);
+        if (!verdict.passed()) {
+            System.out.println("FAILED. The record, its timeline.log and the logs are in " + directory);
+            return 1;
+        }
+        if (!keep) {
+            try (Stream<Path> all = Files.walk(directory)) {
+                for (Path path : all.sorted(Comparator.reverseOrder()).toList()) {
+                    Files.delete(path);
+                }
+            }
+        }
+        System.out.println("PASSED");
+        return 0;
+    }
+}

@@ -1,0 +1,85 @@
+package dev.tidewater.verify.chaos;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Option;
+
+/** What a run can be told. */
+final class Options {
+    @Option(
+            names = "--duration",
+            converter = Span.class,
+            description = "Of the faults, as 90s, 10m or 1h. Default: 3m.")
+    Duration duration = Duration.ofMinutes(3);
+
+    @Option(names = "--seed", description = "Fixes the load and the order of faults, but not their timing.")
+    long seed = ThreadLocalRandom.current().nextLong(1_000_000);
+
+    @Option(names = "--dir", description = "A new directory for the record, logs and data. Default: a temporary one.")
+    @Nullable
+    Path directory;
+
+    @Option(names = "--keep", description = "Keeps the directory even if every promise held.")
+    boolean keep;
+
+    @Option(names = "--meters", description = "Default: ${DEFAULT-VALUE}.")
+    int meters = 2000;
+
+    @Option(names = "--rate", description = "Events a second. Default: ${DEFAULT-VALUE}.")
+    int rate = 1000;
+
+    @Option(names = "--reads", description = "Reads a second. Default: ${DEFAULT-VALUE}.")
+    int reads = 200;
+
+    @Option(names = "--min-workers", description = "The smallest rescale. Default: ${DEFAULT-VALUE}.")
+    int minWorkers = 2;
+
+    @Option(names = "--max-workers", description = "The largest. One more runs as a spare. Default: ${DEFAULT-VALUE}.")
+    int maxWorkers = 5;
+
+    @Option(names = "--controllers", description = "Default: ${DEFAULT-VALUE}.")
+    int controllers = 3;
+
+    @Option(names = "--partitions", description = "Default: ${DEFAULT-VALUE}.")
+    int partitions = 4;
+
+    @Option(names = "--faults-at-once", description = "Default: ${DEFAULT-VALUE}.")
+    int faultsAtOnce = 2;
+
+    @Option(names = "--set", paramLabel = "NAME=VALUE", description = "A setting for workers and controllers.")
+    List<String> settings = List.of();
+
+    @Option(names = "--patience", converter = Span.class, description = "For each step of convergence. Default: 2m.")
+    Duration patience = Duration.ofMinutes(2);
+
+    @Option(
+            names = "--bootstrap",
+            paramLabel = "HOST:PORT",
+            description = "With --url: only loads, reads, rescales and checks a metering job that someone else runs and"
+                    + " breaks. They must restart workers that exit, and end their faults with --duration.")
+    @Nullable
+    String bootstrap;
+
+    @Option(
+            names = "--url",
+            split = ",",
+            paramLabel = "URL",
+            description = "The HTTP APIs of some of that job's nodes.")
+    List<String> urls = List.of();
+
+    @Option(names = "--check", paramLabel = "DIR", description = "Only checks the record that a run left in DIR.")
+    @Nullable
+    Path recorded;
+
+    static final class Span implements ITypeConverter<Duration> {
+        @Override
+        public Duration convert(String text) {
+            return Duration.parse("PT" + text.toUpperCase(Locale.ROOT) + (text.matches("[0-9]+") ? "S" : ""));
+        }
+    }
+}

@@ -1,0 +1,123 @@
+package dev.tidewater.verify.chaos.check;
+
+import dev.tidewater.verify.chaos.record.Entry;
+import dev.tidewater.verify.chaos.record.RecordFiles;
+import dev.tidewater.verify.chaos.record.Resource;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/** Runs every checker over a record, and says what they found. */
+public final class Verdict {
+    private final Map<String, Findings> promises = new LinkedHashMap<>();
+    private final Findings exactlyOnce = promise("P1 exactly once");
+    private final Findings order = promise("P2 order");
+    private final Findings reads = promise("P3 reads");
+    private final Findings ownership = promise("P4 ownership");
+    private final Findings convergence = promise("P5 convergence");
+    private final Findings autonomy = promise("P6 autonomy");
+    private final Findings levelling = promise("P7 levelling");
+    private final Findings coverage = new Findings();
+    private final Map<String, Long> counts = new LinkedHashMap<>();
+    private final List<String> summary = new ArrayList<>();
+
+    private Verdict() {}
+
+    public static Verdict of(RecordFiles files) throws IOException {
+        Verdict verdict = new Verdict();
+        List<Entry.Interregnum> interregna = files.read(Entry.Interregnum.class);
+        for (int partition = 0; partition < files.partitions(); partition++) {
+            verdict.checkPartition(History.read(files, partition), interregna);
+        }
+        verdict.summary.add(String.join(
+                ", ",
+                verdict.counts.entrySet().stream()
+                        .map(count -> count.getValue() + " " + count.getKey())
+                        .toList()));
+        verdict.summarizeDisturbances(files.read(Entry.Fault.class), files.read(Entry.Order.class));
+        verdict.checkJob(files);
+        return verdict;
+    }
+
+    public boolean passed() {
+        return coverage.violations() == 0 && promises.values().stream().allMatch(found -> found.violations() == 0);
+    }
+
+    public void print(PrintStream out) {
+        summary.forEach(out::println);
+        promises.forEach((name, found) -> {
+            String outcome = found.violations() > 0
+                    ? "BROKEN in " + found.violations() + " of " + found.checks() + " checks"
+                    : found.checks() == 0 ? "not exercised" : "held in " + found.checks() + " checks";
+            out.printf("%-16s %s%n", name, outcome);
+            found.examples().forEach(example -> out.println("    " + example));
+        });
+        coverage.examples().forEach(example -> out.println("This run proves too little: " + example));
+    }
+
+    private Findings promise(String name) {
+        return promises.computeIfAbsent(name, _ -> new Findings());
+    }
+
+    private void checkPartition(History history, List<Entry.Interregnum> interregna) {
+        Oracle oracle = Oracle.replay(history);
+        new ExactlyOnceCheck(history, oracle, exactlyOnce).run();
+        new OrderCheck(history, oracle, order).run();
+        new ReadCheck(history, oracle, reads).run();
+        new OwnershipCheck(ownership).checkReads(history.reads());
+        AutonomyCheck.run(history, oracle, interregna, autonomy);
+
+        for (Entry.Outcome outcome : Entry.Outcome.values()) {
+            count(
+                    "sends " + outcome.name().toLowerCase(Locale.ROOT),
+                    history.sent().stream()
+                            .filter(sent -> sent.outcome() == outcome)
+                            .count());
+        }
+        long answered = history.reads().stream().filter(Entry.Read::answered).count();
+        count("results", history.results().size());
+        count("notices", history.notices().size());
+        count("rejects", history.rejects().size());
+        count("reads answered", answered);
+        count("not answered", history.reads().size() - answered);
+        coverage.require(answered > 0, "no read of partition ", history.partition(), " was answered");
+    }
+
+    private void count(String name, long more) {
+        counts.merge(name, more, Long::sum);
+    }
+
+    private void checkJob(RecordFiles files) throws IOException {
+        coverage.require(files.partitions() > 0, "nothing was sent");
+        List<Entry.Goal> goals = files.read(Entry.Goal.class);
+        new OwnershipCheck(ownership).checkStatuses(files.read(Entry.Owners.class));
+        new ConvergenceCheck(goals, files.read(Entry.Crash.class), convergence).run();
+        LevellingCheck check = new LevellingCheck(files.read(Entry.Sample.class), goals, levelling);
+        check.run();
+
+        goals.stream()
+                .filter(goal -> goal.obstacle() == null)
+                .forEach(goal -> summary.add("%5.1f s until %s".formatted(goal.waitedMillis() / 1e3, goal.name())));
+        summary.add("Level in each third of the run" + (check.showsTrend() ? ":" : " (too short to judge a trend):"));
+        for (Resource resource : Resource.values()) {
+            List<Long> levels = check.levels(resource);
+            summary.add("  %-16s %s"
+                    .formatted(resource.name().toLowerCase(Locale.ROOT), levels.isEmpty() ? "not seen" : levels));
+        }
+    }
+
+    private void summarizeDisturbances(List<Entry.Fault> faults, List<Entry.Order> orders) {
+        List<Entry.Order> accepted =
+                orders.stream().filter(each -> each.code() == 200).toList();
+        long rescales = accepted.stream()
+                .filter(each -> each.request().contains("workers"))
+                .count();
+        long duringMoves = faults.stream().filter(Entry.Fault::duringMove).count();
+        summary.add("%d faults made by this run (%d during a move), %d rescales, %d repartitions"
+                .formatted(faults.size(), duringMoves, rescales, accepted.size() - rescales));
+    }
+}

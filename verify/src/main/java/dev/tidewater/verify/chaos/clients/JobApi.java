@@ -1,0 +1,159 @@
+package dev.tidewater.verify.chaos.clients;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import dev.tidewater.verify.chaos.record.Entry;
+import dev.tidewater.verify.chaos.record.Recorder;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** The job's HTTP API, on whichever nodes answer. It records what it hears. Thread-safe. */
+public final class JobApi implements AutoCloseable {
+    private static final ObjectMapper JSON = new ObjectMapper()
+            .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+            .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES);
+
+    /** Longer than a pause, so that a zombie's late answer is heard. */
+    private static final Duration READ_PATIENCE = Duration.ofSeconds(15);
+
+    private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+    private final HttpClient http = HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY)
+            .connectTimeout(PATIENCE)
+            .build();
+    private final List<String> givenUrls;
+    private final Recorder recorder;
+    private volatile List<String> urls;
+    private volatile String lastToAnswer;
+    private volatile Optional<Status> latest = Optional.empty();
+
+    public JobApi(List<String> urls, Recorder recorder) {
+        this.givenUrls = urls;
+        this.urls = urls;
+        this.lastToAnswer = urls.getFirst();
+        this.recorder = recorder;
+    }
+
+    /** Those that were given, and those of the workers in the latest status. */
+    List<String> urls() {
+        return urls;
+    }
+
+    /** The last status that any node gave. */
+    public Optional<Status> latest() {
+        return latest;
+    }
+
+    public Optional<Status> status() {
+        List<String> candidates = new ArrayList<>(urls);
+        Collections.shuffle(candidates);
+        return Stream.of(lastToAnswer, candidates.getFirst(), candidates.getLast())
+                .flatMap(url -> statusFrom(url).stream())
+                .findFirst();
+    }
+
+    Optional<Status> statusFrom(String url) {
+        return send(request(url + "/v1/status", PATIENCE))
+                .filter(response -> response.statusCode() == 200)
+                .map(response -> {
+                    lastToAnswer = url;
+                    return remember(parse(response.body()));
+                });
+    }
+
+    public boolean rescale(int workers) {
+        return order("/v1/rescale", "{\"workers\":" + workers + "}");
+    }
+
+    boolean repartition(String action, Optional<String> target) {
+        String naming = target.map(name -> ",\"target\":\"" + name + "\"").orElse("");
+        return order("/v1/repartition", "{\"action\":\"" + action + "\"" + naming + "}");
+    }
+
+    Entry.Read read(String url, String key, boolean stale) {
+        String path = "/v1/keys/" + URLEncoder.encode(key, ISO_8859_1).replace("+", "%20");
+        long startNanos = recorder.nanos();
+        Optional<HttpResponse<String>> answer = send(request(url + path + (stale ? "?stale=true" : ""), READ_PATIENCE));
+        return new Entry.Read(
+                startNanos,
+                recorder.nanos(),
+                url,
+                key,
+                stale,
+                answer.map(HttpResponse::statusCode).orElse(0),
+                answer.map(response -> header(response, "Tidewater-Epoch")).orElse(-1L),
+                answer.map(response -> header(response, "Tidewater-Offset")).orElse(-1L),
+                answer.map(HttpResponse::body).orElse(""));
+    }
+
+    @Override
+    public void close() {
+        http.shutdownNow();
+    }
+
+    private boolean order(String path, String body) {
+        Optional<HttpResponse<String>> answer =
+                send(request(lastToAnswer + path, PATIENCE).POST(HttpRequest.BodyPublishers.ofString(body)));
+        int code = answer.map(HttpResponse::statusCode).orElse(0);
+        recorder.add(new Entry.Order(recorder.nanos(), body, code));
+        recorder.note("order " + body + ": " + code + " "
+                + answer.map(HttpResponse::body).orElse("").strip());
+        return code == 200;
+    }
+
+    private synchronized Status remember(Status status) {
+        if (!latest.map(Status::tenures).equals(Optional.of(status.tenures()))) {
+            recorder.add(new Entry.Owners(recorder.nanos(), status.tenures()));
+        }
+        if (!latest.map(Status::problems).orElse(List.of()).equals(status.problems())) {
+            recorder.note("problems " + status.problems());
+        }
+        latest = Optional.of(status);
+        urls = Stream.concat(givenUrls.stream(), status.urls()).distinct().toList();
+        return status;
+    }
+
+    private Optional<HttpResponse<String>> send(HttpRequest.Builder request) {
+        try {
+            return Optional.of(http.send(request.build(), HttpResponse.BodyHandlers.ofString(ISO_8859_1)));
+        } catch (IOException _) {
+            return Optional.empty();
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            return Optional.empty();
+        }
+    }
+
+    private static HttpRequest.Builder request(String url, Duration patience) {
+        return HttpRequest.newBuilder(URI.create(url)).timeout(patience);
+    }
+
+    private static long header(HttpResponse<String> response, String name) {
+        return response.headers().firstValueAsLong(name).orElse(-1);
+    }
+
+    private static Status parse(String body) {
+        try {
+            return JSON.readValue(body, Status.class);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot make sense of the status " + body, e);
+        }
+    }
+}

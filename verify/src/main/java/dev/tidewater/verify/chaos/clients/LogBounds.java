@@ -1,0 +1,73 @@
+package dev.tidewater.verify.chaos.clients;
+
+import static java.util.stream.Collectors.toMap;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicPartition;
+
+/** Where partitions begin and end. Each answer is empty if Kafka cannot give it now. */
+public final class LogBounds implements AutoCloseable {
+    private final Admin admin;
+    private final List<String> internalTopics;
+
+    public LogBounds(String bootstrap, String job) {
+        admin = Admin.create(
+                Map.of("bootstrap.servers", bootstrap, "request.timeout.ms", 2000, "default.api.timeout.ms", 4000));
+        internalTopics = List.of("tidewater." + job + ".journal", "tidewater." + job + ".control");
+    }
+
+    public Optional<Map<TopicPartition, Long>> ends(List<TopicPartition> partitions) {
+        return offsets(partitions, OffsetSpec.latest());
+    }
+
+    /** The ends of the journal and the control log. */
+    public Optional<Map<TopicPartition, Long>> internalEnds() {
+        return await(admin.describeTopics(internalTopics).allTopicNames())
+                .map(topics -> topics.values().stream()
+                        .flatMap(topic -> topic.partitions().stream()
+                                .map(each -> new TopicPartition(topic.name(), each.partition())))
+                        .toList())
+                .flatMap(this::ends);
+    }
+
+    /** How many records below these offsets have not been trimmed, for each partition that has any. */
+    public Optional<Map<TopicPartition, Long>> keptBelow(Map<TopicPartition, Long> ends) {
+        return offsets(List.copyOf(ends.keySet()), OffsetSpec.earliest())
+                .map(starts -> starts.entrySet().stream()
+                        .map(start ->
+                                Map.entry(start.getKey(), ends.getOrDefault(start.getKey(), 0L) - start.getValue()))
+                        .filter(kept -> kept.getValue() > 0)
+                        .collect(toMap(Map.Entry::getKey, Map.Entry::getValue)));
+    }
+
+    @Override
+    public void close() {
+        admin.close(Duration.ZERO);
+    }
+
+    private Optional<Map<TopicPartition, Long>> offsets(List<TopicPartition> partitions, OffsetSpec which) {
+        return await(admin.listOffsets(partitions.stream().collect(toMap(each -> each, _ -> which)))
+                        .all())
+                .map(found -> found.entrySet().stream()
+                        .collect(
+                                toMap(Map.Entry::getKey, each -> each.getValue().offset())));
+    }
+
+    private static <T> Optional<T> await(KafkaFuture<T> answer) {
+        try {
+            return Optional.of(answer.get());
+        } catch (ExecutionException _) {
+            return Optional.empty();
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            return Optional.empty();
+        }
+    }
+}

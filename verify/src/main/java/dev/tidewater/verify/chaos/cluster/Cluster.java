@@ -1,0 +1,231 @@
+package dev.tidewater.verify.chaos.cluster;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.tidewater.verify.chaos.clients.Routine;
+import dev.tidewater.verify.chaos.record.Recorder;
+import dev.tidewater.verify.chaos.record.Resource;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Three brokers, an S3 server, controllers and workers, all started as an operator would start them. */
+public final class Cluster implements AutoCloseable {
+    /** So small that eviction, snapshots, merges and collection never stop, and a move takes many steps. */
+    private static final List<String> SETTINGS = List.of(
+            "cache-bytes=1MiB",
+            "commit-bytes=128KiB",
+            "snapshot-journal-bytes=256KiB",
+            "snapshot-age=2s",
+            "block-bytes=1024",
+            "transfer-chunk-bytes=8KiB",
+            "move-deadline=10s",
+            "collection-interval=1s");
+
+    private static final int BROKERS = 3;
+
+    /** Processes are restarted all the time and share few cores, so they start fast and stay small. */
+    private static final String JVM =
+            "-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=2 -ea:dev.tidewater...";
+
+    /**
+     * What to run.
+     *
+     * @param settings {@code name=value}, each overriding one of the small settings above
+     */
+    public record Shape(int controllers, int workers, int partitions, List<String> settings) {}
+
+    private record Place(String name, Endpoint endpoint, Endpoint second) {}
+
+    final Optional<Sandbox> sandbox;
+    final StoreServer store;
+    final List<Node> brokers = new ArrayList<>();
+    final List<Node> controllers = new ArrayList<>();
+    final List<Node> workers = new ArrayList<>();
+
+    private final Path launcher;
+    private final Path directory;
+    private final Recorder recorder;
+    private final List<String> urls = new ArrayList<>();
+    private final Routine supervisor;
+
+    /** Below the ports that the kernel hands out, so that no connection takes one while its node is down. */
+    private int lastPort = ThreadLocalRandom.current().nextInt(10_000, 30_000);
+
+    public Cluster(Path launcher, Path directory, Shape shape, Recorder recorder) throws IOException {
+        this.launcher = launcher;
+        this.directory = directory;
+        this.recorder = recorder;
+        sandbox = Sandbox.isInside() ? Optional.of(new Sandbox()) : Optional.empty();
+        store = new StoreServer(directory.resolve("store"), sandbox.isPresent() ? Sandbox.STORE_HOST : "127.0.0.1");
+        layOutBrokers();
+        layOutJob(shape);
+        Runtime.getRuntime().addShutdownHook(new Thread(this::killAll));
+        for (Node node : nodes()) {
+            node.start();
+        }
+        supervisor = new Routine("supervisor", () -> {
+            Routine.sleep(200);
+            for (Node node : nodes()) {
+                node.supervise();
+            }
+        });
+    }
+
+    public String bootstrap() {
+        return brokers.stream().map(broker -> broker.endpoint().toString()).collect(joining(","));
+    }
+
+    public List<String> urls() {
+        return urls;
+    }
+
+    public Map<Resource, Long> resourceUse() {
+        List<File> stored = LiveFiles.under(store.objects().toFile()).toList();
+        List<File> local = workers.stream()
+                .flatMap(worker -> LiveFiles.under(worker.directory().toFile()))
+                .toList();
+        long memory = Stream.concat(workers.stream(), controllers.stream())
+                .mapToLong(Node::residentBytes)
+                .reduce(0, Math::max);
+        return Map.of(
+                Resource.STORE_FILES,
+                (long) stored.size(),
+                Resource.STORE_BYTES,
+                stored.stream().mapToLong(File::length).sum(),
+                Resource.DISK_FILES,
+                (long) local.size(),
+                Resource.DISK_BYTES,
+                local.stream().mapToLong(File::length).sum(),
+                Resource.MEMORY_BYTES,
+                memory);
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (store) {
+            supervisor.close();
+            killAll();
+            if (sandbox.isPresent()) {
+                for (Node worker : workers) {
+                    sandbox.get().unmountDisk(worker.directory());
+                }
+            }
+        }
+    }
+
+    List<Node> nodes() {
+        return Stream.of(brokers, controllers, workers)
+                .flatMap(Collection::stream)
+                .toList();
+    }
+
+    private void killAll() {
+        try {
+            for (Node node : nodes().reversed()) {
+                node.retire();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void layOutBrokers() throws IOException {
+        List<Place> places = places("broker", BROKERS);
+        String voters = IntStream.range(0, BROKERS)
+                .mapToObj(i -> (i + 1) + "@" + places.get(i).second())
+                .collect(joining(","));
+        for (Place place : places) {
+            brokers.add(node(
+                    place,
+                    List.of(
+                            "broker",
+                            "--dir=" + directory.resolve(place.name()),
+                            "--host=" + place.endpoint().host(),
+                            "--port=" + place.endpoint().port(),
+                            "--controller-port=" + place.second().port(),
+                            "--id=" + (brokers.size() + 1),
+                            "--voters=" + voters)));
+        }
+    }
+
+    private void layOutJob(Shape shape) throws IOException {
+        List<Place> controllerPlaces = places("control", shape.controllers());
+        List<String> shared = new ArrayList<>(List.of(
+                "--job=metering",
+                "--bootstrap=" + bootstrap(),
+                "--store=" + store.location(),
+                "--controllers="
+                        + controllerPlaces.stream()
+                                .map(place -> place.endpoint().toString())
+                                .collect(joining(","))));
+        Stream.concat(SETTINGS.stream(), shape.settings().stream()).forEach(setting -> shared.add("--set=" + setting));
+        for (Place place : controllerPlaces) {
+            controllers.add(jobNode(place, List.of("controller", "--partitions=" + shape.partitions()), shared));
+        }
+        for (Place place : places("worker", shape.workers())) {
+            Path disk = Files.createDirectories(directory.resolve(place.name()));
+            if (sandbox.isPresent()) {
+                sandbox.get().mountDisk(disk);
+            }
+            workers.add(jobNode(place, List.of("worker", "--id=" + place.name(), "--dir=" + disk), shared));
+        }
+    }
+
+    private Node jobNode(Place place, List<String> own, List<String> shared) throws IOException {
+        urls.add("http://" + place.second());
+        List<String> addresses = List.of("--listen=" + place.endpoint(), "--http=" + place.second());
+        return node(
+                place,
+                Stream.of(own, addresses, shared).flatMap(Collection::stream).toList());
+    }
+
+    private Node node(Place place, List<String> arguments) throws IOException {
+        List<String> line = new ArrayList<>();
+        sandbox.ifPresent(box -> line.addAll(box.prefixToRunOn(place.name())));
+        line.add(launcher.toString());
+        line.addAll(arguments);
+        Path log = Files.createDirectories(directory.resolve("logs")).resolve(place.name() + ".log");
+        ProcessBuilder launch = new ProcessBuilder(line)
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
+        Map<String, String> environment = launch.environment();
+        environment.putIfAbsent("TIDEWATER_BROKER_OPTS", JVM + " -Xms256m -Xmx512m");
+        environment.putIfAbsent("TIDEWATER_CONTROLLER_OPTS", JVM + " -Xms64m -Xmx192m");
+        environment.putIfAbsent("TIDEWATER_WORKER_OPTS", JVM + " -Xms128m -Xmx384m");
+        environment.put("AWS_ACCESS_KEY_ID", StoreServer.KEY);
+        environment.put("AWS_SECRET_ACCESS_KEY", StoreServer.KEY);
+        return new Node(place.name(), place.endpoint(), directory.resolve(place.name()), launch, recorder);
+    }
+
+    private List<Place> places(String kind, int count) throws IOException {
+        List<Place> places = new ArrayList<>();
+        for (int number = 1; number <= count; number++) {
+            String name = kind + number;
+            String host = sandbox.isPresent() ? sandbox.get().addHost(name) : "127.0.0.1";
+            places.add(new Place(name, new Endpoint(host, freePort()), new Endpoint(host, freePort())));
+        }
+        return places;
+    }
+
+    private int freePort() {
+        while (true) {
+            try (var _ = new ServerSocket(++lastPort)) {
+                return lastPort;
+            } catch (IOException _) {
+                // Taken; the next may not be.
+            }
+        }
+    }
+}

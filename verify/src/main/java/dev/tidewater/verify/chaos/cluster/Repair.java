@@ -1,0 +1,8 @@
+package dev.tidewater.verify.chaos.cluster;
+
+import java.io.IOException;
+
+/** Ends a fault. */
+interface Repair {
+    void run() throws IOException;
+}

@@ -1,0 +1,98 @@
+package dev.tidewater.verify.chaos.record;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One line of the record. Times are nanoseconds since the run began, all from one clock. Keys and values hold one
+ * character for each byte (ISO 8859-1), so that records which are not UTF-8 survive.
+ */
+public sealed interface Entry {
+    /** What a producer was told. */
+    enum Outcome {
+        ACKNOWLEDGED,
+        /** It never left the producer. */
+        FAILED,
+        UNKNOWN
+    }
+
+    /** A record given to a producer. The offset means something only if it was acknowledged. */
+    record Sent(long id, long nanos, Outcome outcome, long offset, int fingerprint) implements Entry {
+        public static int fingerprintOf(@Nullable String key, @Nullable String value) {
+            return Objects.hash(key, value);
+        }
+    }
+
+    /** A record of the input topic. Its id is that of its {@link Sent}, or -1 if this run did not send it. */
+    record Input(
+            long id,
+            long offset,
+            @Nullable String key,
+            @Nullable String value) implements Entry {}
+
+    /** A record of {@code usage}, and when the consumer got it. */
+    record Result(long nanos, long offset, String key, String value) implements Entry {}
+
+    /** A record of {@code notices}. */
+    record Notice(long offset, String key, String value) implements Entry {}
+
+    /** A record of {@code rejects}, filed under the input partition and offset that its headers name. */
+    record Reject(
+            long inputOffset,
+            @Nullable String key,
+            @Nullable String value,
+            @Nullable String reason) implements Entry {}
+
+    /** A read over HTTP. The code is 0 if no answer came; epoch and offset are -1 if the answer had none. */
+    record Read(
+            long startNanos,
+            long endNanos,
+            String node,
+            String key,
+            boolean stale,
+            int code,
+            long epoch,
+            long offset,
+            String body)
+            implements Entry {
+        public boolean answered() {
+            return code == 200 || code == 404;
+        }
+    }
+
+    /** Who owned what, by one answer to a status request. */
+    record Owners(long nanos, List<Tenure> tenures) implements Entry {}
+
+    /** A range's epoch and its owner's term. */
+    record Tenure(long epoch, long term, int partition, int from, int until) {}
+
+    /** A rescale or repartition, and the code that it got. */
+    record Order(long nanos, String request, int code) implements Entry {}
+
+    /** A fault that has been made and undone. */
+    record Fault(long startNanos, long endNanos, String what, boolean duringMove) implements Entry {}
+
+    /** A time in which no controller ran, and nothing else was wrong. */
+    record Interregnum(long startNanos, long endNanos) implements Entry {}
+
+    /** A process that ended without being killed or released. */
+    record Crash(long nanos, String node, int exitCode) implements Entry {}
+
+    /** How much of each resource was in use under load. */
+    record Sample(long nanos, Map<Resource, Long> use) implements Entry {}
+
+    /** Something that had to come about by itself once the faults had stopped, and what stood in its way if it did not. */
+    record Goal(
+            Kind kind,
+            String name,
+            long waitedMillis,
+            @Nullable String obstacle) implements Entry {
+        /** The promise that it belongs to. */
+        public enum Kind {
+            CONVERGENCE,
+            TIDINESS
+        }
+    }
+}

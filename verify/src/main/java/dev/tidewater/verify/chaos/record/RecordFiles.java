@@ -1,0 +1,44 @@
+package dev.tidewater.verify.chaos.record;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.zip.GZIPInputStream;
+
+/** A file for each kind of entry and each partition, so that a long run can be checked one partition at a time. */
+public record RecordFiles(Path directory) {
+    static final ObjectMapper JSON = new ObjectMapper();
+    static final int WHOLE_JOB = -1;
+
+    public <T extends Entry> List<T> read(Class<T> kind) throws IOException {
+        return read(kind, WHOLE_JOB);
+    }
+
+    public <T extends Entry> List<T> read(Class<T> kind, int partition) throws IOException {
+        Path file = fileOf(kind, partition);
+        if (!Files.exists(file)) {
+            return List.of();
+        }
+        try (InputStream in = new GZIPInputStream(Files.newInputStream(file))) {
+            return JSON.readerFor(kind).<T>readValues(in).readAll();
+        }
+    }
+
+    /** Every run sends to every partition, if only records that do not belong there. */
+    public int partitions() {
+        int count = 0;
+        while (Files.exists(fileOf(Entry.Sent.class, count))) {
+            count++;
+        }
+        return count;
+    }
+
+    Path fileOf(Class<? extends Entry> kind, int partition) {
+        String name = kind.getSimpleName().toLowerCase(Locale.ROOT);
+        return directory.resolve(name + (partition == WHOLE_JOB ? "" : "-" + partition) + ".jsonl.gz");
+    }
+}
