@@ -126,7 +126,7 @@ final class S3Store implements OpenStore {
                     .prefix(keyPrefix)
                     .maxKeys(1)
                     .overrideConfiguration(within(READ_PATIENCE, 0)));
-        } catch (SdkException e) {
+        } catch (RuntimeException e) {
             if (e instanceof S3Exception answer
                     && (answer.statusCode() == HttpURLConnection.HTTP_NOT_FOUND
                             || answer.statusCode() == HttpURLConnection.HTTP_FORBIDDEN)) {
@@ -179,7 +179,7 @@ final class S3Store implements OpenStore {
             try {
                 s3.abortMultipartUpload(
                         request -> request.bucket(bucket).key(key).uploadId(id));
-            } catch (SdkException e) {
+            } catch (RuntimeException e) {
                 failure.addSuppressed(e);
             }
             throw failure;
@@ -191,6 +191,10 @@ final class S3Store implements OpenStore {
             return request.get();
         } catch (SdkException | UncheckedIOException e) {
             throw new IOException("cannot " + verb + " " + describe(name) + ": " + e.getMessage(), e);
+        } catch (RuntimeException e) {
+            // A timeout aborts the request from another thread, and the SDK passes on whatever that makes its HTTP
+            // client throw.
+            throw new IOException("cannot " + verb + " " + describe(name) + ": " + e, e);
         }
     }
 

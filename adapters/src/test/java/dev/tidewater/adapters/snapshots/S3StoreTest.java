@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import dev.tidewater.engine.port.Disk;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -51,6 +54,18 @@ class S3StoreTest extends StoreContract {
             assertThatIOException().isThrownBy(() -> down.read("a", 0, 1));
             assertThatIOException().isThrownBy(() -> down.list(""));
         }
+    }
+
+    /** The SDK lets this one through when a timeout fires while it waits for a connection, which no test can time. */
+    @Test
+    void anUncheckedExceptionFromInsideTheSdkIsOnlyAFailedCall() {
+        Disk cancelling =
+                (Disk) Proxy.newProxyInstance(Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, (_, _, _) -> {
+                    throw new CancellationException();
+                });
+        assertThatIOException()
+                .isThrownBy(() -> store.upload("a", cancelling, 10))
+                .withMessageContainingAll("cannot upload s3://state/jobs/one/a", "CancellationException");
     }
 
     @Test
