@@ -111,7 +111,8 @@ public final class Upkeep {
 
     public void mergeIfDue() {
         if (!merging && !frozen) {
-            MergePolicy.choose(lineage.layers(), shelf.files()::isLocal).ifPresent(this::merge);
+            MergePolicy.choose(lineage.layers(), shelf.files()::isLocal)
+                    .ifPresentOrElse(this::merge, mergeBackoff::succeeded);
         }
     }
 

@@ -45,6 +45,8 @@ final class RunCopy {
 
     void resume() {
         if (current == null && !stopped) {
+            // The last copy is over, if only because a merge replaced its layer, and so are its troubles.
+            backoff.succeeded();
             missing()
                     .filter(layer ->
                             !facilities.shelf().isBeingDeleted(layer.run().name()))
