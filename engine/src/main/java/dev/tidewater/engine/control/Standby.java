@@ -20,6 +20,7 @@ final class Standby implements LogScan.Visitor<ControlRecord> {
     private final Ports ports;
     private final Settings settings;
     private final Partition log;
+    private final boolean trimmed;
     private final Heir heir;
     private final ControlState state = new ControlState();
 
@@ -32,10 +33,11 @@ final class Standby implements LogScan.Visitor<ControlRecord> {
     private boolean claiming;
     private long claimOffset = NONE;
 
-    private Standby(Ports ports, Settings settings, Partition log, Heir heir) {
+    private Standby(Ports ports, Settings settings, Partition log, boolean trimmed, Heir heir) {
         this.ports = ports;
         this.settings = settings;
         this.log = log;
+        this.trimmed = trimmed;
         this.heir = heir;
         long timeoutNanos = settings.failureTimeout().toNanos();
         this.patienceNanos = 3 * timeoutNanos / 2 + ports.random().nextLong(timeoutNanos);
@@ -51,14 +53,14 @@ final class Standby implements LogScan.Visitor<ControlRecord> {
                                 log,
                                 ControlRecord.FORMAT,
                                 extent.start(),
-                                new Standby(ports, settings, log, heir)));
+                                new Standby(ports, settings, log, extent.start() > 0, heir)));
     }
 
     @Override
     public boolean onRecord(long offset, ControlRecord record) {
         switch (record) {
             case ControlRecord.Claim _ -> {
-                if (offset > 0 && generation == NONE) {
+                if (trimmed && generation == NONE) {
                     throw headless();
                 }
                 generation = offset;
