@@ -160,6 +160,7 @@ final class Processor {
             }
             load.count(input.headBatch().hashes()[input.headIndex()]);
             input.removeHead();
+            cache.keep(null);
             hold = "";
             eventsSinceMiss++;
             tally.events++;
