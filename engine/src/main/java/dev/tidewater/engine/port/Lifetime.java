@@ -1,5 +1,7 @@
 package dev.tidewater.engine.port;
 
+import java.io.IOException;
+import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 
@@ -10,7 +12,7 @@ import java.util.function.Consumer;
 public final class Lifetime {
     private final Ports outer;
     private final Ports ports;
-    private boolean ended;
+    private volatile boolean ended;
 
     public Lifetime(Ports outer) {
         this.outer = outer;
@@ -19,7 +21,7 @@ public final class Lifetime {
                 new ScopedLog(),
                 outer.network(),
                 new ScopedTasks(),
-                outer.disk(),
+                new ScopedDisk(),
                 outer.store(),
                 outer.random(),
                 outer.witness());
@@ -66,6 +68,32 @@ public final class Lifetime {
         @Override
         public <T> void submit(Kind kind, Task<T> task, Consumer<Result<T>> then) {
             outer.tasks().submit(kind, task, whileAlive(then));
+        }
+    }
+
+    /** Tasks run on after the end, and a file that one of them created then would be nobody's to delete. */
+    private final class ScopedDisk implements Disk {
+        @Override
+        public byte[] read(String name, long position, int length) throws IOException {
+            return outer.disk().read(name, position, length);
+        }
+
+        @Override
+        public void write(String name, long position, byte[] bytes, int length) throws IOException {
+            if (ended) {
+                throw new IOException(name + " belongs to a term that has ended");
+            }
+            outer.disk().write(name, position, bytes, length);
+        }
+
+        @Override
+        public void delete(String name) throws IOException {
+            outer.disk().delete(name);
+        }
+
+        @Override
+        public List<String> list() throws IOException {
+            return outer.disk().list();
         }
     }
 
