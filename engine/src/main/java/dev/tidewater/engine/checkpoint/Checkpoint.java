@@ -6,6 +6,7 @@ import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.run.Layer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.stream.Stream;
@@ -36,7 +37,9 @@ public record Checkpoint(
         List<Lead> leads = new ArrayList<>();
         List<Layer> layers = List.of();
         List<Span> spans = new ArrayList<>();
-        for (Checkpoint part : predecessors) {
+        for (Checkpoint part : predecessors.stream()
+                .sorted(Comparator.comparing(Checkpoint::range))
+                .toList()) {
             Stream.concat(Stream.of(new Lead(part.range.slice(), part.offset)), part.leads.stream())
                     .filter(lead -> lead.offset() > offset && lead.slice().overlaps(bounds))
                     .forEach(lead -> leads.add(new Lead(lead.slice().intersect(bounds), lead.offset())));
@@ -86,29 +89,36 @@ public record Checkpoint(
     }
 
     /**
-     * Combines the layers of disjoint slices. Any order that keeps each list's own is right; small before large suits
-     * merging, and brings together the two parts of a run that a split had parted.
+     * Combines the layers of two slices, the lower first. Any order that keeps each list's own is right. The parts of a run
+     * that a split had parted wait for each other, or every split and join would double them; otherwise small goes before
+     * large, which suits merging.
      */
-    private static List<Layer> interleave(List<Layer> first, List<Layer> second) {
-        Deque<Layer> left = new ArrayDeque<>(first);
-        Deque<Layer> right = new ArrayDeque<>(second);
+    private static List<Layer> interleave(List<Layer> lower, List<Layer> upper) {
+        Deque<Layer> left = new ArrayDeque<>(lower);
+        Deque<Layer> right = new ArrayDeque<>(upper);
         List<Layer> layers = new ArrayList<>();
         while (!left.isEmpty() && !right.isEmpty()) {
             Layer one = left.getFirst();
             Layer other = right.getFirst();
-            if (one.run().equals(other.run())
-                    && one.slice().until() == other.slice().from()) {
-                layers.add(new Layer(
-                        one.run(),
-                        new Slice(
-                                left.removeFirst().slice().from(),
-                                right.removeFirst().slice().until())));
-            } else {
-                layers.add((one.run().size() <= other.run().size() ? left : right).removeFirst());
+            if (continues(one, other)) {
+                Slice both = new Slice(
+                        left.removeFirst().slice().from(),
+                        right.removeFirst().slice().until());
+                layers.add(new Layer(one.run(), both));
+                continue;
             }
+            boolean oneWaits = right.stream().anyMatch(later -> continues(one, later));
+            boolean otherWaits = left.stream().anyMatch(later -> continues(later, other));
+            boolean leftFirst =
+                    oneWaits == otherWaits ? one.run().size() <= other.run().size() : otherWaits;
+            layers.add((leftFirst ? left : right).removeFirst());
         }
         layers.addAll(left);
         layers.addAll(right);
         return layers;
+    }
+
+    private static boolean continues(Layer lower, Layer upper) {
+        return lower.slice().until() == upper.slice().from() && lower.run().equals(upper.run());
     }
 }

@@ -65,6 +65,17 @@ class CheckpointTest {
     }
 
     @Test
+    void aJoinPutsASplitRunTogetherWhateverTheSizesAboveItAndTheOrderOfTheParts() {
+        Layer larger = new Layer(new Run("larger", 2 * BIG.size(), 1, HIGH.slice()), HIGH.slice());
+        Checkpoint snapshotted = high.withLineage(List.of(larger, high.layers().getFirst()), List.of());
+
+        for (List<Checkpoint> parts : List.of(List.of(low, snapshotted), List.of(snapshotted, low))) {
+            assertThat(Checkpoint.inherit(new Epoch(4), WHOLE, parts).layers())
+                    .containsExactly(larger, new Layer(BIG, Slice.ALL));
+        }
+    }
+
+    @Test
     void anEpochCannotBeginWithPartOfItsKeysUnaccountedFor() {
         assertThatThrownBy(() -> Checkpoint.inherit(new Epoch(4), WHOLE, List.of(low)))
                 .hasMessageContaining("not tiled");
