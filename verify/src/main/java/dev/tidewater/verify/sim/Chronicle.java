@@ -11,7 +11,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,22 +46,28 @@ final class Chronicle implements SimPartition.Observer {
 
     @Override
     public void onReplicated(Partition partition, long offset, Entry entry) {
+        byte[] bytes = Objects.requireNonNullElse(entry.value(), new byte[0]);
         if (partition.topic().equals(Cluster.TOPICS.control())) {
-            onControl(offset, ControlRecord.FORMAT.decode(Objects.requireNonNull(entry.value())));
+            ControlRecord.FORMAT.decodeIfOurs(bytes, 0, bytes.length).ifPresent(record -> onControl(offset, record));
         } else if (partition.topic().equals(Cluster.TOPICS.journal())) {
-            byte[] bytes = Objects.requireNonNull(entry.value());
-            switch (JournalRecord.FORMAT.decode(bytes)) {
-                case JournalRecord.Commit commit -> onCommit(partition.index(), offset, commit, Arrays.hashCode(bytes));
-                case JournalRecord.Fence(Term term) -> onFence(term, offset);
-                case JournalRecord.Probe _ -> {}
-            }
+            JournalRecord.FORMAT.decodeIfOurs(bytes, 0, bytes.length).ifPresent(record -> {
+                switch (record) {
+                    case JournalRecord.Commit commit ->
+                        onCommit(partition.index(), offset, commit, Arrays.hashCode(bytes));
+                    case JournalRecord.Fence(Term term) -> onFence(term, offset);
+                    case JournalRecord.Probe _ -> {}
+                }
+            });
         }
     }
 
-    /** Where a journal's latest term was first fenced, if it has been. */
-    OptionalLong lastFence(int journal) {
+    /** Where the records that count end in a journal: nowhere, while a term is open in it. */
+    long endOf(int journal) {
         Life life = lastInJournal.get(journal);
-        return life == null || life.firstFence < 0 ? OptionalLong.empty() : OptionalLong.of(life.firstFence);
+        if (life == null) {
+            return 0;
+        }
+        return life.firstFence < 0 ? Long.MAX_VALUE : life.firstFence;
     }
 
     private void onControl(long offset, ControlRecord record) {

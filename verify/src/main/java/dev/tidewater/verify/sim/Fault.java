@@ -13,6 +13,7 @@ enum Fault {
     KILL_A_THIRD,
     KILL_ALL_WORKERS,
     KILL_CONTROLLER,
+    KILL_EVERYTHING,
     /** A standby takes over, and then two think that they lead. */
     PAUSE_CONTROLLER,
     /** Starts a second worker under the id of one that still runs. */
@@ -31,6 +32,8 @@ enum Fault {
     PAUSE_BROKER,
     /** Replication stops, and then the leader is lost with its tail. */
     LOSE_BROKER_WITH_TAIL,
+    /** Something that is not Tidewater writes to a journal or to the control log. */
+    FOREIGN_RECORDS,
     STORE_DOWN,
     FLAKY_STORE,
     FLIP_STORED_BITS,

@@ -13,7 +13,6 @@ import dev.tidewater.api.OnFailure;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.ValueSpec;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -49,9 +48,10 @@ final class Ledger {
     /** Not keyed like the input, so that many workers write to each of its partitions. */
     static final Output<String, Line> ENTRIES = Output.appends("entries", Codecs.STRING, Line.CODEC);
 
+    /** Many events write only this, which lets the engine overwrite their changes within a commit. */
+    private static final ValueSpec<Line> LAST = new ValueSpec<>("last", Line.CODEC);
+
     // Some names begin with others, to catch a scan that runs on into its neighbour.
-    private static final ValueSpec<Long> COUNT = new ValueSpec<>("count", Codecs.LONG);
-    private static final ValueSpec<Long> DIGEST = new ValueSpec<>("digest", Codecs.LONG);
     private static final ValueSpec<byte[]> NOTE = new ValueSpec<>("slot", Codecs.BYTES);
     private static final MapSpec<Long, byte[]> SLOTS = new MapSpec<>("slots", Codecs.LONG, Codecs.BYTES);
     private static final MapSpec<byte[], Long> TAGS = new MapSpec<>("slots-tags", Codecs.BYTES, Codecs.LONG);
@@ -81,12 +81,10 @@ final class Ledger {
     }
 
     static void apply(String key, Event event, Context context) {
-        long count = context.state(COUNT).orElse(0L) + 1;
-        long digest = mix(mix(context.state(DIGEST).orElse(0L), event.id()), context.timestampMillis());
-        context.state(COUNT).set(count);
-        digest = mix(digest, act(event, context, digest));
-        context.state(DIGEST).set(digest);
-        Line line = new Line(key, (int) count, digest);
+        Line last = context.state(LAST).orElse(new Line(key, 0, 0));
+        long digest = mix(mix(last.digest(), event.id()), context.timestampMillis());
+        Line line = new Line(key, last.count() + 1, mix(digest, act(event, context, digest)));
+        context.state(LAST).set(line);
         context.emit(TOTALS, key, line);
         if (event.id() % 3 != 0) {
             context.emit(ENTRIES, "book-" + event.id() % 4, line);
@@ -112,6 +110,7 @@ final class Ledger {
             case SCAN -> seen = hashSlots(slots.entries(slot, slot + event.size()));
             case SCAN_AND_REMOVE -> {
                 slots.entries(slot, slot + event.size()).forEach(entry -> slots.remove(entry.getKey()));
+                slots.put(slot + event.id() % 4, filler(digest, 2));
                 seen = hashSlots(slots.entries(slot - 2, slot + event.size() + 2));
             }
             case CLEAR_MAP -> {
@@ -145,16 +144,15 @@ final class Ledger {
 
     /** A line whose digest covers every cell of the key. */
     static byte @Nullable [] view(String key, KeyState state) {
-        Long count = state.state(COUNT).get();
-        if (count == null) {
+        Line last = state.state(LAST).get();
+        if (last == null) {
             return null;
         }
-        long hash =
-                mix(state.state(DIGEST).orElse(0L), hashSlots(state.state(SLOTS).entries()));
+        long hash = mix(last.digest(), hashSlots(state.state(SLOTS).entries()));
         hash = mix(hash, hashTags(state.state(TAGS).entries()));
         hash = mix(hash, state.state(HISTORY).get().hashCode());
         hash = mix(hash, Arrays.hashCode(state.state(NOTE).get()));
-        return (key + " " + count + " " + hash).getBytes(StandardCharsets.UTF_8);
+        return Line.CODEC.encode(new Line(key, last.count(), hash));
     }
 
     private static long hashSlots(List<Map.Entry<Long, byte[]>> entries) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /** P5: when faults stop, everything catches up, every move ends and all garbage is collected, with no operator. */
@@ -19,17 +20,28 @@ final class ProgressChecker {
     private final World world;
     private final Cluster cluster;
     private final Operator operator;
+    private final IntSupplier results;
+    private final long cacheBytes;
 
-    ProgressChecker(World world, Cluster cluster, Operator operator) {
+    /** @param results how many different results have been published */
+    ProgressChecker(World world, Scenario scenario, Cluster cluster, Operator operator, IntSupplier results) {
         this.world = world;
         this.cluster = cluster;
         this.operator = operator;
+        this.results = results;
+        this.cacheBytes = scenario.settings().cacheBytes();
     }
 
     /** Lets time pass until nothing is in the way of a goal. */
     void await(String goal, Supplier<Optional<String>> obstacle) {
         long deadline = world.timeline().now() + PATIENCE_NANOS;
+        int published = results.getAsInt();
         for (Optional<String> left = obstacle.get(); left.isPresent(); left = obstacle.get()) {
+            // A backlog may take any time with a cache smaller than one key, but it is finite, and may never stall.
+            if (results.getAsInt() > published) {
+                published = results.getAsInt();
+                deadline = world.timeline().now() + PATIENCE_NANOS;
+            }
             if (world.timeline().now() > deadline) {
                 throw new Violation("P5", "waiting for " + goal + ": " + left.get() + "\n" + operator.status());
             }
@@ -86,14 +98,14 @@ final class ProgressChecker {
         return job.workers().stream().filter(worker -> worker.role() == role).count();
     }
 
-    /** Waits until the store holds just the runs in use, and the journals nothing that counts of what they hold now. */
+    /** Waits until the store and the disks hold just the runs in use, and the journals nothing that counts of what they hold now. */
     void awaitCollection(Chronicle chronicle, Supplier<Set<String>> runsInUse) {
         List<SimPartition> journals = List.copyOf(cluster.kafka().partitions(Cluster.TOPICS.journal()));
         List<Long> ends =
                 journals.stream().map(journal -> journal.extent().end()).toList();
         await("collection", () -> {
             for (int i = 0; i < journals.size(); i++) {
-                long garbageEnd = Math.min(ends.get(i), chronicle.lastFence(i).orElse(Long.MAX_VALUE));
+                long garbageEnd = Math.min(ends.get(i), chronicle.endOf(i));
                 if (journals.get(i).extent().start() < garbageEnd) {
                     return Optional.of(
                             "journal " + i + " still has " + journals.get(i).extent());
@@ -101,8 +113,22 @@ final class ProgressChecker {
             }
             Set<String> inUse = new TreeSet<>(runsInUse.get());
             return inUse.equals(cluster.store().names())
-                    ? Optional.empty()
+                    ? leakOnWorkers(inUse)
                     : Optional.of("the store has " + cluster.store().names() + " but the job uses " + inUse);
         });
+    }
+
+    private Optional<String> leakOnWorkers(Set<String> runsInUse) {
+        for (Machine worker : cluster.workers()) {
+            if (!runsInUse.containsAll(worker.disk().list())) {
+                return Optional.of(
+                        worker + " has the files " + worker.disk().list() + " but the job uses " + runsInUse);
+            }
+        }
+        return operator.status().stream()
+                .flatMap(job -> job.workers().stream())
+                .filter(worker -> worker.counters().cacheBytes() > cacheBytes)
+                .map(worker -> worker.info().id() + " is idle, and still over its " + cacheBytes + " bytes of memory")
+                .findFirst();
     }
 }

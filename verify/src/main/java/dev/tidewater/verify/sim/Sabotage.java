@@ -2,6 +2,7 @@ package dev.tidewater.verify.sim;
 
 import static dev.tidewater.verify.sim.Timeline.MILLIS;
 
+import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.protocol.WorkerInfo;
 import dev.tidewater.verify.sim.Weather.Mishap;
 import java.util.ArrayList;
@@ -51,6 +52,7 @@ final class Sabotage {
             case KILL_A_THIRD -> sample(cluster.workers(), 1 / 3.0).forEach(this::crash);
             case KILL_ALL_WORKERS -> cluster.workers().forEach(this::crash);
             case KILL_CONTROLLER -> crash(controllerNear(victim));
+            case KILL_EVERYTHING -> cluster.machines().forEach(this::crash);
             case PAUSE_CONTROLLER -> pause(controllerNear(victim));
             case IMPOSTOR -> impersonate(victim);
             case CUT_OLD_FROM_NEW_OWNER ->
@@ -82,6 +84,10 @@ final class Sabotage {
                     broker.lose().run();
                     resume.run();
                 });
+            }
+            case FOREIGN_RECORDS -> {
+                scribbleIn(Cluster.TOPICS.control());
+                scribbleIn(Cluster.TOPICS.journal());
             }
             case STORE_DOWN -> endLater("store outage", world.weather().raise(Mishap.STORE_ERROR, 1));
             case FLAKY_STORE -> raise(Mishap.STORE_ERROR, Mishap.STORE_SLOW, Mishap.STORE_UNSURE);
@@ -123,7 +129,7 @@ final class Sabotage {
         boolean othersLeft = machine.workerId() == null
                 ? cluster.controllers().stream().anyMatch(Machine::alive)
                 : cluster.workers().stream().anyMatch(Machine::alive);
-        if (othersLeft && machine.workerId() != null && dice.chance(0.2)) {
+        if (othersLeft && dice.chance(0.2)) {
             machine.retire();
             return;
         }
@@ -159,6 +165,18 @@ final class Sabotage {
                     dice.pick(namesakes).retire();
                 }
             });
+        }
+    }
+
+    private void scribbleIn(String topic) {
+        for (SimPartition partition : cluster.kafka().partitions(topic)) {
+            Entry record = new Entry(null, dice.chance(0.2) ? null : new byte[dice.below(20)], List.of());
+            partition.write(
+                    SimPartition.NO_PRODUCER,
+                    0,
+                    List.of(record),
+                    world.timeline().wallMillis(),
+                    _ -> {});
         }
     }
 

@@ -50,7 +50,7 @@ record Scenario(
                 dice.nanos(500 * MILLIS, 3 * SECONDS),
                 dice.pick(List.of(Partitioner.values())),
                 dice.pick(List.of(OnFailure.values())),
-                (int) dice.spread(3, 150),
+                (int) dice.spread(3, 300),
                 dice.between(1, 4),
                 (int) dice.spread(8, 400),
                 (int) dice.spread(200, 2000),
@@ -58,16 +58,16 @@ record Scenario(
                 dice.nanos(3 * SECONDS, 10 * SECONDS),
                 some(dice, Order.values(), dice.between(1, 8)),
                 dice.spread(300 * MILLIS, 3 * SECONDS),
-                dice.chance(0.08) ? List.of() : some(dice, Fault.values(), (int) dice.spread(1, 16)),
-                dice.spread(200 * MILLIS, 2 * SECONDS));
+                dice.chance(0.08) ? List.of() : some(dice, Fault.values(), (int) dice.spread(1, 30)),
+                dice.spread(100 * MILLIS, 1500 * MILLIS));
     }
 
     /** Small enough that eviction, snapshots, merges and collection happen all the time. */
     private static Settings drawSettings(Dice dice) {
         return new Settings(
                 Duration.ofMillis(dice.spread(5, 80)),
-                (int) dice.spread(300, 100_000),
-                dice.spread(8_000, 1_000_000),
+                dice.chance(0.1) ? Settings.DEFAULTS.commitBytes() : (int) dice.spread(300, 100_000),
+                dice.spread(2_000, 500_000),
                 dice.spread(1_000, 100_000),
                 Duration.ofMillis(dice.spread(300, 4_000)),
                 (int) dice.spread(64, 2_048),

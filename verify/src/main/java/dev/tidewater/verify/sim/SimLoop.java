@@ -12,11 +12,18 @@ final class SimLoop implements Loop {
     /** Keeps a process that reschedules itself at once from stopping time. */
     private static final long TURN_NANOS = 20 * Timeline.MICROS;
 
+    private static final long MOST_LEAD_NANOS = 5 * Timeline.MILLIS;
+
     private final World world;
     private final String host;
     private final long nanosOrigin;
+
+    /** What each look at the clock adds to it. Steps take no time, so no step would otherwise meet its deadline. */
+    private final long readingNanos;
+
     private final Queue<Runnable> heldTimers = new ArrayDeque<>();
     private final Queue<Runnable> heldTraffic = new ArrayDeque<>();
+    private long clockNanos;
     private long wallSkewMillis;
     private int pauses;
     private boolean alive = true;
@@ -26,11 +33,14 @@ final class SimLoop implements Loop {
         this.host = host;
         // As with System.nanoTime(), only differences mean anything.
         this.nanosOrigin = world.dice().nanos(-1_000_000 * Timeline.SECONDS, 1_000_000 * Timeline.SECONDS);
+        this.readingNanos = world.dice().spread(Timeline.MICROS, 600 * Timeline.MICROS);
     }
 
     @Override
     public long nanos() {
-        return nanosOrigin + world.timeline().now();
+        long now = world.timeline().now();
+        clockNanos = Math.clamp(clockNanos + readingNanos, now, now + MOST_LEAD_NANOS);
+        return nanosOrigin + clockNanos;
     }
 
     @Override

@@ -55,7 +55,7 @@ final class Simulation {
         ownership = new OwnershipChecker(world.coverage(), nemesis::onMove);
         chronicle = new Chronicle(world.coverage(), ownership);
         reads = new ReadChecker(oracle, ownership::committedOffset);
-        progress = new ProgressChecker(world, cluster, operator);
+        progress = new ProgressChecker(world, scenario, cluster, operator, exactlyOnce::published);
         twins = new TwinChecker(world.timeline(), cluster, ownership);
         readers = new Readers(world, cluster, workload, reads);
     }
@@ -119,6 +119,9 @@ final class Simulation {
         if (world.dice().chance(0.5)) {
             progress.awaitCollection(chronicle, twins::runsInUse);
         }
+        if (world.dice().chance(0.2)) {
+            runWithoutControllers();
+        }
         LOG.info("every machine loses its power and its disk");
         operator.trimInput();
         for (Machine machine : cluster.machines()) {
@@ -129,6 +132,18 @@ final class Simulation {
         workload.touchEveryKey();
         settleAndAudit();
         progress.awaitCollection(chronicle, twins::runsInUse);
+    }
+
+    private void runWithoutControllers() {
+        // An order that was long delayed may yet begin a move, and that cannot end without a controller.
+        timeline().runFor(World.LONGEST_DELAY_NANOS);
+        progress.await("the job to rest", progress::unrest);
+        LOG.info("every controller is killed");
+        world.coverage().reached(Situation.RAN_WITHOUT_CONTROLLERS);
+        cluster.controllers().forEach(Machine::kill);
+        timeline().runFor(2 * scenario.settings().failureTimeout().toNanos());
+        workload.touchEveryKey();
+        progress.await("results while there is no controller", exactlyOnce::missing);
     }
 
     private void settleAndAudit() {

@@ -7,10 +7,18 @@ import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.verify.sim.Oracle.History;
 import dev.tidewater.verify.sim.Oracle.Place;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** The job's senders. They write in bursts and lulls, to uneven keys, with gaps in the offsets and some rubbish. */
 final class Workload {
+    /** Two keys with the same hash, which no split can part. */
+    private static final List<String> TWINS = findCollision();
+
+    /** More than the engine reads, looks ahead at or applies in one go. */
+    private static final int FLOOD_EVENTS = 6_000;
+
     private final World world;
     private final Dice dice;
     private final Scenario scenario;
@@ -28,24 +36,51 @@ final class Workload {
         this.kafka = kafka;
         this.oracle = oracle;
         for (int i = 0; i < scenario.keys(); i++) {
-            String key = "k" + i;
+            String key = i < TWINS.size() ? TWINS.get(i) : "k" + i;
             keys.add(oracle.declare(key, partitionOf(key, scenario.partitions())));
         }
     }
 
+    private static List<String> findCollision() {
+        Map<Integer, String> seen = new HashMap<>();
+        for (int i = 0; ; i++) {
+            String key = "twin" + i;
+            String earlier = seen.put(Keys.hash(Codecs.STRING.encode(key)), key);
+            if (earlier != null) {
+                return List.of(earlier, key);
+            }
+        }
+    }
+
     void start() {
+        for (SimPartition partition : kafka.partitions(Ledger.INPUT)) {
+            if (dice.chance(0.3)) {
+                partition.produce(List.of(), 0, dice.between(1, 1_000_000));
+                partition.trim(partition.extent().end());
+            }
+        }
+        if (dice.chance(0.02)) {
+            world.timeline().after(dice.nanos(0, scenario.stormNanos()), () -> sendMany(FLOOD_EVENTS));
+        }
+        sendBursts();
+    }
+
+    private void sendMany(int events) {
+        for (int i = 0; i < events; i++) {
+            sendOne();
+        }
+    }
+
+    private void sendBursts() {
         if (stopped) {
             return;
         }
-        int burst = dice.chance(0.03) ? dice.between(10, 100) : dice.between(1, 4);
-        for (int i = 0; i < burst; i++) {
-            sendOne();
-        }
+        sendMany(dice.chance(0.03) ? dice.between(10, 100) : dice.between(1, 4));
         if (dice.chance(0.01)) {
             hottest = dice.below(keys.size());
         }
         long meanGap = 4 * scenario.stormNanos() / scenario.events();
-        world.timeline().after(dice.nanos(0, dice.chance(0.005) ? Timeline.SECONDS : 2 * meanGap), this::start);
+        world.timeline().after(dice.nanos(0, dice.chance(0.005) ? Timeline.SECONDS : 2 * meanGap), this::sendBursts);
     }
 
     void stop() {
@@ -102,6 +137,13 @@ final class Workload {
             int wrong = (partition + 1) % scenario.partitions();
             oracle.reject(new Place(wrong, produce(wrong, good)), good);
             return;
+        }
+        if (dice.chance(0.005)) {
+            // Their dead letters do not fit in one batch.
+            Entry large = new Entry(good.key(), new byte[400_000], List.of());
+            for (int i = 0; i < 3; i++) {
+                oracle.reject(new Place(partition, produce(partition, large)), large);
+            }
         }
         Entry record = switch (dice.below(4)) {
             case 0 -> new Entry(null, good.value(), List.of());

@@ -2,6 +2,8 @@ package dev.tidewater.verify.sim;
 
 /** What every part of one run shares. */
 record World(Timeline timeline, Dice dice, Weather weather, Coverage coverage) {
+    static final long LONGEST_DELAY_NANOS = 8 * Timeline.SECONDS;
+
     static World create(Dice dice) {
         Coverage coverage = new Coverage();
         return new World(new Timeline(), dice, new Weather(dice, coverage), coverage);
@@ -14,6 +16,6 @@ record World(Timeline timeline, Dice dice, Weather weather, Coverage coverage) {
 
     /** A delay that may outlast any timeout. */
     long longDelayNanos() {
-        return dice.spread(10 * Timeline.MILLIS, 8 * Timeline.SECONDS);
+        return dice.spread(10 * Timeline.MILLIS, LONGEST_DELAY_NANOS);
     }
 }
