@@ -35,7 +35,10 @@ final class FailureDetector {
                         ? 0
                         : 2 * council.settings().heartbeatInterval().toNanos();
                 presence.deadlineNanos = Math.min(presence.deadlineNanos, council.nanos() + graceNanos);
-                council.ports().network().connect(peer);
+                if (presence.disconnects == 1) {
+                    // Only once, since each refusal is another disconnect.
+                    council.ports().network().connect(peer);
+                }
             }
         }
     }
