@@ -1,0 +1,58 @@
+# Bugs found by the simulator
+
+Every entry is a real bug in the engine, not a planted one. A seed replays only on the code that it ran on, so seeds are
+given for the record; the regression test is `SimulationTest`, whose 2,000 seeds keep the checker that caught each bug.
+Where a bug was rarer than that, the entry says so. `git log --grep` finds each fix by the subject quoted.
+
+## Against the first engine (120f026 and the day's drafts before it)
+
+**A deposed controller could publish a term's outputs twice.** Seed 184, 14 of 1,000: P4 saw a fence for a term that the
+control log had not admitted yet. The leader fenced a silent worker while its admission was still only in memory. Had the
+admission never counted, the next leader would have given the same number and journal to a term with another producer id,
+and the old leader would have finished that term's outputs under the wrong id. We saw the early fence and reasoned the rest.
+Fix: "Fence a term only once its admission is durable". `Chronicle` now fails on any such fence.
+
+**A stale read of a joined range had the wrong offset.** Seed 5, 78 of 1,000, P3. The state was right, but a slice that
+was ahead at the join was labelled with the offset of the slowest. Fix: "Label a stale read of a joined range with its own
+key's offset".
+
+**Problems stayed in the status for ever.** Seed 762 of the first 1,000, and seeds 5061, 5429, 5915 and 8564 of 12,000, P5.
+A failure was cleared only when the same operation succeeded, but a read may be answered by the old owner instead, and a
+merge may make a copy needless. Fixes: "Stop reporting a failed read once the old owner has answered it" and "Stop reporting
+trouble with a copy or a merge that is no longer needed". Too rare for 2,000 seeds to guard.
+
+## After the simulator was made harsher (against f23bb40)
+
+After 12,000 seeds with no wrong answer we added floods, strangers' records, controllers that never return, smaller caches,
+a clock that moves within a step, and checks that idle workers give back memory and disk.
+
+**One key for each range was never evicted.** Seed 7, 201 of 3,000: an idle worker stayed over its memory. The key that an
+event waits for is pinned, and was unpinned only by another key's miss, so a range with one large, hot key grew without
+limit. Fix: "Unpin a key once the event that waited for it has run". Such a key is still not evicted while every event of a
+backlog misses on it.
+
+**A stranger's record at the head of a new control log crashed every controller.** Seed 72, 27 of 3,000. A first claim at an
+offset above 0 was taken to mean that the log had been trimmed. Fix: "Let a controller read a control log whose first record
+is a stranger's".
+
+**Files leaked when a term was fenced.** Seed 573, 10 of 3,000. A task of the old term wrote its run after the new term had
+cleared the disk. Fix: "Keep a fenced term's tasks from writing files that nobody will delete".
+
+**Splits and joins multiplied a range's layers.** Seed 2352, 1 of 5,000: under a flapping autoscaler a range reached 294
+layers, with one run in it 16 times, and had not landed a minute later. A join reunited the parts of a run only if ordering
+by size happened to bring them together. Fix: "Reunite a split run in a join whatever lies above it"; that seed then peaks at
+76 layers. Regression test: `CheckpointTest`.
+
+**With every worker dead, the controller redialled in a tight loop.** Seed 749, 1 of 4,000, stopped by the limit on steps.
+Each disconnect caused a connect, and each refusal a disconnect. Fix: "Dial a worker that hung up only once". Too rare for
+2,000 seeds to guard.
+
+## Where the checker was wrong
+- It expected journals to be trimmed to nothing. The last fence stays, by design, and so does a stranger's record in a
+  partition that no term has used.
+- P5 allowed 60 s in all. Seeds 383 and 4167 drew a flood and a cache of under 3 KB, and were still working through it,
+  correctly. It now allows 60 s since the last new result. Results are finite, so a stall still fails; mere slowness does not.
+
+## What it cannot see
+A task runs in one step, so races inside one are left to the unit tests. Brokers never forget a producer id. No term lives
+long enough for its sequences to wrap, so `SequenceWrapTest` starts one just short of that.
