@@ -10,6 +10,7 @@ public final class CellReader {
     private final ByteReader in = new ByteReader(CellNames.FIRST);
     private byte[] name = new byte[32];
     private int nameLength;
+    private int shared;
     private int valueStart;
     private int valueLength;
 
@@ -27,7 +28,7 @@ public final class CellReader {
         if (in.remaining() == 0) {
             return false;
         }
-        int shared = in.readVarInt();
+        shared = in.readVarInt();
         int suffix = in.readVarInt();
         int suffixStart = in.skip(suffix);
         if (shared > nameLength) {
@@ -68,6 +69,11 @@ public final class CellReader {
 
     public int nameLength() {
         return nameLength;
+    }
+
+    /** How many of the name's first bytes are surely those of the name before it. */
+    public int sharedLength() {
+        return shared;
     }
 
     public byte[] copyName() {

@@ -26,6 +26,8 @@ final class BlockWriter {
     private final Filter.Builder filter = new Filter.Builder();
     private final Directory.Builder segments = new Directory.Builder();
     private final ByteWriter indexLengths = new ByteWriter(64);
+    private final NameBounds.Builder names = new NameBounds.Builder();
+    private final ByteWriter lastName = new ByteWriter(32);
     private final CellReader cell = new CellReader();
     private long writtenBytes;
     private long segmentStart;
@@ -82,7 +84,7 @@ final class BlockWriter {
         endBlock();
         endSegment();
         segments.drainTo(block.writeByte(Root.FORMAT));
-        block.write(indexLengths.toArray());
+        names.writeTo(block.write(indexLengths.toArray()));
         int rootSize = emit(false);
         flush();
         return Optional.of(new Run(name, writtenBytes, rootSize, slice));
@@ -92,16 +94,36 @@ final class BlockWriter {
         if (markedState.size() == 0) {
             filter.add(keyMark);
         }
+        lastName.truncate(0);
         while (cells.next()) {
             int length = markedState.size();
-            if (length == 0
-                    || cells.nameLength() < length
-                    || markedState.array()[length - 1] != 0
-                    || !Arrays.equals(cells.name(), 0, length, markedState.array(), 0, length)) {
-                markedState.truncate(0);
-                markedState.write(cells.name(), 0, CellNames.stateLength(cells.name(), cells.nameLength()));
-                filter.add(Filter.markOf(keyMark, markedState.array(), markedState.size()));
+            boolean sameState =
+                    length > 0 && cells.sharedLength() >= length && markedState.array()[length - 1] == 0;
+            if (!sameState) {
+                boundLastName();
+                names.add(cells.name(), cells.nameLength());
+                markState(cells);
+                lastName.truncate(0);
+            } else {
+                lastName.truncate(lastName.size() == 0 ? 0 : cells.sharedLength());
+                lastName.write(cells.name(), lastName.size(), cells.nameLength() - lastName.size());
             }
+        }
+        boundLastName();
+    }
+
+    private void markState(CellReader cell) {
+        int length = CellNames.stateLength(cell.name(), cell.nameLength());
+        if (!Arrays.equals(cell.name(), 0, length, markedState.array(), 0, markedState.size())) {
+            markedState.truncate(0);
+            markedState.write(cell.name(), 0, length);
+            filter.add(Filter.markOf(keyMark, markedState.array(), length));
+        }
+    }
+
+    private void boundLastName() {
+        if (lastName.size() > 0) {
+            names.add(lastName.array(), lastName.size());
         }
     }
 

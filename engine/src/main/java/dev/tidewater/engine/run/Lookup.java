@@ -20,6 +20,8 @@ record Lookup(PageQuery query, Key key, long keyMark, long stateMark, byte[] lim
     /** Deletions do not count towards a page's size, so something else has to bound the work. */
     private static final int MOST_DELETIONS = 1 << 20;
 
+    private static final int SHORT_PAGE_BYTES = 512;
+
     static Lookup of(PageQuery query) {
         byte[] from = query.from();
         if (CellNames.compare(from, query.until()) >= 0) {
@@ -38,11 +40,26 @@ record Lookup(PageQuery query, Key key, long keyMark, long stateMark, byte[] lim
     }
 
     Page readFrom(List<LayerReader> newestFirst) throws IOException {
+        // A short page will likely be full before it gets to layers whose cells start later.
+        byte[] horizon = query.wantedBytes() <= SHORT_PAGE_BYTES ? CellNames.after(query.from()) : query.until();
+        return readFrom(newestFirst, horizon);
+    }
+
+    /** Passes over the layers that have no cell before a horizon, and reads again with them if the page does reach one. */
+    private Page readFrom(List<LayerReader> newestFirst, byte[] horizon) throws IOException {
         boolean oneCell = Arrays.equals(query.until(), CellNames.after(query.from()));
         List<KeyScan> scans = new ArrayList<>(newestFirst.size());
         CellMerge merge = new CellMerge();
+        byte[] reach = limit;
+        boolean passedOver = false;
         for (LayerReader reader : newestFirst) {
             if (!reader.layer().slice().contains(key.hash())) {
+                continue;
+            }
+            byte[] ceiling = reader.root().names().ceiling(query.from());
+            if (CellNames.compare(ceiling, horizon) >= 0) {
+                reach = earlier(reach, ceiling);
+                passedOver = true;
                 continue;
             }
             KeyScan scan = new KeyScan(reader, scans.size(), this);
@@ -56,7 +73,12 @@ record Lookup(PageQuery query, Key key, long keyMark, long stateMark, byte[] lim
                 scans.add(scan);
             }
         }
-        return scans.isEmpty() ? Page.NOTHING : pageOf(merge, scans);
+        if (scans.isEmpty() && !passedOver) {
+            return Page.NOTHING;
+        }
+        Page page = pageOf(merge, scans, reach);
+        boolean cutShort = Arrays.equals(page.until(), reach) && CellNames.compare(reach, query.until()) < 0;
+        return cutShort ? readFrom(newestFirst, query.until()) : page;
     }
 
     private Page pageOf(CellReader cell) {
@@ -68,11 +90,12 @@ record Lookup(PageQuery query, Key key, long keyMark, long stateMark, byte[] lim
     }
 
     /** The page reaches up to the first cell that it leaves out, which often proves later names absent too. */
-    private Page pageOf(CellMerge merge, List<KeyScan> scans) throws IOException {
+    private Page pageOf(CellMerge merge, List<KeyScan> scans, byte[] reach) throws IOException {
         CellWriter cells = new CellWriter();
         int deletions = 0;
+        byte[] end = earlier(query.until(), reach);
         CellReader cell = merge.next();
-        for (; cell != null && cell.compareTo(query.until()) < 0; cell = merge.next()) {
+        for (; cell != null && cell.compareTo(end) < 0; cell = merge.next()) {
             if (cell.isDeletion()) {
                 if (++deletions > MOST_DELETIONS) {
                     break;
@@ -83,7 +106,7 @@ record Lookup(PageQuery query, Key key, long keyMark, long stateMark, byte[] lim
                 cells.add(cell);
             }
         }
-        byte[] until = cell == null ? limit : earlier(limit, cell.copyName());
+        byte[] until = cell == null ? reach : earlier(reach, cell.copyName());
         for (KeyScan scan : scans) {
             until = earlier(until, scan.frontier());
         }

@@ -4,9 +4,9 @@ import dev.tidewater.engine.run.RunFiles.Extent;
 import dev.tidewater.engine.wire.ByteReader;
 import dev.tidewater.engine.wire.MalformedException;
 
-/** The block that ends a run: {@code format, directory of its segments, the length of each segment's index}. */
-record Root(Directory segments, int[] indexLengths) {
-    static final int FORMAT = 1;
+/** The block that ends a run: {@code format, directory of its segments, the length of each segment's index, name bounds}. */
+record Root(Directory segments, int[] indexLengths, NameBounds names) {
+    static final int FORMAT = 2;
 
     static Root decode(Run run, byte[] bytes) {
         long position = RunFiles.rootOf(run).position();
@@ -23,7 +23,7 @@ record Root(Directory segments, int[] indexLengths) {
                 throw new MalformedException("segment " + segment + " is shorter than its index");
             }
         }
-        return new Root(segments, indexLengths);
+        return new Root(segments, indexLengths, NameBounds.decode(in));
     }
 
     Extent indexOf(int segment) {

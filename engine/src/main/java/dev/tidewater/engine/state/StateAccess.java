@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A job's view of one key for one call: its own writes over the pages in memory. Reused from call to call. */
 public final class StateAccess implements KeyState {
-    private static final int GET_READ_AHEAD_BYTES = 128;
+    private static final int GET_READ_AHEAD_BYTES = 64;
+    private static final int SCAN_BYTES = 64 << 10;
     private static final int MAX_READ_AHEAD_BYTES = 1 << 20;
 
     /** Unwinds a call that has missed. A job that catches it gains nothing, because the miss is also recorded. */
@@ -98,12 +99,12 @@ public final class StateAccess implements KeyState {
     }
 
     /** Visits the cells between two names of one state, in order. It misses, if at all, before it visits any. */
-    void scan(byte[] from, byte[] until, int readAheadBytes, CellVisitor visitor) {
+    void scan(byte[] from, byte[] until, CellVisitor visitor) {
         if (CellNames.compare(from, until) >= 0) {
             return;
         }
         int first = key.find(from);
-        int end = requirePages(first, from, until, readAheadBytes);
+        int end = requirePages(first, from, until);
         int write = writes.ceiling(from);
         int writesEnd = writes.ceiling(until);
         for (int index = first; index < end; index++) {
@@ -138,12 +139,12 @@ public final class StateAccess implements KeyState {
     }
 
     /** Returns the end of the unbroken row of pages that covers two names. */
-    private int requirePages(int first, byte[] from, byte[] until, int readAheadBytes) {
+    private int requirePages(int first, byte[] from, byte[] until) {
         byte[] knownUntil = from;
         int index = first;
         while (CellNames.compare(knownUntil, until) < 0) {
             if (index < 0 || index == key.pageCount() || CellNames.compare(key.page(index).from, knownUntil) > 0) {
-                throw miss(knownUntil, CellNames.endOfState(from), readAheadBytes);
+                throw miss(knownUntil, until, SCAN_BYTES);
             }
             CachedPage page = key.page(index++);
             page.usedLately = true;

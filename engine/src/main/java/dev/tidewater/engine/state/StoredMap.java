@@ -12,8 +12,6 @@ import org.jspecify.annotations.Nullable;
 /** A map is one cell for each entry, whose sub-key is the entry's key. */
 record StoredMap<K, V>(StateAccess access, byte[] start, Codec<K> keyCodec, Codec<V> valueCodec)
         implements MapState<K, V> {
-    private static final int PART_READ_AHEAD_BYTES = 2 << 10;
-    private static final int WHOLE_READ_AHEAD_BYTES = 64 << 10;
 
     @Override
     public @Nullable V get(K key) {
@@ -32,31 +30,27 @@ record StoredMap<K, V>(StateAccess access, byte[] start, Codec<K> keyCodec, Code
 
     @Override
     public List<Map.Entry<K, V>> entries() {
-        return scan(start, CellNames.endOfState(start), WHOLE_READ_AHEAD_BYTES);
+        return scan(start, CellNames.endOfState(start));
     }
 
     @Override
     public List<Map.Entry<K, V>> entries(K from, K until) {
-        return scan(nameOf(from), nameOf(until), PART_READ_AHEAD_BYTES);
+        return scan(nameOf(from), nameOf(until));
     }
 
     @Override
     public void clear() {
         List<byte[]> names = new ArrayList<>();
         access.scan(
-                start,
-                CellNames.endOfState(start),
-                WHOLE_READ_AHEAD_BYTES,
-                (name, length, _, _, _) -> names.add(Arrays.copyOf(name, length)));
+                start, CellNames.endOfState(start), (name, length, _, _, _) -> names.add(Arrays.copyOf(name, length)));
         names.forEach(name -> access.put(name, null));
     }
 
-    private List<Map.Entry<K, V>> scan(byte[] from, byte[] until, int readAheadBytes) {
+    private List<Map.Entry<K, V>> scan(byte[] from, byte[] until) {
         List<Map.Entry<K, V>> entries = new ArrayList<>();
         access.scan(
                 from,
                 until,
-                readAheadBytes,
                 (name, nameLength, value, valueStart, valueLength) -> entries.add(Map.entry(
                         StateAccess.decode(keyCodec, name, start.length, nameLength - start.length),
                         StateAccess.decode(valueCodec, value, valueStart, valueLength))));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.tidewater.engine.cell.CellNames;
 import dev.tidewater.engine.cell.Page;
+import dev.tidewater.engine.cell.PageQuery;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.run.RunFiles.Extent;
@@ -94,6 +95,22 @@ class RunFilesTest {
         Page page = files.read(List.of(deletions, old), Cells.restOfState("key", CellNames.startOf("slots"), 128));
         assertThat(Cells.describe(page)).hasSize(1);
         assertThat(disk.reads() - before).isLessThan(50);
+    }
+
+    @Test
+    void aReadPassesOverRunsWhoseNamesLieElsewhere() throws IOException {
+        List<Layer> layers = new ArrayList<>();
+        for (int day = 0; day < 8; day++) {
+            layers.addFirst(fold(
+                    "day" + day,
+                    List.of(Cells.group("key", Cells.filled("slots", 96 * day, 96 * day + 96, new byte[10])))));
+        }
+        PageQuery query = Cells.restOfState("key", Cells.name("slots", 200), 64);
+        files.read(layers, query);
+        int before = disk.reads();
+
+        assertThat(files.read(layers, query).cells()).isNotEmpty();
+        assertThat(disk.reads() - before).isOne();
     }
 
     @Test
