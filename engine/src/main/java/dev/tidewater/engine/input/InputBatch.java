@@ -8,10 +8,10 @@ import dev.tidewater.engine.port.Records;
  *
  * @param serial counts this term's reads, in the order that they were answered
  */
-public record InputBatch(long serial, long fromOffset, Records records, int[] hashes, int bytes) {
+public record InputBatch(long serial, long readNanos, long fromOffset, Records records, int[] hashes, int bytes) {
     private static final int BYTES_PER_RECORD = 48;
 
-    static InputBatch of(long serial, long fromOffset, Records records) {
+    static InputBatch of(long serial, long readNanos, long fromOffset, Records records) {
         int[] hashes = new int[records.count()];
         int bytes = 0;
         for (int i = 0; i < hashes.length; i++) {
@@ -19,6 +19,6 @@ public record InputBatch(long serial, long fromOffset, Records records, int[] ha
             hashes[i] = keyLength > 0 ? Keys.hash(records.data(), records.keyStarts()[i], keyLength) : 0;
             bytes += BYTES_PER_RECORD + keyLength + records.valueLengths()[i];
         }
-        return new InputBatch(serial, fromOffset, records, hashes, bytes);
+        return new InputBatch(serial, readNanos, fromOffset, records, hashes, bytes);
     }
 }

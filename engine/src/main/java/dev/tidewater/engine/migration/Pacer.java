@@ -8,9 +8,12 @@ import java.util.Comparator;
 import java.util.PriorityQueue;
 
 /**
- * One node's budget for background transfer, sent and received together. The rate rises while commits are as quick as
- * usual and falls when they slow, since a queue on the link, the disk or the processor shows there first. It never falls
- * below the rate that would end the move by its deadline.
+ * One node's budget for background transfer, sent and received together. The rate rises while events are served as
+ * quickly as usual, and falls when commits slow or input queues up, since a queue on the link, the disk or the processor
+ * shows there first. It never falls below the rate that would end the move by its deadline.
+ *
+ * <p>"Usual" changes with the load, and a new worker has never seen any. So when backing off has not helped for a while,
+ * the pacer pauses, and what it sees then is not of its making.
  */
 public final class Pacer {
     /** Ranks: the lowest goes first. */
@@ -20,10 +23,15 @@ public final class Pacer {
     static final int RUNS = 2;
 
     private static final double LEAST_BYTES_PER_SECOND = 4 << 20;
-    private static final double FIRST_BYTES_PER_SECOND = 16 << 20;
+    private static final double FIRST_BYTES_PER_SECOND = 12 << 20;
+    private static final double RISE = 1.12;
+    private static final double FALL = 0.8;
     private static final long WINDOW_NANOS = Duration.ofMillis(100).toNanos();
     private static final long BURST_NANOS = Duration.ofMillis(2).toNanos();
-    private static final long TOLERATED_DELAY_NANOS = Duration.ofMillis(4).toNanos();
+    private static final long TOLERATED_DELAY_NANOS = Duration.ofMillis(5).toNanos();
+    private static final int DELAYED_WINDOWS_BEFORE_PAUSE = 6;
+    private static final int WINDOWS_PER_PAUSE = 3;
+    private static final long UNKNOWN = Long.MAX_VALUE;
 
     private record Turn(int rank, long serial, int bytes, Runnable action) {}
 
@@ -39,9 +47,11 @@ public final class Pacer {
 
     private long windowStartNanos;
     private long windowBytes;
-    private long windowLatencyNanos;
-    private int windowCommits;
-    private double usualLatencyNanos = Double.NaN;
+    private long quickestCommitNanos = UNKNOWN;
+    private long longestQueueingNanos;
+    private long usualCommitNanos = UNKNOWN;
+    private int delayedWindows;
+    private int pausedWindowsLeft;
 
     Pacer(Loop loop, Settings settings) {
         this.loop = loop;
@@ -55,9 +65,14 @@ public final class Pacer {
         return RUNS + Long.SIZE - Long.numberOfLeadingZeros(layer.bytes());
     }
 
+    /** Only a window's quickest commit counts: chance slows some, a standing queue slows all. */
     public void onCommit(long latencyNanos) {
-        windowLatencyNanos += latencyNanos;
-        windowCommits++;
+        quickestCommitNanos = Math.min(quickestCommitNanos, latencyNanos);
+    }
+
+    /** How long an event that could run has been waiting for the loop. */
+    public void onQueueing(long nanos) {
+        longestQueueingNanos = Math.max(longestQueueingNanos, nanos);
     }
 
     /** @param bytesToMove what this node has yet to send or receive */
@@ -65,11 +80,11 @@ public final class Pacer {
         moveBytes = bytesToMove == 0 ? 0 : Math.max(moveBytes, bytesToMove);
         long elapsedNanos = loop.nanos() - windowStartNanos;
         if (elapsedNanos >= WINDOW_NANOS) {
-            steer(windowBytes * 1e9 / elapsedNanos, isDelayed());
+            endWindow(windowBytes * 1e9 / elapsedNanos);
             windowStartNanos += elapsedNanos;
             windowBytes = 0;
-            windowLatencyNanos = 0;
-            windowCommits = 0;
+            quickestCommitNanos = UNKNOWN;
+            longestQueueingNanos = 0;
         }
     }
 
@@ -83,35 +98,53 @@ public final class Pacer {
         scheduleTurn();
     }
 
-    private boolean isDelayed() {
-        if (windowCommits == 0) {
-            return false;
+    private void endWindow(double usedBytesPerSecond) {
+        if (moveBytes == 0 && usedBytesPerSecond == 0 && turns.isEmpty()) {
+            bytesPerSecond = FIRST_BYTES_PER_SECOND;
+            pausedWindowsLeft = 0;
+            learnUsual(8);
+        } else if (pausedWindowsLeft > 0) {
+            // The first window of a pause lets the queue drain.
+            if (pausedWindowsLeft-- < WINDOWS_PER_PAUSE) {
+                learnUsual(2);
+            }
+            scheduleTurn();
+        } else {
+            steer(usedBytesPerSecond);
         }
-        double latency = (double) windowLatencyNanos / windowCommits;
-        // What is usual is learnt between moves. During one it may only fall, or the pacer would get used to its own
-        // queue.
-        if (Double.isNaN(usualLatencyNanos)) {
-            usualLatencyNanos = latency;
-        } else if (moveBytes == 0 || latency < usualLatencyNanos) {
-            usualLatencyNanos += (latency - usualLatencyNanos) / 8;
-        }
-        return latency > 1.25 * usualLatencyNanos + TOLERATED_DELAY_NANOS;
     }
 
-    private void steer(double usedBytesPerSecond, boolean delayed) {
-        if (moveBytes == 0 && usedBytesPerSecond == 0) {
-            bytesPerSecond = FIRST_BYTES_PER_SECOND;
-        } else if (delayed) {
-            bytesPerSecond *= 0.75;
-        } else if (usedBytesPerSecond > 0.7 * bytesPerSecond) {
-            bytesPerSecond *= 1.1;
+    private void learnUsual(int inertia) {
+        if (quickestCommitNanos != UNKNOWN) {
+            usualCommitNanos = usualCommitNanos == UNKNOWN
+                    ? quickestCommitNanos
+                    : usualCommitNanos + (quickestCommitNanos - usualCommitNanos) / inertia;
         }
-        double floor = moveBytes * 1e9 / settings.moveDeadline().toNanos();
+    }
+
+    private void steer(double usedBytesPerSecond) {
+        if (usualCommitNanos == UNKNOWN || quickestCommitNanos < usualCommitNanos) {
+            learnUsual(16);
+        }
+        boolean commitsAreSlow = quickestCommitNanos != UNKNOWN
+                && quickestCommitNanos > usualCommitNanos + usualCommitNanos / 3 + TOLERATED_DELAY_NANOS;
+        delayedWindows = commitsAreSlow ? delayedWindows + 1 : Math.max(0, delayedWindows - 1);
+        if (commitsAreSlow || longestQueueingNanos > 4 * TOLERATED_DELAY_NANOS) {
+            bytesPerSecond *= FALL;
+        } else if (usedBytesPerSecond > 0.6 * bytesPerSecond) {
+            bytesPerSecond *= RISE;
+        }
+        // A third is added for the pauses.
+        double floor = moveBytes * 1.33e9 / settings.moveDeadline().toNanos();
         bytesPerSecond = Math.max(bytesPerSecond, Math.max(floor, LEAST_BYTES_PER_SECOND));
+        if (delayedWindows == DELAYED_WINDOWS_BEFORE_PAUSE) {
+            delayedWindows = 0;
+            pausedWindowsLeft = WINDOWS_PER_PAUSE;
+        }
     }
 
     private void scheduleTurn() {
-        if (!scheduled && !turns.isEmpty()) {
+        if (!scheduled && !turns.isEmpty() && pausedWindowsLeft == 0) {
             scheduled = true;
             loop.schedule(Math.max(0, freeAtNanos - loop.nanos()), this::takeTurn);
         }

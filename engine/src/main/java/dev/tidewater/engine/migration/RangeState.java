@@ -85,6 +85,11 @@ public final class RangeState {
         return landed;
     }
 
+    /** Whether its misses have somewhere quick to go. If not, its events are waiting for the transfer, not behind it. */
+    public boolean isServed() {
+        return local || sources.predecessors().findAny().isPresent();
+    }
+
     public long bytesLeft() {
         return runs.bytesLeft();
     }

@@ -89,6 +89,11 @@ final class Processor {
     void tick() {
         state.tick();
         load.tick(loop.nanos());
+        if (!input.isEmpty() && hold.isEmpty() && state.isServed()) {
+            workshop.facilities()
+                    .pacer()
+                    .onQueueing(loop.nanos() - input.headBatch().readNanos());
+        }
     }
 
     void stop() {
