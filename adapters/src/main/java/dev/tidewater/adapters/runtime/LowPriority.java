@@ -2,21 +2,28 @@ package dev.tidewater.adapters.runtime;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
+import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.ThreadFactory;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Makes threads that give way to others on a busy core. Linux ignores Java's own thread priorities. */
-final class LowPriority {
+public final class LowPriority {
     private static final Logger LOG = LoggerFactory.getLogger(LowPriority.class);
     private static final int PRIO_PROCESS = 0;
     private static final int CALLER = 0;
 
     /** About a tenth of a contended core. The lowest priority gets a seventieth, and merging would fall behind. */
     private static final int NICENESS = 10;
+
+    /** About a fifth. */
+    private static final int COMPILER_NICENESS = 6;
 
     private LowPriority() {}
 
@@ -26,19 +33,43 @@ final class LowPriority {
             return threads;
         }
         return work -> threads.newThread(() -> {
-            lowerCurrentThread();
+            lower(CALLER, NICENESS);
             work.run();
         });
     }
 
+    /**
+     * New traffic makes the JVM compile some methods again, for seconds. On one core that would take half the time from
+     * the events, which can do with the first tier's code meanwhile.
+     */
+    public static void forOptimizingCompiler() {
+        try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
+            for (Path thread : threads.toList()) {
+                if (nameOf(thread).startsWith("C2 Compiler")) {
+                    lower(Integer.parseInt(thread.getFileName().toString()), COMPILER_NICENESS);
+                }
+            }
+        } catch (IOException e) {
+            LOG.debug("The compiler runs at normal priority: {}", e.toString());
+        }
+    }
+
+    private static String nameOf(Path thread) {
+        try {
+            return Files.readString(thread.resolve("comm"));
+        } catch (IOException ended) {
+            return "";
+        }
+    }
+
     @SuppressWarnings("restricted")
-    private static void lowerCurrentThread() {
+    private static void lower(int thread, int niceness) {
         try {
             Linker linker = Linker.nativeLinker();
             MethodHandle setPriority = linker.downcallHandle(
                     linker.defaultLookup().findOrThrow("setpriority"),
                     FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
-            if ((int) setPriority.invokeExact(PRIO_PROCESS, CALLER, NICENESS) != 0) {
+            if ((int) setPriority.invokeExact(PRIO_PROCESS, thread, niceness) != 0) {
                 LOG.info("Background work runs at normal priority: the system refused to change it");
             }
         } catch (Throwable e) {

@@ -32,6 +32,7 @@ public final class Worker {
     private final Runnable onDismissed;
     private final Exchange exchange;
     private final Client client;
+    private Runnable onGranted = () -> {};
 
     private Worker(
             Ports ports,
@@ -68,6 +69,11 @@ public final class Worker {
 
     public Client client() {
         return client;
+    }
+
+    /** The action runs whenever the worker is told of ranges that it is to hold, so first when it stops being a spare. */
+    public void whenGranted(Runnable action) {
+        onGranted = action;
     }
 
     private void beginLife() {
@@ -131,6 +137,7 @@ public final class Worker {
                         exchange,
                         controllers,
                         assignment,
+                        () -> onGranted.run(),
                         ending -> onTermEnded(term, ending));
             }
         }

@@ -43,6 +43,7 @@ final class WorkerTerm implements Exchange.Handler {
     private final Lifetime lifetime;
     private final Ports ports;
     private final Facilities facilities;
+    private final Runnable onGranted;
     private final Consumer<Ending> onEnded;
     private final TreeMap<Epoch, HeldRange> ranges = new TreeMap<>();
     private final Workshop workshop;
@@ -65,9 +66,11 @@ final class WorkerTerm implements Exchange.Handler {
             Exchange exchange,
             List<Address> controllers,
             Message.Assignment first,
+            Runnable onGranted,
             Consumer<Ending> onEnded) {
         this.lifetime = new Lifetime(outer);
         this.ports = lifetime.ports();
+        this.onGranted = onGranted;
         this.onEnded = onEnded;
         Layout layout = first.layout();
         this.facilities = Facilities.open(ports, settings, topics, layout, first.admission(), exchange);
@@ -92,8 +95,10 @@ final class WorkerTerm implements Exchange.Handler {
             Exchange exchange,
             List<Address> controllers,
             Message.Assignment first,
+            Runnable onGranted,
             Consumer<Ending> onEnded) {
-        WorkerTerm term = new WorkerTerm(ports, settings, topics, job, exchange, controllers, first, onEnded);
+        WorkerTerm term =
+                new WorkerTerm(ports, settings, topics, job, exchange, controllers, first, onGranted, onEnded);
         exchange.handleWith(term);
         term.link.start();
         term.tick();
@@ -152,6 +157,9 @@ final class WorkerTerm implements Exchange.Handler {
             HeldRange range = ranges.computeIfAbsent(grant.epoch(), epoch -> new HeldRange(workshop, grant));
             range.update(grant);
             range.beginIfReady(handovers);
+        }
+        if (!granted.isEmpty()) {
+            onGranted.run();
         }
         link.reportSoon();
         wake();

@@ -30,7 +30,8 @@ final class WorkerCommand implements Callable<Integer> {
             names = "--warm-up",
             paramLabel = "SECONDS",
             defaultValue = "${env:TIDEWATER_WARM_UP:-4}",
-            description = "For compiling its code before it joins. Default: $TIDEWATER_WARM_UP, or 4.")
+            description =
+                    "For compiling its code before it joins; a spare goes on after that. 0 turns both off. Default: $TIDEWATER_WARM_UP, or 4.")
     private int warmUpSeconds;
 
     @Mixin

@@ -32,9 +32,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A throwaway cluster inside this process: the real engine and job, on real sockets and files, with a log in memory. Its
@@ -42,7 +43,12 @@ import java.util.stream.Stream;
  * both sides of a move and through a failover while nobody is waiting.
  */
 public final class Drill {
-    private static final String NAME = "drill";
+    /** Also the name of its loop's thread. */
+    public static final String NAME = "drill";
+
+    private static final Logger LOG = LoggerFactory.getLogger(Drill.class);
+    private static final Duration LONGEST = Duration.ofSeconds(90);
+    private static final int PLANS_BEFORE_FAILOVER = 6;
     private static final int WORKERS = 3;
     private static final Duration BETWEEN_MOVES = Duration.ofMillis(60);
 
@@ -63,14 +69,15 @@ public final class Drill {
 
     private final Job<?, ?> job;
     private final Path directory;
-    private final CompletableFuture<Long> ended = new CompletableFuture<>();
+    private final CompletableFuture<String> ended = new CompletableFuture<>();
     private final EventLoop loop = new EventLoop(NAME, ended::completeExceptionally);
     private final TaskPools tasks = new TaskPools(loop);
     private final MemoryLog log = new MemoryLog(loop, WORKERS);
     private final List<Host> hosts = new ArrayList<>();
     private final List<LocalDisk> disks = new ArrayList<>();
     private final SampleFeed feed;
-    private volatile long moves;
+    private final CompilerWatch compiler = new CompilerWatch();
+    private volatile long plans;
     private boolean lostAWorker;
 
     private Drill(Job<?, ?> job, Path directory) {
@@ -80,28 +87,45 @@ public final class Drill {
     }
 
     /**
-     * Runs for about the given time, or up to twice that on a machine too busy to get anywhere in it.
+     * Starts a drill, and returns after the given time at most. It goes on in the background until the compiler has
+     * little left to do, which on one core takes half a minute, or until it is stopped.
      *
      * @param directory is used and then deleted
-     * @return how many plans it got through
      */
-    public static long run(Job<?, ?> job, Path directory, Duration duration) throws IOException {
-        deleteTree(directory);
+    public static Drill begin(Job<?, ?> job, Path directory, Duration patience) {
         Drill drill = new Drill(job, directory);
-        try (OpenStore store = Stores.open(directory.resolve("store").toString())) {
-            drill.start(store, duration);
-            drill.ended
-                    .completeOnTimeout(0L, 2 * duration.toMillis(), TimeUnit.MILLISECONDS)
+        Thread thread = Thread.ofPlatform().name("warm-up").daemon().start(drill::run);
+        try {
+            thread.join(patience);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+        return drill;
+    }
+
+    /** Does not wait. */
+    public void stop() {
+        ended.complete("the worker is needed");
+    }
+
+    private void run() {
+        long startNanos = System.nanoTime();
+        try (OpenStore store = Stores.open(emptied(directory).resolve("store").toString());
+                AutoCloseable _ = this::close) {
+            start(store);
+            String why = ended.completeOnTimeout("its time is up", LONGEST.toMillis(), TimeUnit.MILLISECONDS)
                     .join();
-            return drill.moves;
-        } catch (CompletionException e) {
-            throw new IOException("the warm-up failed: " + e.getCause(), e);
-        } finally {
-            drill.close();
+            LOG.info(
+                    "The warm-up ended after {} s and {} plans: {}",
+                    Duration.ofNanos(System.nanoTime() - startNanos).toSeconds(),
+                    plans,
+                    why);
+        } catch (Exception e) {
+            LOG.warn("The warm-up failed, so the first move may be felt more", e);
         }
     }
 
-    private void start(Store store, Duration duration) throws IOException {
+    private void start(Store store) throws IOException {
         for (int i = 0; i <= WORKERS; i++) {
             InetAddress loopback = InetAddress.getLoopbackAddress();
             TcpNetwork network = TcpNetwork.bind(new InetSocketAddress(loopback, 0), loopback.getHostAddress(), loop);
@@ -120,36 +144,35 @@ public final class Drill {
                         new WorkerInfo(NAME + i, hosts.get(i).network().address(), "", 0, "");
                 Worker.start(hosts.get(i).lifetime().ports(), SETTINGS, NAME, job, info, controllers, () -> {});
             }
-            long endNanos = loop.nanos() + duration.toNanos();
-            client.command(new Command.Rescale(WORKERS), verdict -> observe(client, endNanos, duration.toNanos()));
+
+            client.command(new Command.Rescale(WORKERS), verdict -> observe(client));
         });
     }
 
-    private void observe(Client client, long endNanos, long durationNanos) {
+    private void observe(Client client) {
         loop.schedule(
                 BETWEEN_MOVES,
                 () -> client.status(result -> {
                     if (result instanceof Result.Ok<JobStatus>(JobStatus status) && status.running()) {
                         feed.keepAheadOf(status);
                         if (status.plan().finished()) {
-                            act(client, status, endNanos - loop.nanos(), durationNanos);
+                            act(client, status.plan().number());
                         }
                     }
-                    observe(client, endNanos, durationNanos);
+                    observe(client);
                 }));
     }
 
-    private void act(Client client, JobStatus status, long nanosLeft, long durationNanos) {
-        if (nanosLeft <= 0 && lostAWorker) {
-            ended.complete(moves);
-        } else if (nanosLeft < durationNanos / 2 && moves >= 2 && !lostAWorker) {
+    private void act(Client client, long plan) {
+        plans = plan;
+        if (lostAWorker && compiler.isQuiet()) {
+            ended.complete("little is left to compile");
+        } else if (plan >= PLANS_BEFORE_FAILOVER && !lostAWorker) {
             lostAWorker = true;
             hosts.getLast().lifetime().end();
             hosts.getLast().network().close();
         } else {
-            long plan = status.plan().number();
-            moves = plan;
-            Command merge = new Command.Merge(Optional.of(plan % WORKERS));
+            Command merge = new Command.Merge(Optional.of(plan / 3 % WORKERS));
             client.command(
                     plan % 3 == 0
                             ? merge
@@ -164,15 +187,16 @@ public final class Drill {
         tasks.close();
         hosts.forEach(host -> host.network().close());
         disks.forEach(LocalDisk::close);
-        deleteTree(directory);
+        emptied(directory);
     }
 
-    private static void deleteTree(Path directory) throws IOException {
+    private static Path emptied(Path directory) throws IOException {
         if (Files.exists(directory)) {
             try (Stream<Path> paths = Files.walk(directory)) {
                 paths.sorted(Comparator.reverseOrder())
                         .forEach(path -> path.toFile().delete());
             }
         }
+        return directory;
     }
 }

@@ -62,9 +62,17 @@ final class SampleFeed {
     void keepAheadOf(JobStatus status) {
         boolean started = limit > 0;
         long[] processed = new long[partitions];
-        status.workers().stream()
-                .flatMap(worker -> worker.ranges().stream())
-                .forEach(range -> processed[range.range().partition()] = Math.max(0, range.offset()));
+        Arrays.setAll(
+                processed,
+                partition -> status.workers().stream()
+                        .flatMap(worker -> worker.ranges().stream())
+                        .filter(range -> range.range().partition() == partition)
+                        .mapToLong(range -> Math.max(0, range.offset()))
+                        .min()
+                        .orElse(0));
+        for (int partition = 0; partition < partitions; partition++) {
+            log.trim(new Partition(job.inputTopic(), partition), processed[partition], done -> {});
+        }
         limit = Arrays.stream(processed).sum() + MOST_UNPROCESSED;
         if (!started) {
             feed();

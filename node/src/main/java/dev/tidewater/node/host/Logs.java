@@ -7,6 +7,9 @@ import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.encoder.PatternLayoutEncoder;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.ConsoleAppender;
+import ch.qos.logback.core.filter.Filter;
+import ch.qos.logback.core.spi.FilterReply;
+import dev.tidewater.node.drill.Drill;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -36,12 +39,6 @@ final class Logs {
         context().getLogger(KAFKA).setLevel(Level.WARN);
     }
 
-    /** What the engine says while it warms up is about a cluster that does not exist. */
-    static void quietEngine(boolean quiet) {
-        context().getLogger("dev.tidewater.engine").setLevel(quiet ? Level.OFF : null);
-        context().getLogger("dev.tidewater.adapters").setLevel(quiet ? Level.OFF : null);
-    }
-
     /** Writes what is queued, and nothing after it. */
     static void flush() {
         context().stop();
@@ -62,6 +59,13 @@ final class Logs {
         queue.setQueueSize(QUEUED_LINES);
         queue.setNeverBlock(true);
         queue.addAppender(console);
+        queue.addFilter(new Filter<>() {
+            /** What the engine says while it warms up is about a cluster that does not exist. */
+            @Override
+            public FilterReply decide(ILoggingEvent event) {
+                return event.getThreadName().equals(Drill.NAME) ? FilterReply.DENY : FilterReply.NEUTRAL;
+            }
+        });
         queue.start();
         return queue;
     }

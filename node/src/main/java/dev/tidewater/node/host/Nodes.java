@@ -2,6 +2,7 @@ package dev.tidewater.node.host;
 
 import dev.tidewater.adapters.disk.LocalDisk;
 import dev.tidewater.adapters.runtime.EventLoop;
+import dev.tidewater.adapters.runtime.LowPriority;
 import dev.tidewater.adapters.runtime.TaskPools;
 import dev.tidewater.adapters.transport.TcpNetwork;
 import dev.tidewater.engine.client.Client;
@@ -54,8 +55,13 @@ public final class Nodes {
         try (var _ = DirectoryLock.take(directory)) {
             // The worker empties its disk, so that must not be a directory in which anybody keeps anything else.
             Nodes node = new Nodes(config);
-            node.warmUp(directory.resolve("warm-up"), warmUp);
-            node.work(id, directory, new LocalDisk(directory.resolve("runs")));
+            Optional<Drill> drill = warmUp.isZero()
+                    ? Optional.empty()
+                    : Optional.of(Drill.begin(config.job(), directory.resolve("warm-up"), warmUp));
+            node.work(id, directory, new LocalDisk(directory.resolve("runs")), () -> {
+                drill.ifPresent(Drill::stop);
+                LowPriority.forOptimizingCompiler();
+            });
         }
     }
 
@@ -64,20 +70,7 @@ public final class Nodes {
         new Nodes(config).control(partitionsOfNewTopics);
     }
 
-    private void warmUp(Path directory, Duration duration) {
-        if (duration.isZero()) {
-            return;
-        }
-        Logs.quietEngine(true);
-        try {
-            LOG.info("Warmed up on {} plans", Drill.run(config.job(), directory, duration));
-        } catch (IOException e) {
-            LOG.warn("Starting cold: {}", e.getMessage());
-        }
-        Logs.quietEngine(false);
-    }
-
-    private void work(String id, Path directory, Disk disk) {
+    private void work(String id, Path directory, Disk disk, Runnable onFirstGrant) {
         TcpNetwork network = bindNetwork();
         Services.awaitKafka(config);
         Services.awaitController(config);
@@ -86,15 +79,20 @@ public final class Nodes {
         WorkerInfo info = new WorkerInfo(
                 id, network.address(), api.url(), ProcessHandle.current().pid(), directory.toString());
         LOG.info("Worker {} of {} listens at {}, with its API at {}", id, config.jobName(), info.address(), api.url());
-        run(() -> Worker.start(
-                        ports,
-                        config.settings(),
-                        config.jobName(),
-                        config.job(),
-                        info,
-                        config.controllerAddresses(),
-                        () -> dismissed.complete(true))
-                .client());
+        CompletableFuture<Boolean> granted = new CompletableFuture<>();
+        var _ = granted.thenRunAsync(onFirstGrant);
+        run(() -> {
+            Worker worker = Worker.start(
+                    ports,
+                    config.settings(),
+                    config.jobName(),
+                    config.job(),
+                    info,
+                    config.controllerAddresses(),
+                    () -> dismissed.complete(true));
+            worker.whenGranted(() -> granted.complete(true));
+            return worker.client();
+        });
         LOG.info("Worker {} has been released, and exits", id);
     }
 
