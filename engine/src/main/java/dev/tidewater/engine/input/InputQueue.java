@@ -70,6 +70,16 @@ public final class InputQueue {
         return head.indices[head.taken];
     }
 
+    /** Gives the key hashes of some of the next records, and returns how many. */
+    public int peekHashes(int[] hashes) {
+        Share head = shares.getFirst();
+        int count = Math.min(hashes.length, head.count - head.taken);
+        for (int i = 0; i < count; i++) {
+            hashes[i] = head.batch.hashes()[head.indices[head.taken + i]];
+        }
+        return count;
+    }
+
     public void removeHead() {
         Share head = shares.getFirst();
         if (++head.taken == head.count) {

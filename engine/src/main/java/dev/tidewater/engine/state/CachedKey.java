@@ -19,6 +19,8 @@ public final class CachedKey {
     @Nullable
     List<Runnable> waiters;
 
+    int queriesInFlight;
+
     /** The commit in which the two positions below are valid. They let a hot key overwrite its own records. */
     private long markedIn;
 
@@ -69,6 +71,11 @@ public final class CachedKey {
 
     int pageCount() {
         return pageCount;
+    }
+
+    @Nullable
+    CachedPage firstPage() {
+        return pages[0];
     }
 
     CachedPage page(int index) {

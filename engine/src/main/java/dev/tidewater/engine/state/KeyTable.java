@@ -13,6 +13,9 @@ final class KeyTable {
 
     private int size;
 
+    /** Only keeps the compiler from dropping the reads that {@link #warm} makes. */
+    int touched;
+
     int capacity() {
         return keys.length;
     }
@@ -34,6 +37,33 @@ final class KeyTable {
             }
         }
         return null;
+    }
+
+    /** Overwrites the hashes. */
+    void warm(int[] hashes, int count) {
+        int mask = keys.length - 1;
+        int sum = 0;
+        for (int i = 0; i < count; i++) {
+            sum += marks[hashes[i] & mask] + (keys[hashes[i] & mask] == null ? 0 : 1);
+        }
+        int[] slots = hashes;
+        for (int i = 0; i < count; i++) {
+            int slot = hashes[i] & mask;
+            while (marks[slot] != 0 && marks[slot] != hashes[i] + 1) {
+                slot = (slot + 1) & mask;
+            }
+            slots[i] = slot;
+        }
+        for (int i = 0; i < count; i++) {
+            CachedKey key = keys[slots[i]];
+            sum += key == null ? 0 : key.key.length;
+        }
+        for (int i = 0; i < count; i++) {
+            CachedKey key = keys[slots[i]];
+            CachedPage page = key == null ? null : key.firstPage();
+            sum += page == null ? 0 : page.cells.length;
+        }
+        touched = sum;
     }
 
     void add(CachedKey key) {

@@ -17,6 +17,7 @@ final class PageEditor {
 
     private final CellReader reader = new CellReader();
     private final CellWriter writer = new CellWriter();
+    private final SharedNames names = new SharedNames();
 
     /** Takes from a loaded page only what lies in the gaps between the pages that the key has. */
     int fillGaps(CachedKey key, Page loaded) {
@@ -46,8 +47,7 @@ final class PageEditor {
             if (index < 0) {
                 // A write needs no read: it makes its own cell known, and nothing around it.
                 index = -1 - index;
-                growth += key.splice(
-                        index, 0, List.of(new CachedPage(name, CellNames.after(name), CellNames.FIRST, commit)));
+                growth += key.splice(index, 0, List.of(newPage(name, CellNames.after(name), CellNames.FIRST, commit)));
             }
             CachedPage page = key.page(index);
             int end = first + 1 == writes.size() ? writes.size() : writes.ceiling(page.until);
@@ -59,6 +59,10 @@ final class PageEditor {
             first = end;
         }
         return growth;
+    }
+
+    private CachedPage newPage(byte[] from, byte[] until, byte[] cells, long writtenIn) {
+        return new CachedPage(names.share(from), names.share(until), cells, writtenIn);
     }
 
     private boolean overwrite(CachedPage page, byte[] name, byte @Nullable [] value) {
@@ -111,7 +115,7 @@ final class PageEditor {
         for (boolean more = reader.reset(cells).seek(from); more && reader.compareTo(until) < 0; more = reader.next()) {
             if (writer.size() >= CUT_PAGE_BYTES || reader.compareTo(stateEnd) >= 0) {
                 byte[] boundary = reader.copyName();
-                pages.add(new CachedPage(pageFrom, boundary, writer.toArray(), writtenIn));
+                pages.add(newPage(pageFrom, boundary, writer.toArray(), writtenIn));
                 pageFrom = boundary;
                 writer.clear();
             }
@@ -120,7 +124,7 @@ final class PageEditor {
             }
             writer.add(reader);
         }
-        pages.add(new CachedPage(pageFrom, until, writer.toArray(), writtenIn));
+        pages.add(newPage(pageFrom, until, writer.toArray(), writtenIn));
         return pages;
     }
 }

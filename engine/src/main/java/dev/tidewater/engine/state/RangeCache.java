@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One epoch's cells in memory: its writes since the last snapshot, which must stay, and whatever else is in use. */
@@ -26,6 +27,7 @@ public final class RangeCache {
     private long snapshotThrough;
     private long usedBytes;
     private int loadsInFlight;
+    private long loadsStarted;
     private int hand;
     private boolean closed;
     private @Nullable CachedKey kept;
@@ -60,22 +62,36 @@ public final class RangeCache {
      * what this query asked for: the action must try again and see.
      */
     public void load(CachedKey key, PageQuery query, Runnable then) {
+        load(key, query, List.of(), then);
+    }
+
+    /** @param guesses more of the same key that may be wanted next */
+    public void load(CachedKey key, PageQuery query, List<PageQuery> guesses, Runnable then) {
         if (key.waiters != null) {
             key.waiters.add(then);
             return;
         }
-        List<Runnable> waiters = new ArrayList<>(2);
-        waiters.add(then);
-        key.waiters = waiters;
-        loadsInFlight++;
-        source.load(query, key.hash, pages -> {
-            loadsInFlight--;
-            key.waiters = null;
-            if (!closed) {
-                fillGaps(key, pages);
-                waiters.forEach(Runnable::run);
+        key.waiters = new ArrayList<>(2);
+        key.waiters.add(then);
+        loadsStarted++;
+        ask(key, query);
+        for (PageQuery guess : guesses) {
+            if (!knows(key, guess)) {
+                ask(key, guess);
             }
-        });
+        }
+    }
+
+    /**
+     * Touches what memory has of keys that are about to be used. A lookup is a chain of reads that each wait for main
+     * memory; taking many chains a link at a time lets the processor wait for them together.
+     */
+    public void warm(int[] hashes, int count) {
+        table.warm(hashes, count);
+    }
+
+    public long loadsStarted() {
+        return loadsStarted;
     }
 
     public int loadsInFlight() {
@@ -165,6 +181,23 @@ public final class RangeCache {
         }
         hand %= table.capacity();
         return hand == 0;
+    }
+
+    private void ask(CachedKey key, PageQuery query) {
+        loadsInFlight++;
+        key.queriesInFlight++;
+        source.load(query, key.hash, pages -> {
+            loadsInFlight--;
+            if (closed) {
+                return;
+            }
+            fillGaps(key, pages);
+            if (--key.queriesInFlight == 0) {
+                List<Runnable> waiters = Objects.requireNonNull(key.waiters);
+                key.waiters = null;
+                waiters.forEach(Runnable::run);
+            }
+        });
     }
 
     private boolean evicts(CachedKey key, CachedPage page) {

@@ -30,8 +30,6 @@ final class Processor {
 
     private static final int EVENTS_PER_TURN = 1024;
     private static final int EVENTS_PER_CLOCK_READING = 16;
-    private static final int LOOK_AHEAD_EVENTS = 8192;
-    private static final int MOST_LOADS = 1024;
 
     /** Rehearsing doubles an event's cost. It pays at once if misses are this close together, and else only in a long wait. */
     private static final int DENSE_MISS_EVENTS = 32;
@@ -44,8 +42,10 @@ final class Processor {
     private final InputQueue input;
     private final RangeState state;
     private final RangeCache cache;
+    private final LookAhead lookAhead;
     private final LoadMeter load;
     private final ChangedCells changes = new ChangedCells();
+    private final int[] nextHashes = new int[EVENTS_PER_CLOCK_READING];
     private Checkpoint sealed;
     private Checkpoint counted;
     private boolean stopped;
@@ -53,7 +53,8 @@ final class Processor {
 
     private boolean waiting;
     private long lookAheadAtNanos;
-    private int eventsSinceMiss;
+    private long eventsSinceMiss;
+    private long loadsAtMiss = -1;
     private String hold = "";
     private long holdUntilNanos;
 
@@ -64,6 +65,7 @@ final class Processor {
         this.input = input;
         this.state = state;
         this.cache = state.cache();
+        this.lookAhead = new LookAhead(workshop, input, cache);
         this.load = new LoadMeter(start.range().slice(), loop.nanos());
         this.sealed = start;
         this.counted = start;
@@ -81,7 +83,7 @@ final class Processor {
             workshop.committer().commitSoon();
         }
         if (waiting && loop.nanos() >= lookAheadAtNanos) {
-            more = lookAhead(deadlineNanos);
+            more = lookAhead.run(deadlineNanos);
         }
         return more;
     }
@@ -99,6 +101,7 @@ final class Processor {
     void stop() {
         stopOffset = position();
         stopped = true;
+        lookAhead.stop();
         cache.keep(null);
     }
 
@@ -160,6 +163,9 @@ final class Processor {
             if (turnIsOver || !workshop.committer().hasRoom()) {
                 return turnIsOver;
             }
+            if (events % EVENTS_PER_CLOCK_READING == 0) {
+                cache.warm(nextHashes, input.peekHashes(nextHashes));
+            }
             if (!apply(input.headBatch(), input.headIndex())) {
                 return false;
             }
@@ -185,7 +191,7 @@ final class Processor {
             hold = check.problem().orElse("");
             return check.isUnchangedAfter(batch) && reject(batch, index, "its key belongs in another partition");
         }
-        CachedKey key = keyOf(batch, index);
+        CachedKey key = keyOf(cache, batch, index);
         return switch (call.run(key, records, index)) {
             case JobCall.Outcome.Done _ -> {
                 accept(key, call);
@@ -236,50 +242,21 @@ final class Processor {
     private void await(CachedKey key, PageQuery query) {
         waiting = true;
         tally.misses++;
-        boolean dense = eventsSinceMiss < DENSE_MISS_EVENTS || !state.hasLanded();
+        boolean dense = eventsSinceMiss < DENSE_MISS_EVENTS * (cache.loadsStarted() - loadsAtMiss);
         eventsSinceMiss = 0;
+        loadsAtMiss = cache.loadsStarted();
         lookAheadAtNanos = loop.nanos() + (dense ? 0 : LONG_WAIT_NANOS);
         if (!dense) {
             loop.schedule(LONG_WAIT_NANOS, workshop.wake());
         }
         cache.keep(key);
-        cache.load(key, query, () -> {
+        cache.load(key, query, workshop.habits().followersOf(query), () -> {
             waiting = false;
             workshop.wake().run();
         });
     }
 
-    /** Returns whether it stopped only for want of time. */
-    private boolean lookAhead(long deadlineNanos) {
-        if (cache.loadsInFlight() < MOST_LOADS) {
-            input.lookAhead(LOOK_AHEAD_EVENTS, (batch, index) -> {
-                if (batch.records().keyLengths()[index] > 0) {
-                    rehearse(batch, index);
-                }
-                return cache.loadsInFlight() < MOST_LOADS && loop.nanos() <= deadlineNanos;
-            });
-        }
-        return loop.nanos() > deadlineNanos;
-    }
-
-    /** Runs an event for its misses alone, again after each load, until it has none. */
-    private void rehearse(InputBatch batch, int index) {
-        if (stopped || batch.records().offsets()[index] < input.position()) {
-            return;
-        }
-        CachedKey key = keyOf(batch, index);
-        if (key.isLoading()) {
-            // Its own miss may be a different one. If so, it is found when the event's turn comes.
-            return;
-        }
-        if (workshop.call().rehearse(key, batch.records(), index) instanceof JobCall.Outcome.Missed(PageQuery query)) {
-            tally.misses++;
-            eventsSinceMiss = 0;
-            cache.load(key, query, () -> rehearse(batch, index));
-        }
-    }
-
-    private CachedKey keyOf(InputBatch batch, int index) {
+    static CachedKey keyOf(RangeCache cache, InputBatch batch, int index) {
         Records records = batch.records();
         return cache.key(
                 batch.hashes()[index], records.data(), records.keyStarts()[index], records.keyLengths()[index]);

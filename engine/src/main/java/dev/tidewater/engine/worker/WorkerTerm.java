@@ -80,7 +80,14 @@ final class WorkerTerm implements Exchange.Handler {
                 new Committer(facilities, topics, draft, ranges.values(), this::wake, () -> end(Ending.FENCED));
         Inputs inputs = new Inputs(ports, settings, job.inputTopic(), layout.inputPartitions(), this::wake);
         this.workshop = new Workshop(
-                facilities, new JobCall<>(job, layout), inputs, draft, committer, this::wake, link::reportSoon);
+                facilities,
+                new JobCall<>(job, layout),
+                new MissHabits(),
+                inputs,
+                draft,
+                committer,
+                this::wake,
+                link::reportSoon);
         this.snapshots = new Snapshots(facilities, ranges.values());
         this.departures = new Departures(
                 facilities, epoch -> Optional.ofNullable(ranges.get(epoch)).flatMap(HeldRange::frozenCopy));

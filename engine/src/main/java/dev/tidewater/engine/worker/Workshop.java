@@ -12,6 +12,7 @@ import dev.tidewater.engine.migration.Facilities;
 record Workshop(
         Facilities facilities,
         JobCall<?, ?> call,
+        MissHabits habits,
         Inputs inputs,
         CommitDraft draft,
         Committer committer,

@@ -1,0 +1,80 @@
+package dev.tidewater.engine.worker;
+
+import dev.tidewater.engine.cell.PageQuery;
+import dev.tidewater.engine.input.InputBatch;
+import dev.tidewater.engine.input.InputQueue;
+import dev.tidewater.engine.port.Loop;
+import dev.tidewater.engine.state.CachedKey;
+import dev.tidewater.engine.state.RangeCache;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Rehearses the events that are queued behind one that has missed, so that their misses are loaded together rather than
+ * one by one. A rehearsal has no effect but the loads.
+ */
+final class LookAhead {
+    private static final int MOST_EVENTS = 8192;
+    private static final int MOST_LOADS = 512;
+
+    private final Workshop workshop;
+    private final Loop loop;
+    private final InputQueue input;
+    private final RangeCache cache;
+    private boolean stopped;
+
+    LookAhead(Workshop workshop, InputQueue input, RangeCache cache) {
+        this.workshop = workshop;
+        this.loop = workshop.facilities().ports().loop();
+        this.input = input;
+        this.cache = cache;
+    }
+
+    /** Returns whether it stopped for want of time. */
+    boolean run(long deadlineNanos) {
+        if (hasRoom()) {
+            input.lookAhead(MOST_EVENTS, (batch, index) -> {
+                if (batch.records().keyLengths()[index] > 0) {
+                    rehearse(batch, index, List.of());
+                }
+                return hasRoom() && loop.nanos() <= deadlineNanos;
+            });
+        }
+        return loop.nanos() > deadlineNanos;
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    /** Pages that are loaded with memory overfull would be evicted before their events came to them. */
+    private boolean hasRoom() {
+        return cache.loadsInFlight() < MOST_LOADS
+                && workshop.facilities().memory().pressure() < 2;
+    }
+
+    /** Runs an event again after each load, until it has no more misses. */
+    private void rehearse(InputBatch batch, int index, List<PageQuery> missesSoFar) {
+        if (stopped || batch.records().offsets()[index] < input.position()) {
+            return;
+        }
+        CachedKey key = Processor.keyOf(cache, batch, index);
+        if (key.isLoading()) {
+            // Its own miss may be a different one. If so, it is found when the event's turn comes.
+            return;
+        }
+        if (!(workshop.call().rehearse(key, batch.records(), index)
+                instanceof JobCall.Outcome.Missed(PageQuery miss))) {
+            if (!missesSoFar.isEmpty()) {
+                workshop.habits().learn(missesSoFar);
+            }
+            return;
+        }
+        workshop.facilities().tally().misses++;
+        List<PageQuery> followers = missesSoFar.isEmpty() ? workshop.habits().followersOf(miss) : List.of();
+        List<PageQuery> misses = new ArrayList<>(missesSoFar);
+        misses.add(miss);
+        // After a guess it is likely complete, and to make sure would cost as much again as running it.
+        cache.load(key, miss, followers, followers.isEmpty() ? () -> rehearse(batch, index, misses) : () -> {});
+    }
+}
