@@ -7,12 +7,14 @@ import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Settings;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 
 /**
  * Fills one term's input queues. Each answer is offered to every range of its partition, and a range that is just ahead
@@ -21,12 +23,13 @@ import java.util.TreeMap;
  */
 public final class Inputs {
     private static final long NEAR_OFFSETS = 4096;
+    private static final long LONGEST_INTERVAL_NANOS = Duration.ofMillis(25).toNanos();
 
     private final Ports ports;
     private final String topic;
     private final Runnable onInput;
     private final int queueBytes;
-    private final long intervalNanos;
+    private final LongSupplier commitPeriodNanos;
     private final long retryNanos;
     private final Map<Integer, List<InputQueue>> queues = new TreeMap<>();
     private final Map<Integer, List<Long>> readsInFlight = new HashMap<>();
@@ -35,12 +38,19 @@ public final class Inputs {
     private long lastRoundNanos;
     private boolean roundScheduled;
 
-    public Inputs(Ports ports, Settings settings, String topic, int partitions, Runnable onInput) {
+    /** @param commitPeriodNanos how often the term has lately been able to commit */
+    public Inputs(
+            Ports ports,
+            Settings settings,
+            String topic,
+            int partitions,
+            LongSupplier commitPeriodNanos,
+            Runnable onInput) {
         this.ports = ports;
         this.topic = topic;
         this.onInput = onInput;
         this.queueBytes = settings.commitBytes();
-        this.intervalNanos = settings.commitInterval().toNanos() / 3;
+        this.commitPeriodNanos = commitPeriodNanos;
         this.retryNanos = settings.heartbeatInterval().toNanos();
         this.partitionCheck = new PartitionCheck(ports, topic, partitions, () -> serial, onInput);
         this.lastRoundNanos = ports.loop().nanos();
@@ -66,6 +76,8 @@ public final class Inputs {
     /** Reads for the queues that have room. Those at the end of the log read in rounds, which makes for fewer, fuller reads. */
     public void refill() {
         long now = ports.loop().nanos();
+        // An event waits for the next commit anyway, and at the end of the log the cost is in requests, not records.
+        long intervalNanos = Math.min(commitPeriodNanos.getAsLong() / 2, LONGEST_INTERVAL_NANOS);
         boolean roundIsDue = now - lastRoundNanos >= intervalNanos;
         for (List<InputQueue> open : queues.values()) {
             open.sort(Comparator.comparingLong(InputQueue::readOffset));

@@ -99,7 +99,9 @@ public final class Pacer {
     }
 
     private void endWindow(double usedBytesPerSecond) {
-        if (moveBytes == 0 && usedBytesPerSecond == 0 && turns.isEmpty()) {
+        if (settings.transferBytesPerSecond() > 0) {
+            bytesPerSecond = (double) settings.transferBytesPerSecond();
+        } else if (moveBytes == 0 && usedBytesPerSecond == 0 && turns.isEmpty()) {
             bytesPerSecond = FIRST_BYTES_PER_SECOND;
             pausedWindowsLeft = 0;
             learnUsual(8);

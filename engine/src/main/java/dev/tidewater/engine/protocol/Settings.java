@@ -12,6 +12,7 @@ import java.time.Duration;
  * @param snapshotAge a range takes a snapshot when its oldest change is this old, so that it never pins the journal
  * @param blockBytes the size of a run's blocks
  * @param transferChunkBytes the size of one piece of a background transfer
+ * @param transferBytesPerSecond a fixed rate for a node's background transfer; with 0, the rate follows commit latency
  * @param moveDeadline background transfer never slows below the rate that ends a move in this time
  * @param failureTimeout the silence after which a worker is fenced; other waits are derived from it
  * @param collectionInterval how often the controller collects garbage
@@ -24,6 +25,7 @@ public record Settings(
         Duration snapshotAge,
         int blockBytes,
         int transferChunkBytes,
+        long transferBytesPerSecond,
         Duration moveDeadline,
         Duration failureTimeout,
         Duration collectionInterval) {
@@ -36,6 +38,7 @@ public record Settings(
             Duration.ofSeconds(30),
             4096,
             256 << 10,
+            0,
             Duration.ofSeconds(150),
             Duration.ofMillis(1500),
             Duration.ofSeconds(5));

@@ -45,6 +45,7 @@ final class Committer {
     private long sealedNanos;
     private long restatedNanos;
 
+    private long usualLatencyNanos;
     private long counted;
     private Restatement restatement = Restatement.NONE;
     private RecoveryPoint recoveryPoint;
@@ -122,6 +123,11 @@ final class Committer {
         }
     }
 
+    /** With one commit in flight, the interval stretches to Kafka's latency by itself. */
+    long periodNanos() {
+        return Math.max(settings.commitInterval().toNanos(), usualLatencyNanos);
+    }
+
     /** The number of the last commit that counts. */
     long counted() {
         return counted;
@@ -174,7 +180,9 @@ final class Committer {
         byte[] record = JournalRecord.FORMAT.encode(commit, payloadBytes);
         facilities.tally().journalBytes += record.length;
         journal.append(record, offset -> {
-            facilities.pacer().onCommit(loop.nanos() - now);
+            long latencyNanos = loop.nanos() - now;
+            usualLatencyNanos += (latencyNanos - usualLatencyNanos) / 16;
+            facilities.pacer().onCommit(latencyNanos);
             onCounted(commit, here, released);
             waiting.forEach(Runnable::run);
             wake.run();

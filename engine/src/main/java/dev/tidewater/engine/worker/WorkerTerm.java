@@ -78,7 +78,8 @@ final class WorkerTerm implements Exchange.Handler {
         CommitDraft draft = new CommitDraft(job, layout);
         Committer committer =
                 new Committer(facilities, topics, draft, ranges.values(), this::wake, () -> end(Ending.FENCED));
-        Inputs inputs = new Inputs(ports, settings, job.inputTopic(), layout.inputPartitions(), this::wake);
+        Inputs inputs = new Inputs(
+                ports, settings, job.inputTopic(), layout.inputPartitions(), committer::periodNanos, this::wake);
         this.workshop = new Workshop(
                 facilities,
                 new JobCall<>(job, layout),

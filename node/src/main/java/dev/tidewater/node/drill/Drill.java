@@ -61,6 +61,7 @@ public final class Drill {
             Duration.ofSeconds(1),
             Settings.DEFAULTS.blockBytes(),
             64 << 10,
+            0,
             Duration.ofMillis(100),
             Duration.ofMillis(900),
             Duration.ofMillis(500));

@@ -19,7 +19,7 @@ public final class Overrides {
             Map.of("us", 1_000L, "ms", 1_000_000L, "s", 1_000_000_000L, "m", 60_000_000_000L, "h", 3_600_000_000_000L);
     private static final Map<String, Long> BYTES =
             Map.of("", 1L, "B", 1L, "KiB", 1L << 10, "MiB", 1L << 20, "GiB", 1L << 30);
-    private static final Set<String> MAY_BE_ZERO = Set.of("commit-interval");
+    private static final Set<String> MAY_BE_ZERO = Set.of("commit-interval", "transfer-bytes-per-second");
 
     private Overrides() {}
 

@@ -72,6 +72,7 @@ record Scenario(
                 Duration.ofMillis(dice.spread(300, 4_000)),
                 (int) dice.spread(64, 2_048),
                 (int) dice.spread(256, 16_384),
+                0,
                 Duration.ofMillis(dice.spread(500, 10_000)),
                 Duration.ofMillis(dice.spread(600, 2_000)),
                 Duration.ofMillis(dice.spread(200, 2_000)));
