@@ -36,6 +36,9 @@ record Kafka(String bootstrap) {
                 true,
                 ProducerConfig.LINGER_MS_CONFIG,
                 linger.toMillis(),
+                // A broker serves a connection's requests one after another, so more in flight would only queue there.
+                ProducerConfig.MAX_IN_FLIGHT_REQUESTS_PER_CONNECTION,
+                1,
                 ProducerConfig.BATCH_SIZE_CONFIG,
                 64 << 10,
                 ProducerConfig.MAX_REQUEST_SIZE_CONFIG,
