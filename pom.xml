@@ -268,6 +268,16 @@
 
   <profiles>
     <profile>
+      <!-- Flink and Kafka Streams, to measure against. `./tidewater bench` builds them when a run needs them. -->
+      <id>peers</id>
+      <modules>
+        <module>bench/peers/job</module>
+        <module>bench/peers/flink</module>
+        <module>bench/peers/streams</module>
+        <module>bench/peers/engines</module>
+      </modules>
+    </profile>
+    <profile>
       <!-- What `./tidewater test` builds with: format, warnings, Error Prone and NullAway all fail the build. -->
       <id>strict</id>
       <build>

@@ -1,5 +1,6 @@
 package dev.tidewater.bench.scenario;
 
+import dev.tidewater.bench.compare.Compare;
 import dev.tidewater.bench.engine.BenchException;
 import dev.tidewater.bench.load.Shard;
 import dev.tidewater.bench.load.Traffic;
@@ -26,6 +27,7 @@ public final class Commands {
                         new Everyday.Share(),
                         new Throughput(),
                         new Failover(),
+                        new GrowShrinkKill(),
                         new Everyday.HotMeters(),
                         new QuarterHour(),
                         new BillingRun(),
@@ -34,6 +36,7 @@ public final class Commands {
                         new LoadOnly())
                 .forEach(scenario -> bench.addSubcommand(command(scenario)));
         bench.addSubcommand(new Merge());
+        bench.addSubcommand(new Compare());
         return group("Benchmarks and the demo.")
                 .setCommandName("tidewater")
                 .addSubcommand("bench", bench)

@@ -1,0 +1,88 @@
+package dev.tidewater.peers.flink;
+
+import static org.apache.flink.api.common.typeinfo.PrimitiveArrayTypeInfo.BYTE_PRIMITIVE_ARRAY_TYPE_INFO;
+
+import dev.tidewater.peers.job.Effects;
+import dev.tidewater.peers.job.MeteringJob;
+import dev.tidewater.peers.job.Stored;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.flink.api.common.functions.OpenContext;
+import org.apache.flink.api.common.state.MapState;
+import org.apache.flink.api.common.state.MapStateDescriptor;
+import org.apache.flink.api.common.state.ValueState;
+import org.apache.flink.api.common.state.ValueStateDescriptor;
+import org.apache.flink.api.common.typeinfo.Types;
+import org.apache.flink.streaming.api.functions.KeyedProcessFunction;
+import org.apache.flink.util.Collector;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.jspecify.annotations.Nullable;
+
+/** The keyed function for RocksDB. Head records are cached on the heap, so an ordinary reading costs one put. */
+@SuppressWarnings("NullAway.Init") // Flink calls open() first.
+final class Meters extends KeyedProcessFunction<String, Input, ProducerRecord<byte[], byte[]>> implements Stored {
+    /** About 200 MB, like Streams' record cache. */
+    private static final int MOST_CACHED = 1_000_000;
+
+    private final int partitions;
+    private transient MeteringJob job;
+    private transient ValueState<byte[]> head;
+    private transient MapState<Long, byte[]> pages;
+
+    /** Never stale: a meter changes owner only by a restart, which opens a new function. */
+    private transient Map<String, byte[]> cachedHeads;
+
+    private transient String meter;
+
+    Meters(int partitions) {
+        this.partitions = partitions;
+    }
+
+    @Override
+    public void open(OpenContext context) {
+        job = new MeteringJob(partitions);
+        cachedHeads = new HashMap<>();
+        head = getRuntimeContext().getState(new ValueStateDescriptor<>("head", BYTE_PRIMITIVE_ARRAY_TYPE_INFO));
+        pages = getRuntimeContext()
+                .getMapState(new MapStateDescriptor<>("pages", Types.LONG, BYTE_PRIMITIVE_ARRAY_TYPE_INFO));
+    }
+
+    @Override
+    public void processElement(Input input, Context context, Collector<ProducerRecord<byte[], byte[]>> out)
+            throws Exception {
+        meter = context.getCurrentKey();
+        Effects effects = input.applyTo(job, this);
+        if (effects.head() != null) {
+            head.update(effects.head());
+            if (cachedHeads.size() >= MOST_CACHED) {
+                cachedHeads.clear();
+            }
+            cachedHeads.put(meter, effects.head());
+        }
+        for (Map.Entry<Long, byte[]> page : effects.pages().entrySet()) {
+            if (page.getValue().length == 0) {
+                pages.remove(page.getKey());
+            } else {
+                pages.put(page.getKey(), page.getValue());
+            }
+        }
+        effects.outputs().forEach(out::collect);
+    }
+
+    @Override
+    public byte @Nullable [] head() throws IOException {
+        byte[] cached = cachedHeads.get(meter);
+        return cached != null ? cached : head.value();
+    }
+
+    @Override
+    public byte @Nullable [] page(long number) throws Exception {
+        return pages.get(number);
+    }
+
+    @Override
+    public Iterable<Map.Entry<Long, byte[]>> allPages() throws Exception {
+        return pages.entries();
+    }
+}

@@ -1,0 +1,45 @@
+package dev.tidewater.bench.scenario;
+
+import dev.tidewater.bench.engine.Engine;
+import dev.tidewater.bench.report.Stretch;
+import java.time.Duration;
+import java.util.Map;
+import picocli.CommandLine.Command;
+
+@Command(
+        name = "grow-shrink-kill",
+        description = "Grow, shrink, then kill a worker: all that 'compare' charts, in one run.")
+final class GrowShrinkKill extends Scenario {
+    /** As in other scenarios it is one second into the grow, which here comes after a lead-in. */
+    @Override
+    Map<String, String> defaults() {
+        return Map.of("--quarter-hour-at", "2s");
+    }
+
+    @Override
+    int neededSpares() {
+        return super.neededSpares() + 1;
+    }
+
+    @Override
+    void play(Run run) throws InterruptedException {
+        run.settleIn();
+        leadIn(run);
+        run.rescale(options.workers, options.peak);
+        leadIn(run);
+        run.rescale(options.peak, options.workers);
+        run.control();
+        leadIn(run);
+        run.disturb("kill a worker", Stretch.Kind.FAILOVER, () -> {
+            run.announce(run.engine().fail(Engine.Failure.KILLED) + " is gone, and so is its disk");
+        });
+    }
+
+    /**
+     * An engine that stops for a command also holds up the events that were in flight at it. Their second must not
+     * count against the stretch before: a kill would show as the shrink's worst second, and a grow as steady latency.
+     */
+    private static void leadIn(Run run) throws InterruptedException {
+        run.watch("lead-in", Stretch.Kind.WARM_UP, Duration.ofSeconds(1));
+    }
+}
