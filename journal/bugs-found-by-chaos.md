@@ -11,3 +11,9 @@ from a task is taken for a bug, which ends the process. The simulator cannot see
 **Fix.** `S3Store` turns anything that the SDK throws into an `IOException`, so the call is tried again.
 
 **Regression test.** `S3StoreTest.anUncheckedExceptionFromInsideTheSdkIsOnlyAFailedCall`.
+
+## A false alarm: the fence that is never trimmed
+The first run against a cluster started by `tidewater up` reported one record left in each of two journal partitions. Both
+were the fences of released workers. An unused partition is trimmed up to its fence and not past it, which pins nothing;
+the checker's own cluster had reused every partition. The check now excuses a partition only if its oldest record decodes
+as a fence and its end has not moved. Every other old record must still go.

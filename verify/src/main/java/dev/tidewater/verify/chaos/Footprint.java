@@ -33,7 +33,10 @@ record Footprint(LogBounds bounds, Optional<Cluster> cluster, long stateBytes) {
         return new Entry.Sample(nanos, use);
     }
 
-    /** A condition that holds once every record that is in the journal or the control log now has been trimmed. */
+    /**
+     * A condition that holds once every record that is in the journal or the control log now has been trimmed. A
+     * partition that no term uses is trimmed up to its last term's fence, after which nothing counts.
+     */
     Supplier<Optional<String>> untrimmed() {
         Map<TopicPartition, Long> ends = new HashMap<>();
         return () -> {
@@ -41,9 +44,13 @@ record Footprint(LogBounds bounds, Optional<Cluster> cluster, long stateBytes) {
                 bounds.internalEnds().ifPresent(ends::putAll);
             }
             Optional<Map<TopicPartition, Long>> kept = ends.isEmpty() ? Optional.empty() : bounds.keptBelow(ends);
-            return kept.isEmpty()
-                    ? Optional.of("Kafka does not answer")
-                    : kept.filter(counts -> !counts.isEmpty()).map(counts -> "old records are kept: " + counts);
+            if (kept.isEmpty()) {
+                return Optional.of("Kafka does not answer");
+            }
+            return kept.get().entrySet().stream()
+                    .filter(old -> !bounds.restsAtAFence(old.getKey(), ends.getOrDefault(old.getKey(), 0L)))
+                    .map(old -> old.getKey() + " keeps " + old.getValue() + " old records")
+                    .findFirst();
         };
     }
 

@@ -3,6 +3,7 @@
  *
  * <p>{@code clients} load the job, read from it and rescale it, and write all they send and get to a {@code record}.
  * {@code cluster} runs the processes and breaks them. {@code check} then holds the record against each promise of
- * docs/guarantees.md. Nothing here imports the engine or the job, so a mistake in those cannot hide itself.
+ * docs/guarantees.md. The oracle and the checkers import neither the engine nor the job, so a mistake in those cannot
+ * hide itself.
  */
 package dev.tidewater.verify.chaos;

@@ -2,6 +2,7 @@ package dev.tidewater.verify.chaos.clients;
 
 import static java.util.stream.Collectors.toMap;
 
+import dev.tidewater.engine.commit.JournalRecord;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -9,17 +10,21 @@ import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
 /** Where partitions begin and end. Each answer is empty if Kafka cannot give it now. */
 public final class LogBounds implements AutoCloseable {
     private final Admin admin;
+    private final String bootstrap;
     private final List<String> internalTopics;
 
     public LogBounds(String bootstrap, String job) {
         admin = Admin.create(
                 Map.of("bootstrap.servers", bootstrap, "request.timeout.ms", 2000, "default.api.timeout.ms", 4000));
+        this.bootstrap = bootstrap;
         internalTopics = List.of("tidewater." + job + ".journal", "tidewater." + job + ".control");
     }
 
@@ -45,6 +50,24 @@ public final class LogBounds implements AutoCloseable {
                                 Map.entry(start.getKey(), ends.getOrDefault(start.getKey(), 0L) - start.getValue()))
                         .filter(kept -> kept.getValue() > 0)
                         .collect(toMap(Map.Entry::getKey, Map.Entry::getValue)));
+    }
+
+    /** Whether a partition of the journal still ends at this offset, and the oldest record that it keeps is a fence. */
+    public boolean restsAtAFence(TopicPartition partition, long end) {
+        if (!partition.topic().equals(internalTopics.getFirst())) {
+            return false;
+        }
+        Map<String, Object> config = Map.of("bootstrap.servers", bootstrap);
+        try (var reader = new KafkaConsumer<>(config, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
+            reader.assign(List.of(partition));
+            reader.seekToBeginning(List.of(partition));
+            return reader.poll(Duration.ofSeconds(2)).records(partition).stream()
+                            .limit(1)
+                            .flatMap(first ->
+                                    JournalRecord.FORMAT.decodeIfOurs(first.value(), 0, first.value().length).stream())
+                            .anyMatch(JournalRecord.Fence.class::isInstance)
+                    && ends(List.of(partition)).equals(Optional.of(Map.of(partition, end)));
+        }
     }
 
     @Override
