@@ -17,7 +17,10 @@ public final class Sandbox {
     static final String STORE_HOST = "10.77.0.2";
 
     private static final String INSIDE = "TIDEWATER_CHAOS_SANDBOX";
-    private static final String UNSHARE = "unshare --net --mount --pid --fork --kill-child --mount-proc";
+
+    /** In a session of its own, because paused processes get a hang-up when the shell that started their group exits. */
+    private static final String UNSHARE = "setsid --wait unshare --net --mount --pid --fork --kill-child --mount-proc";
+
     private static final String WIRING = """
             mkdir -p /run/netns
             mount -t tmpfs netns /run/netns
