@@ -17,3 +17,15 @@ The first run against a cluster started by `tidewater up` reported one record le
 were the fences of released workers. An unused partition is trimmed up to its fence and not past it, which pins nothing;
 the checker's own cluster had reused every partition. The check now excuses a partition only if its oldest record decodes
 as a fence and its end has not moved. Every other old record must still go.
+
+## Open: a range with a backlog crawls until its runs have landed
+**Found** by `chaos --duration 7m --seed 3 --faults-at-once 4 --rate 3000 --meters 8000 --reads 400 --partitions 3 --max-workers 6`,
+on five cores of a machine whose load average was 56 to 75. It failed P5: the job had not caught up two minutes after the
+storm, nor two minutes after that. It was slow, not stuck, and P2 to P4 held; P1 failed too, as events were left uncovered.
+
+**Seen.** Through the storm, and for 50 s after it, one partition gave about 25 results a second. Its range took 51 s to
+land a few megabytes and another took 91 s, although `move-deadline` was 10 s. Soon after landing the partition gave 800 to
+2,600 a second, which with a 1 MiB cache was too little to clear the backlog in time.
+
+**Suspected, not shown.** Look-ahead starts up to 1,024 loads whatever the cache can hold. When they go to a slow store,
+they crowd out both the load that the first event waits for and the copying of the runs, which would end the misses.
