@@ -40,7 +40,10 @@ final class WorkingSetCopy {
     }
 
     private void pull(Source source, int position) {
-        if (stopped || position < 0 || facilities.memory().pressure() > 1) {
+        if (Boolean.getBoolean("experiment.noWorkingSet")
+                || stopped
+                || position < 0
+                || facilities.memory().pressure() > 1) {
             running--;
             return;
         }
