@@ -1,6 +1,5 @@
 package dev.tidewater.engine.migration;
 
-import dev.tidewater.engine.cell.CellNames;
 import dev.tidewater.engine.cell.Groups;
 import dev.tidewater.engine.cell.KeyPages;
 import dev.tidewater.engine.cell.PageQuery;
@@ -78,17 +77,6 @@ public final class Departures {
 
     private static void answer(RangeCache cache, PageQuery query, Consumer<KeyPages> then) {
         CachedKey key = cache.key(query.key());
-        if (Boolean.getBoolean("experiment.wholeKey")) {
-            byte[] gap = cache.firstGap(key);
-            PageQuery all = new PageQuery(query.key(), gap, CellNames.LAST, 1 << 20);
-            if (CellNames.compare(gap, CellNames.LAST) < 0) {
-                cache.load(key, all, () -> answer(cache, query, then));
-            } else {
-                then.accept(cache.answer(
-                        key, new PageQuery(query.key(), CellNames.FIRST, CellNames.LAST, Integer.MAX_VALUE), 0));
-            }
-            return;
-        }
         if (cache.knows(key, query)) {
             then.accept(cache.answer(key, query, EXTRA_BYTES_PER_KEY));
         } else {

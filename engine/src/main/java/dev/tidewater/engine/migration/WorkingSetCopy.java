@@ -40,10 +40,7 @@ final class WorkingSetCopy {
     }
 
     private void pull(Source source, int position) {
-        if (Boolean.getBoolean("experiment.noWorkingSet")
-                || stopped
-                || position < 0
-                || facilities.memory().pressure() > 1) {
+        if (stopped || position < 0 || facilities.memory().pressure() > 1) {
             running--;
             return;
         }

@@ -120,15 +120,6 @@ public final class RangeCache {
         snapshotThrough = commit;
     }
 
-    /** The first name that memory does not know. */
-    public byte[] firstGap(CachedKey key) {
-        byte[] known = CellNames.FIRST;
-        for (int i = 0; i < key.pageCount() && CellNames.compare(key.page(i).from, known) <= 0; i++) {
-            known = key.page(i).until;
-        }
-        return known;
-    }
-
     /** Whether memory can answer the start of a query. */
     public boolean knows(CachedKey key, PageQuery query) {
         return key.find(query.from()) >= 0;

@@ -8,11 +8,6 @@ import java.util.zip.CRC32C;
  * body. Changing a record's components changes the format, so its version must change too. Thread-safe.
  */
 public final class WireFormat<T> {
-    private static final boolean COMPRESS = Boolean.getBoolean("experiment.compressJournal");
-    private static final int PACKED = 0xFF;
-    private static final net.jpountz.lz4.LZ4Factory LZ4 =
-            COMPRESS ? net.jpountz.lz4.LZ4Factory.fastestInstance() : net.jpountz.lz4.LZ4Factory.safeInstance();
-
     private final Class<T> type;
     private final int version;
     private final Shape shape;
@@ -32,13 +27,6 @@ public final class WireFormat<T> {
         ByteWriter out = new ByteWriter(payloadBytes + 512);
         out.writeByte(version);
         shape.write(value, out);
-        if (COMPRESS && type.getSimpleName().equals("JournalRecord")) {
-            byte[] packed = LZ4.fastCompressor().compress(out.array(), 0, out.size());
-            out = new ByteWriter(packed.length + 32)
-                    .writeByte(PACKED)
-                    .writeVarLong(out.size())
-                    .write(packed);
-        }
         return out.writeInt(checksum(out.array(), 0, out.size())).toArray();
     }
 
@@ -61,11 +49,6 @@ public final class WireFormat<T> {
 
     private T read(ByteReader in) {
         int found = in.readByte();
-        if (COMPRESS && found == PACKED) {
-            int size = in.readVarInt();
-            return read(
-                    new ByteReader(LZ4.safeDecompressor().decompress(in.array(), in.position(), in.remaining(), size)));
-        }
         if (found != version) {
             throw new MalformedException(
                     "a " + type.getSimpleName() + " has format " + found + ", but this build reads format " + version);
