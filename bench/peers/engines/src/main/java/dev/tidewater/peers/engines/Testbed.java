@@ -41,7 +41,6 @@ final class Testbed {
     private static final List<String> JVM_OPTIONS = List.of(
             "-XX:+UseG1GC",
             "-XX:MaxGCPauseMillis=50",
-            "-XX:+UseCompactObjectHeaders",
             "-XX:+PerfDisableSharedMem",
             "-XX:+ExitOnOutOfMemoryError",
             "--enable-native-access=ALL-UNNAMED",
