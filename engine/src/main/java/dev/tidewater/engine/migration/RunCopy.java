@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class RunCopy {
     private static final int PIECES_IN_FLIGHT = 4;
 
+    /** The store takes longer to answer than a worker does, and has no other ranges to be fair to. */
+    private static final int PIECES_IN_FLIGHT_FROM_STORE = 16;
+
     private final Facilities facilities;
     private final Sources sources;
     private final Lineage lineage;
@@ -127,11 +130,12 @@ final class RunCopy {
                     end();
                     return;
                 }
-                sources.usable()
-                        .filter(source -> !lacking.contains(source))
-                        .findFirst()
-                        .ifPresentOrElse(source -> fromSource(source, piece, sequel), () -> fromStore(piece, sequel));
+                holder().ifPresentOrElse(source -> fromSource(source, piece, sequel), () -> fromStore(piece, sequel));
             });
+        }
+
+        private Optional<Source> holder() {
+            return sources.usable().filter(source -> !lacking.contains(source)).findFirst();
         }
 
         private void fromSource(Source source, Extent piece, Sequel sequel) {
@@ -190,7 +194,8 @@ final class RunCopy {
             copiedBytes += piece.length();
             facilities.tally().movedBytes += piece.length();
             toCopy.addAll(more);
-            while (inFlight < PIECES_IN_FLIGHT && !toCopy.isEmpty()) {
+            int most = holder().isPresent() ? PIECES_IN_FLIGHT : PIECES_IN_FLIGHT_FROM_STORE;
+            while (inFlight < most && !toCopy.isEmpty()) {
                 copy(toCopy.removeFirst(), bytes -> List.of());
             }
             if (inFlight == 0) {

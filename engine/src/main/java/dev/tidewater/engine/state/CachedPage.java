@@ -4,8 +4,8 @@ import dev.tidewater.engine.cell.Page;
 
 /** A page in memory. Its cells belong to it alone, and a value may be overwritten in place. */
 final class CachedPage {
-    /** The object, and the headers and usual contents of its three arrays. */
-    private static final int OVERHEAD_BYTES = 96;
+    /** The object, the header of its cells, and a share of its bounds. */
+    private static final int OVERHEAD_BYTES = 80;
 
     final byte[] from;
     final byte[] until;
@@ -14,6 +14,9 @@ final class CachedPage {
     /** The commit that holds its latest write, or 0 if it is as it was loaded. */
     long writtenIn;
 
+    /** The input offset of the last event that is known to need it. It stays until that event has run. */
+    long neededAt = RangeCache.NO_EVENT;
+
     boolean usedLately = true;
 
     CachedPage(byte[] from, byte[] until, byte[] cells, long writtenIn) {
@@ -21,6 +24,11 @@ final class CachedPage {
         this.until = until;
         this.cells = cells;
         this.writtenIn = writtenIn;
+    }
+
+    void use(long eventOffset) {
+        usedLately = true;
+        neededAt = Math.max(neededAt, eventOffset);
     }
 
     int footprint() {

@@ -38,6 +38,11 @@ public final class Memory {
         }
     }
 
+    /** A quarter of the budget, in equal parts so that a range that is stuck cannot take it all. */
+    long lookAheadShare() {
+        return budgetBytes / 4 / Math.max(1, caches.size());
+    }
+
     void register(RangeCache cache) {
         caches.add(cache);
     }

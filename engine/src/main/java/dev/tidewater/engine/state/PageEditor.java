@@ -20,19 +20,20 @@ final class PageEditor {
     private final SharedNames names = new SharedNames();
 
     /** Takes from a loaded page only what lies in the gaps between the pages that the key has. */
-    int fillGaps(CachedKey key, Page loaded) {
+    int fillGaps(CachedKey key, Page loaded, long neededAt) {
         int growth = 0;
         byte[] from = loaded.from();
         while (CellNames.compare(from, loaded.until()) < 0) {
             int index = key.find(from);
             if (index >= 0) {
+                key.page(index).use(neededAt);
                 from = key.page(index).until;
                 continue;
             }
             int next = -1 - index;
             boolean reachesNext = next < key.pageCount() && CellNames.compare(key.page(next).from, loaded.until()) < 0;
             byte[] until = reachesNext ? key.page(next).from : loaded.until();
-            growth += key.splice(next, 0, cut(from, until, loaded.cells(), 0));
+            growth += key.splice(next, 0, cut(from, until, loaded.cells(), 0, neededAt));
             from = until;
         }
         return growth;
@@ -96,7 +97,7 @@ final class PageEditor {
         }
         byte[] cells = writer.toArray();
         if (cells.length > LARGEST_PAGE_BYTES) {
-            return key.splice(index, 1, cut(page.from, page.until, cells, page.writtenIn));
+            return key.splice(index, 1, cut(page.from, page.until, cells, page.writtenIn, page.neededAt));
         }
         int growth = cells.length - page.cells.length;
         page.cells = cells;
@@ -107,7 +108,7 @@ final class PageEditor {
      * Copies the cells between two names into small pages. A page also ends where its state does, so that a value which
      * is written all the time does not keep a map's cells in memory with it.
      */
-    private List<CachedPage> cut(byte[] from, byte[] until, byte[] cells, long writtenIn) {
+    private List<CachedPage> cut(byte[] from, byte[] until, byte[] cells, long writtenIn, long neededAt) {
         List<CachedPage> pages = new ArrayList<>(1);
         byte[] pageFrom = from;
         byte[] stateEnd = CellNames.LAST;
@@ -125,6 +126,7 @@ final class PageEditor {
             writer.add(reader);
         }
         pages.add(newPage(pageFrom, until, writer.toArray(), writtenIn));
+        pages.forEach(page -> page.use(neededAt));
         return pages;
     }
 }

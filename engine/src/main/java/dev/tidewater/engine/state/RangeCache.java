@@ -6,16 +6,22 @@ import dev.tidewater.engine.cell.Page;
 import dev.tidewater.engine.cell.PageQuery;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Slice;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /** One epoch's cells in memory: its writes since the last snapshot, which must stay, and whatever else is in use. */
 public final class RangeCache {
+    /** In place of an event's offset, for a read or a fetch. */
+    public static final long NO_EVENT = -1;
+
     private static final int EVICTED_WRITE_BITS = 1 << 20;
+
+    private record Loaded(long offset, int bytes) {}
 
     private final Memory memory;
     private final PageSource source;
@@ -24,13 +30,16 @@ public final class RangeCache {
     /** By hash, the keys with writes that are no longer in memory. A false positive costs only speed. */
     private final BitSet evictedWrites = new BitSet();
 
+    private final Deque<Loaded> loadedAhead = new ArrayDeque<>();
+    private long loadedAheadBytes;
+    private long usualLoadBytes = 512;
+    private long nextEventOffset;
     private long snapshotThrough;
     private long usedBytes;
     private int loadsInFlight;
     private long loadsStarted;
     private int hand;
     private boolean closed;
-    private @Nullable CachedKey kept;
 
     public RangeCache(Memory memory, PageSource source) {
         this.memory = memory;
@@ -62,11 +71,15 @@ public final class RangeCache {
      * what this query asked for: the action must try again and see.
      */
     public void load(CachedKey key, PageQuery query, Runnable then) {
-        load(key, query, List.of(), then);
+        loadForEvent(NO_EVENT, key, query, List.of(), then);
     }
 
-    /** @param guesses more of the same key that may be wanted next */
-    public void load(CachedKey key, PageQuery query, List<PageQuery> guesses, Runnable then) {
+    /**
+     * As {@link #load}, and what is loaded stays until the event has run, however small memory is.
+     *
+     * @param guesses more of the same key that may be wanted next
+     */
+    public void loadForEvent(long offset, CachedKey key, PageQuery query, List<PageQuery> guesses, Runnable then) {
         if (key.waiters != null) {
             key.waiters.add(then);
             return;
@@ -74,10 +87,10 @@ public final class RangeCache {
         key.waiters = new ArrayList<>(2);
         key.waiters.add(then);
         loadsStarted++;
-        ask(key, query);
+        ask(offset, key, query);
         for (PageQuery guess : guesses) {
             if (!knows(key, guess)) {
-                ask(key, guess);
+                ask(offset, key, guess);
             }
         }
     }
@@ -98,9 +111,17 @@ public final class RangeCache {
         return loadsInFlight;
     }
 
-    /** Protects one key from eviction, so that the event that waits for it can run however small memory is. */
-    public void keep(@Nullable CachedKey key) {
-        kept = key;
+    /** Says that the events before an offset have run, so that what was loaded for them may go. */
+    public void advanceTo(long offset) {
+        nextEventOffset = offset;
+        while (!loadedAhead.isEmpty() && loadedAhead.getFirst().offset() < offset) {
+            loadedAheadBytes -= loadedAhead.removeFirst().bytes();
+        }
+    }
+
+    /** Whether more may be loaded for events whose turn has not come. All of it has to stay in memory until it does. */
+    public boolean hasRoomAhead() {
+        return loadedAheadBytes + loadsInFlight * usualLoadBytes < memory.lookAheadShare();
     }
 
     /** Whether a previous owner's copy of a key may be older than the gaps in memory. */
@@ -111,7 +132,7 @@ public final class RangeCache {
     /** Takes pages that the previous owner had in memory. */
     public void inherit(KeyPages inherited) {
         if (!closed && !hasEvictedWrites(Keys.hash(inherited.key()))) {
-            fillGaps(key(inherited.key()), inherited.pages());
+            fillGaps(key(inherited.key()), inherited.pages(), NO_EVENT);
         }
     }
 
@@ -171,7 +192,7 @@ public final class RangeCache {
         int end = Math.min(hand + slots, table.capacity());
         for (; hand < end; hand++) {
             CachedKey key = table.at(hand);
-            if (key != null && !key.isLoading() && !key.equals(kept)) {
+            if (key != null && !key.isLoading()) {
                 account(-key.removeIf(page -> evicts(key, page)));
                 if (key.pageCount() == 0) {
                     account(-key.footprint());
@@ -183,7 +204,7 @@ public final class RangeCache {
         return hand == 0;
     }
 
-    private void ask(CachedKey key, PageQuery query) {
+    private void ask(long offset, CachedKey key, PageQuery query) {
         loadsInFlight++;
         key.queriesInFlight++;
         source.load(query, key.hash, pages -> {
@@ -191,7 +212,12 @@ public final class RangeCache {
             if (closed) {
                 return;
             }
-            fillGaps(key, pages);
+            int bytes = fillGaps(key, pages, offset);
+            usualLoadBytes += (bytes - usualLoadBytes) / 16;
+            if (offset >= nextEventOffset) {
+                loadedAhead.add(new Loaded(offset, bytes));
+                loadedAheadBytes += bytes;
+            }
             if (--key.queriesInFlight == 0) {
                 List<Runnable> waiters = Objects.requireNonNull(key.waiters);
                 key.waiters = null;
@@ -201,7 +227,7 @@ public final class RangeCache {
     }
 
     private boolean evicts(CachedKey key, CachedPage page) {
-        if (page.usedLately || page.writtenIn > snapshotThrough) {
+        if (page.usedLately || page.writtenIn > snapshotThrough || page.neededAt >= nextEventOffset) {
             page.usedLately = false;
             return false;
         }
@@ -225,10 +251,13 @@ public final class RangeCache {
         return bytes;
     }
 
-    private void fillGaps(CachedKey key, List<Page> pages) {
+    private int fillGaps(CachedKey key, List<Page> pages, long neededAt) {
+        int bytes = 0;
         for (Page page : pages) {
-            account(memory.editor.fillGaps(key, page));
+            bytes += memory.editor.fillGaps(key, page, neededAt);
         }
+        account(bytes);
+        return bytes;
     }
 
     private void account(long bytes) {

@@ -41,9 +41,12 @@ public final class StateAccess implements KeyState {
     private final Map<String, DeclaredState> states = new HashMap<>();
     private CachedKey key = new CachedKey(CellNames.FIRST, 0);
     private @Nullable PageQuery missed;
+    private long eventOffset;
     private long bytesRead;
 
-    public void begin(CachedKey newKey) {
+    /** @param offset that of the event, or {@link RangeCache#NO_EVENT} */
+    public void begin(CachedKey newKey, long offset) {
+        eventOffset = offset;
         key = newKey;
         missed = null;
         bytesRead = 0;
@@ -88,7 +91,7 @@ public final class StateAccess implements KeyState {
             throw miss(name, readAhead ? CellNames.endOfState(name) : CellNames.after(name), GET_READ_AHEAD_BYTES);
         }
         CachedPage page = key.page(index);
-        page.usedLately = true;
+        page.use(eventOffset);
         bytesRead += name.length;
         boolean found = reader.reset(page.cells).seek(name) && reader.compareTo(name) == 0;
         return found ? decode(codec, page.cells, reader.valueStart(), reader.valueLength()) : null;
@@ -147,7 +150,7 @@ public final class StateAccess implements KeyState {
                 throw miss(knownUntil, until, SCAN_BYTES);
             }
             CachedPage page = key.page(index++);
-            page.usedLately = true;
+            page.use(eventOffset);
             bytesRead += page.cells.length;
             knownUntil = page.until;
         }

@@ -18,6 +18,7 @@ import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.state.CachedKey;
+import dev.tidewater.engine.state.RangeCache;
 import dev.tidewater.engine.state.StateAccess;
 import dev.tidewater.engine.state.WriteSet;
 import java.util.ArrayList;
@@ -91,7 +92,7 @@ final class JobCall<K, V> implements Context {
             return new Outcome.Failed(
                     new UnsupportedOperationException("this job has no view, so it answers no reads"));
         }
-        access.begin(key);
+        access.begin(key, RangeCache.NO_EVENT);
         byte[] answer;
         try {
             answer = view.read(job.keyCodec().decode(key.bytes(), 0, key.bytes().length), access);
@@ -158,7 +159,7 @@ final class JobCall<K, V> implements Context {
         if (records.valueLengths()[index] < 0) {
             return new Outcome.Rejected("no value");
         }
-        access.begin(key);
+        access.begin(key, records.offsets()[index]);
         emitted.clear();
         emittedBytes = 0;
         timestampMillis = records.timestamps()[index];

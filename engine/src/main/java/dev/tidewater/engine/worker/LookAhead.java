@@ -47,10 +47,8 @@ final class LookAhead {
         stopped = true;
     }
 
-    /** Pages that are loaded with memory overfull would be evicted before their events came to them. */
     private boolean hasRoom() {
-        return cache.loadsInFlight() < MOST_LOADS
-                && workshop.facilities().memory().pressure() < 2;
+        return cache.loadsInFlight() < MOST_LOADS && cache.hasRoomAhead();
     }
 
     /** Runs an event again after each load, until it has no more misses. */
@@ -75,6 +73,11 @@ final class LookAhead {
         List<PageQuery> misses = new ArrayList<>(missesSoFar);
         misses.add(miss);
         // After a guess it is likely complete, and to make sure would cost as much again as running it.
-        cache.load(key, miss, followers, followers.isEmpty() ? () -> rehearse(batch, index, misses) : () -> {});
+        cache.loadForEvent(
+                batch.records().offsets()[index],
+                key,
+                miss,
+                followers,
+                followers.isEmpty() ? () -> rehearse(batch, index, misses) : () -> {});
     }
 }

@@ -79,6 +79,7 @@ final class Processor {
     /** Returns whether it could go on at once. */
     boolean process(long deadlineNanos) {
         boolean more = applyEvents(deadlineNanos);
+        cache.advanceTo(input.position());
         if (input.position() != sealed.offset()) {
             workshop.committer().commitSoon();
         }
@@ -102,7 +103,7 @@ final class Processor {
         stopOffset = position();
         stopped = true;
         lookAhead.stop();
-        cache.keep(null);
+        cache.advanceTo(Long.MAX_VALUE);
     }
 
     Optional<JournalRecord.Section> seal(long commit, long seekOffset) {
@@ -171,7 +172,6 @@ final class Processor {
             }
             load.count(input.headBatch().hashes()[input.headIndex()]);
             input.removeHead();
-            cache.keep(null);
             hold = "";
             eventsSinceMiss++;
             tally.events++;
@@ -249,8 +249,7 @@ final class Processor {
         if (!dense) {
             loop.schedule(LONG_WAIT_NANOS, workshop.wake());
         }
-        cache.keep(key);
-        cache.load(key, query, workshop.habits().followersOf(query), () -> {
+        cache.loadForEvent(input.position(), key, query, workshop.habits().followersOf(query), () -> {
             waiting = false;
             workshop.wake().run();
         });

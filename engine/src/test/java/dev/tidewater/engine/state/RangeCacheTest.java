@@ -40,6 +40,7 @@ class RangeCacheTest {
     private List<TreeMap<byte[], byte[]>> snapshot = emptyKeys();
     private Random random = new Random(0);
     private long commit = 1;
+    private long offset;
     private int loads;
 
     @ParameterizedTest
@@ -104,8 +105,47 @@ class RangeCacheTest {
     }
 
     @Test
+    void whatIsLoadedForALaterEventOutlastsAnyPressureUntilThatEventHasRun() {
+        byte[] name = CellNames.startOf("value");
+        PageQuery query = new PageQuery(new byte[] {0}, name, CellNames.after(name), 100);
+        cache.loadForEvent(1_000, keyOf(0), query, List.of(), () -> {});
+        for (int key = 1; key < KEYS; key++) {
+            call(key, state -> set(state, "x".repeat(2_000) + state.state(VALUE).get()));
+        }
+        assertThat(memory.pressure()).isGreaterThan(2);
+        assertThat(cache.knows(keyOf(0), query)).isTrue();
+
+        cache.advanceTo(1_001);
+        memory.sweep();
+        assertThat(cache.knows(keyOf(0), query)).isFalse();
+    }
+
+    @Test
+    void loadingAheadStopsAtItsShareOfMemoryAndResumesAsEventsRun() {
+        byte[] name = CellNames.startOf("value");
+        for (int key = 0; key < KEYS; key++) {
+            current.get(key).put(name, new byte[1_000]);
+        }
+        takeSnapshot();
+        int key = 0;
+        for (; cache.hasRoomAhead(); key++) {
+            cache.loadForEvent(
+                    key,
+                    keyOf(key),
+                    new PageQuery(new byte[] {(byte) key}, name, CellNames.after(name), 100),
+                    List.of(),
+                    () -> {});
+            answers.removeFirst().run();
+        }
+        assertThat(key).isEqualTo(5);
+
+        cache.advanceTo(1);
+        assertThat(cache.hasRoomAhead()).isTrue();
+    }
+
+    @Test
     void aCallThatSwallowsItsMissHasStillMissed() {
-        access.begin(keyOf(0));
+        access.begin(keyOf(0), RangeCache.NO_EVENT);
         try {
             access.state(VALUE).get();
         } catch (Throwable swallowed) {
@@ -153,7 +193,7 @@ class RangeCacheTest {
     private <T> T call(int index, Function<KeyState, T> function) {
         while (true) {
             CachedKey key = keyOf(index);
-            access.begin(key);
+            access.begin(key, offset);
             try {
                 T result = function.apply(access);
                 WriteSet writes = access.writes();
@@ -162,12 +202,11 @@ class RangeCacheTest {
                     current.get(index).compute(writes.name(i), (name, old) -> value);
                 }
                 cache.apply(key, writes, commit);
-                cache.keep(null);
+                cache.advanceTo(++offset);
                 memory.sweep();
                 return result;
             } catch (StateAccess.Miss miss) {
-                cache.keep(key);
-                cache.load(key, access.missed(), () -> {});
+                cache.loadForEvent(offset, key, access.missed(), List.of(), () -> {});
                 while (key.isLoading()) {
                     answers.removeFirst().run();
                     memory.sweep();
