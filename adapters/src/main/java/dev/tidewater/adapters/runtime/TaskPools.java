@@ -15,14 +15,22 @@ import java.util.function.Consumer;
  */
 public final class TaskPools implements Tasks, AutoCloseable {
     private final Executor loop;
-    private final ExecutorService localReads = new GrowingPool(4, threads("local-read-"));
-    private final ExecutorService remoteReads = new GrowingPool(256, threads("remote-read-"));
-    private final ExecutorService upkeep = new GrowingPool(16, threads("upkeep-"));
-    private final ExecutorService merges = new GrowingPool(1, LowPriority.of(threads("merge-")));
+    private final ExecutorService localReads;
+    private final ExecutorService remoteReads;
+    private final ExecutorService upkeep;
+    private final ExecutorService merges;
     private volatile boolean closed;
 
     public TaskPools(Executor loop) {
+        this(loop, "");
+    }
+
+    public TaskPools(Executor loop, String threadPrefix) {
         this.loop = loop;
+        this.localReads = new GrowingPool(4, threads(threadPrefix + "local-read-"));
+        this.remoteReads = new GrowingPool(256, threads(threadPrefix + "remote-read-"));
+        this.upkeep = new GrowingPool(16, threads(threadPrefix + "upkeep-"));
+        this.merges = new GrowingPool(1, LowPriority.of(threads(threadPrefix + "merge-")));
     }
 
     @Override

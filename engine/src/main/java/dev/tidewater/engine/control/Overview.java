@@ -121,7 +121,9 @@ final class Overview {
                 .forEach(id -> problems.add("a worker called " + id + " cannot join while another has that id"));
         for (JobStatus.Worker worker : workers) {
             String id = worker.info().id();
-            if (roster.isAlive(worker.term()) && roster.of(worker.term()).deadlineNanos <= council.nanos()) {
+            if (worker.role() != Role.LEAVING
+                    && roster.isAlive(worker.term())
+                    && roster.of(worker.term()).deadlineNanos <= council.nanos()) {
                 problems.add(id + " has gone silent");
             }
             roster.reportOf(worker.term())

@@ -43,7 +43,7 @@ import org.slf4j.LoggerFactory;
  * both sides of a move and through a failover while nobody is waiting.
  */
 public final class Drill {
-    /** Also the name of its loop's thread. */
+    /** Also starts the names of its threads. */
     public static final String NAME = "drill";
 
     private static final Logger LOG = LoggerFactory.getLogger(Drill.class);
@@ -72,7 +72,7 @@ public final class Drill {
     private final Path directory;
     private final CompletableFuture<String> ended = new CompletableFuture<>();
     private final EventLoop loop = new EventLoop(NAME, ended::completeExceptionally);
-    private final TaskPools tasks = new TaskPools(loop);
+    private final TaskPools tasks = new TaskPools(loop, NAME + "-");
     private final MemoryLog log = new MemoryLog(loop, WORKERS);
     private final List<Host> hosts = new ArrayList<>();
     private final List<LocalDisk> disks = new ArrayList<>();

@@ -63,7 +63,7 @@ final class Logs {
             /** What the engine says while it warms up is about a cluster that does not exist. */
             @Override
             public FilterReply decide(ILoggingEvent event) {
-                return event.getThreadName().equals(Drill.NAME) ? FilterReply.DENY : FilterReply.NEUTRAL;
+                return event.getThreadName().startsWith(Drill.NAME) ? FilterReply.DENY : FilterReply.NEUTRAL;
             }
         });
         queue.start();

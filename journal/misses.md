@@ -1,0 +1,23 @@
+# What a miss costs
+
+## The problem
+At a new quarter hour each meter reads three old slots: a day, a week and 35 days back. For some seconds nearly every event
+does. On 1-core machines at 15,000 events/s a worker, the first such stretch put one worker 7 s behind, with no rescale.
+
+Reading the code with the profile in hand showed three kinds of waste. They were fixed together, so we cannot say what
+each gave; the same stretch then peaked at 1.3 s (one run each, 100,000 and 60,000 meters).
+
+1. **Every run was read for every slot.** History arrives in time order, so each run holds a stretch of slots of every
+   meter, and the filter on (key, state) lets all of them through. A run's root now has the first and last name of each
+   state, and a read passes over runs whose names lie elsewhere: one block in place of up to eight. The first version ended
+   a page where a skipped run began, which the tests of the run files caught as needlessly short pages.
+2. **A scan of one slot loaded 2 KB,** meant as read-ahead. For 200,000 meters that is 800 MB through a 512 MB cache. A scan
+   now loads what it asks for.
+3. **Misses were found one at a time,** each with an abandoned call and a round trip. Keys do the same thing at the same
+   time, so `MissHabits` loads with a miss whatever followed it for the last two keys watched. One key in sixteen goes
+   without the guess, or a habit that had ended would never be noticed.
+
+## Look-ahead that undid itself
+Pages loaded for events far down the queue were evicted before their turn when memory was short, so each event missed again,
+alone. See [bugs-found-by-chaos.md](bugs-found-by-chaos.md). A page now records the last event that needs it and stays until
+that has run, and look-ahead may hold a quarter of the cache.
