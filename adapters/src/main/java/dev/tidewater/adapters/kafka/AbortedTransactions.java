@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Set;
+import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.Record;
@@ -33,6 +34,9 @@ final class AbortedTransactions {
         }
         if (batch.isControlBatch()) {
             for (Record marker : batch) {
+                if (!marker.hasKey()) {
+                    throw new InvalidRecordException("a transaction's marker has no key");
+                }
                 if (ControlRecordType.parse(marker.key()) == ControlRecordType.ABORT) {
                     abortingProducers.remove(batch.producerId());
                 }

@@ -14,6 +14,7 @@ import java.util.List;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -27,6 +28,11 @@ import org.apache.kafka.common.utils.internals.BufferSupplier;
 final class FetchedRecords {
     /** How many times its limit a read may unpack to. The batches after that are fetched again. */
     private static final int MOST_EXPANSION = 4;
+
+    /** A broker limits only a batch's compressed size, and a megabyte can unpack to more than any heap. */
+    static final int MOST_UNPACKED_BATCH_BYTES = 64 << 20;
+
+    private static final int LEAST_RECORD_BYTES = 7;
 
     /** Where a batch's records lie. */
     private record Body(DefaultRecordBatch batch, int start, int length) {
@@ -53,7 +59,7 @@ final class FetchedRecords {
                 fetched.unpack((long) MOST_EXPANSION * maxBytes);
             }
             return Result.ok(fetched.toColumns(share.highWatermark()));
-        } catch (KafkaException | IOException | MalformedException e) {
+        } catch (KafkaException | IllegalArgumentException | IOException | MalformedException e) {
             return Answers.refused(
                     "the records of " + partition + " from offset " + offset + " cannot be read: " + e.getMessage());
         }
@@ -65,12 +71,19 @@ final class FetchedRecords {
         data = buffer.array();
         int position = buffer.arrayOffset() + buffer.position();
         AbortedTransactions aborted = new AbortedTransactions(share.abortedTransactions());
+        long previousEnd = 0;
         // The iterator stops before a last batch that the size limit cut short.
         for (RecordBatch each : fetched.batches()) {
             if (!(each instanceof DefaultRecordBatch batch)) {
                 throw new KafkaException("they are in a format from before Kafka 0.11; copy them to a new topic");
             }
             batch.ensureValid();
+            // The checksum does not cover the base offset.
+            require(
+                    previousEnd <= batch.baseOffset() && batch.baseOffset() < batch.nextOffset(),
+                    "a batch is out of order");
+            require(!(batch.isControlBatch() && batch.isCompressed()), "a transaction's marker is compressed");
+            previousEnd = batch.nextOffset();
             int header = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
             if (aborted.admits(batch) && batch.countOrNull() > 0) {
                 bodies.add(new Body(batch, position + header, batch.sizeInBytes() - header));
@@ -84,8 +97,9 @@ final class FetchedRecords {
     private void unpack(long limitBytes) throws IOException {
         List<Body> packed = List.copyOf(bodies);
         bodies.clear();
-        byte[] unpacked =
-                new byte[MOST_EXPANSION * packed.stream().mapToInt(Body::length).sum()];
+        // Never empty, since it grows by doubling.
+        byte[] unpacked = new byte
+                [1 + MOST_EXPANSION * packed.stream().mapToInt(Body::length).sum()];
         int size = 0;
         try (BufferSupplier buffers = BufferSupplier.create()) {
             for (Body body : packed) {
@@ -93,12 +107,22 @@ final class FetchedRecords {
                     nextOffset = body.batch().baseOffset();
                     break;
                 }
+                if (body.batch().compressionType() == CompressionType.SNAPPY) {
+                    SnappySizes.check(data, body.start(), body.length());
+                }
                 int start = size;
                 try (InputStream in = body.batch().recordInputStream(buffers)) {
                     for (int read = 0; read >= 0; read = in.read(unpacked, size, unpacked.length - size)) {
                         size += read;
+                        if (size - start > MOST_UNPACKED_BATCH_BYTES) {
+                            throw new IOException(
+                                    "the batch at offset " + body.batch().baseOffset()
+                                            + " unpacks to over " + (MOST_UNPACKED_BATCH_BYTES >> 20)
+                                            + " MiB; copy them to a new topic in smaller batches");
+                        }
                         if (size == unpacked.length) {
-                            unpacked = Arrays.copyOf(unpacked, Math.multiplyExact(size, 2));
+                            long room = Math.min(2L * size, start + MOST_UNPACKED_BATCH_BYTES + 1L);
+                            unpacked = Arrays.copyOf(unpacked, Math.toIntExact(room));
                         }
                     }
                 }
@@ -109,6 +133,9 @@ final class FetchedRecords {
     }
 
     private Records toColumns(long highWatermark) {
+        for (Body body : bodies) {
+            require(body.count() <= body.length() / LEAST_RECORD_BYTES, "a batch counts more records than it can hold");
+        }
         int most = bodies.stream().mapToInt(Body::count).sum();
         long[] offsets = new long[most];
         long[] timestamps = new long[most];
@@ -123,6 +150,8 @@ final class FetchedRecords {
             boolean stampedByBroker = batch.timestampType() == TimestampType.LOG_APPEND_TIME;
             long baseTimestamp = stampedByBroker ? batch.maxTimestamp() : batch.baseTimestamp();
             long baseOffset = batch.baseOffset();
+            long leastOffset = baseOffset;
+            long lastOffset = batch.lastOffset();
             in.reset(data, body.start(), body.length());
             for (int left = body.count(); left > 0; left--) {
                 int end = (int) readSigned(in) + in.position();
@@ -130,9 +159,11 @@ final class FetchedRecords {
                 long timestampDelta = readSigned(in);
                 timestamps[count] = stampedByBroker ? baseTimestamp : baseTimestamp + timestampDelta;
                 offsets[count] = baseOffset + readSigned(in);
-                keyLengths[count] = (int) readSigned(in);
+                require(leastOffset <= offsets[count] && offsets[count] <= lastOffset, "a record is out of order");
+                leastOffset = offsets[count] + 1;
+                keyLengths[count] = readLength(in);
                 keyStarts[count] = in.skip(Math.max(0, keyLengths[count]));
-                valueLengths[count] = (int) readSigned(in);
+                valueLengths[count] = readLength(in);
                 valueStarts[count] = in.skip(Math.max(0, valueLengths[count]));
                 in.skip(end - in.position()); // headers
                 if (offsets[count] >= firstOffset) {
@@ -153,6 +184,19 @@ final class FetchedRecords {
                 valueLengths,
                 nextOffset,
                 endOffset);
+    }
+
+    private static void require(boolean holds, String otherwise) {
+        if (!holds) {
+            throw new MalformedException(otherwise);
+        }
+    }
+
+    /** -1 for null. */
+    private static int readLength(ByteReader in) {
+        long length = readSigned(in);
+        require(length >= -1 && length <= in.remaining(), "a key or value has an impossible length");
+        return (int) length;
     }
 
     private static long readSigned(ByteReader in) {
