@@ -120,8 +120,11 @@ final class Cluster {
 
     /** A client on a host of its own, which no fault picks on. */
     Client connect(SimLoop loop) {
-        Network endpoint = network.bind(loop, new Address(loop.host() + ":7000"));
-        return Client.start(loop, endpoint, world.dice().generator(), scenario.settings(), controllerAddresses());
+        return Client.start(loop, bind(loop), world.dice().generator(), scenario.settings(), controllerAddresses());
+    }
+
+    Network bind(SimLoop loop) {
+        return network.bind(loop, new Address(loop.host() + ":7000"));
     }
 
     private List<Address> controllerAddresses() {

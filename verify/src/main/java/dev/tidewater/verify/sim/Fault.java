@@ -24,6 +24,8 @@ enum Fault {
     CUT_FROM_KAFKA,
     CUT_FROM_STORE,
     CUT_FROM_EVERYTHING,
+    /** Keeps an owner from learning that it is fenced, while readers and peers can still reach it. */
+    KEEP_OWNER_IN_THE_DARK,
     SPLIT_NETWORK,
     FALSE_DISCONNECT,
     FLAKY_NETWORK,

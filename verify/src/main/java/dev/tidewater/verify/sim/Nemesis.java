@@ -19,6 +19,7 @@ final class Nemesis {
     private final Scenario scenario;
     private final Cluster cluster;
     private final Sabotage sabotage;
+    private final Echoes echoes;
     private final Map<Rare, Fault> ambushes = new EnumMap<>(Rare.class);
     private final List<Fault> awaitingMove = new ArrayList<>();
     private Optional<Move> lastMove = Optional.empty();
@@ -30,6 +31,7 @@ final class Nemesis {
         this.scenario = scenario;
         this.cluster = cluster;
         this.sabotage = new Sabotage(world, scenario, cluster, this::lastMove);
+        this.echoes = new Echoes(world, cluster.kafka());
     }
 
     void start() {
@@ -37,6 +39,7 @@ final class Nemesis {
             world.coverage().reached(Situation.NO_FAULTS);
         } else {
             cluster.witness(this::onRarePath);
+            cluster.kafka().observe(echoes);
             plotLater();
         }
     }
@@ -44,6 +47,7 @@ final class Nemesis {
     /** Ends every fault. Some of the machines that are down stay down. */
     void stop() {
         stopped = true;
+        echoes.stop();
         sabotage.endAll();
     }
 

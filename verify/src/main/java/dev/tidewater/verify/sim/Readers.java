@@ -18,6 +18,7 @@ final class Readers {
     private final Cluster cluster;
     private final Workload workload;
     private final ReadChecker checker;
+    private final StaleRouteReader staleRoutes;
     private final long gapNanos;
     private boolean stopped;
 
@@ -27,11 +28,19 @@ final class Readers {
         this.cluster = cluster;
         this.workload = workload;
         this.checker = checker;
+        this.staleRoutes = new StaleRouteReader(world, cluster, workload, checker);
         // Reads load state, so some runs have few of them and leave the misses to events.
         this.gapNanos = dice.spread(10 * Timeline.MILLIS, 500 * Timeline.MILLIS);
     }
 
     void start() {
+        if (dice.chance(0.7)) {
+            staleRoutes.start();
+        }
+        readSomeKey();
+    }
+
+    private void readSomeKey() {
         if (stopped) {
             return;
         }
@@ -42,11 +51,12 @@ final class Readers {
         if (client != null) {
             machine.loop().run(() -> read(client, key, allowStale, _ -> {}));
         }
-        world.timeline().after(dice.nanos(0, 2 * gapNanos), this::start);
+        world.timeline().after(dice.nanos(0, 2 * gapNanos), this::readSomeKey);
     }
 
     void stop() {
         stopped = true;
+        staleRoutes.stop();
     }
 
     void read(Client client, History key, boolean allowStale, Consumer<Result<ReadAnswer>> then) {

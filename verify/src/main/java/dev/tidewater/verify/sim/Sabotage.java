@@ -7,6 +7,7 @@ import dev.tidewater.engine.protocol.WorkerInfo;
 import dev.tidewater.verify.sim.Weather.Mishap;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -65,6 +66,7 @@ final class Sabotage {
                 cut(host, hosts(cluster.machines()));
                 cut(host, Set.of(Weather.KAFKA, Weather.STORE));
             }
+            case KEEP_OWNER_IN_THE_DARK -> keepInTheDark(owner(Move::to, victim));
             case SPLIT_NETWORK -> {
                 List<Machine> side = sample(cluster.machines(), 0.5);
                 List<Machine> rest = new ArrayList<>(cluster.machines());
@@ -178,6 +180,12 @@ final class Sabotage {
                     world.timeline().wallMillis(),
                     _ -> {});
         }
+    }
+
+    private void keepInTheDark(Machine machine) {
+        Set<String> informers = new HashSet<>(hosts(cluster.controllers()));
+        informers.add(Weather.KAFKA);
+        endLater("the darkness of " + machine, world.weather().cut(informers, Set.of(machine.host())));
     }
 
     /** One way, the other way, or both. */

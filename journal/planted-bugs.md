@@ -1,0 +1,54 @@
+# Planted bugs
+
+Clean seeds say little unless the simulator can fail. So `PlantedBugsIT` breaks one safeguard at a time, and requires a
+named checker to object within 2,000 seeds, on a seed that passes without the bug.
+
+The bugs are [text edits](../verify/src/test/resources/planted-bugs.txt), not switches in the engine, so none can ship.
+Each is compiled from a copy of one file and put first on a new JVM's class path. A class loader would do too, but a
+process can be stopped when a bug spins or eats the heap. An edit that no longer applies fails the test.
+
+    ./tidewater test -pl verify -am -Dtest=none -Dsurefire.failIfNoSpecifiedTests=false \
+        -Dfailsafe.failIfNoSpecifiedTests=false -Dit.test=PlantedBugsIT -Dbugs=trim-early
+
+One run, which took 107 s on two cores. Any edit to the engine changes the last column.
+
+| bug | caught by | at seed |
+| --- | --- | ---: |
+| skip the fence | `Chronicle` | 2 |
+| ignore a fence in the gap | `ReadChecker` | 6 |
+| take the last fence | `Chronicle` | 6 |
+| take another term's commit | `CommitSequence` (the engine) | 60 |
+| stale fetch overwrites | `ExactlyOnceChecker` | 4 |
+| ask the old owner after evicting writes | `ExactlyOnceChecker` | 11 |
+| ignore leads on a join | `ExactlyOnceChecker` | 7 |
+| ignore a span's slice | `ExactlyOnceChecker` | 72 |
+| load before spans arrive | `ExactlyOnceChecker` | 3 |
+| accept an older assignment | `Checkpoint` (the engine) | 21 |
+| serve pending state | `ReadChecker` | 2 |
+| read without proof of ownership | `ReadChecker` | 178 |
+| released epoch answers reads | `ReadChecker` | 3 |
+| publish before commit | `ReadChecker` | 1 |
+| hand over before outputs are published | `OrderChecker` | 15 |
+| two batches in flight | `ProgressChecker` | 2 |
+| skip finishing outputs | `ProgressChecker` | 7 |
+| finish outputs under a new id | `ExactlyOnceChecker` | 4 |
+| evict a pinned page | `ExactlyOnceChecker` | 10 |
+| drop tombstones in a partial merge | `ExactlyOnceChecker` | 5 |
+| upload unchecked | `ProgressChecker` | 3 |
+| effects before durable | `OwnershipChecker` | 1 |
+| trim early | `TwinChecker` | 2 |
+| collect an unsettled run | `TwinChecker` | 2 |
+| collect what a successor needs | `TwinChecker` | 3 |
+
+Two are caught by the engine's own assertions, which stop the node and so fail the seed; they show that the simulator
+gets there, not that a checker can see it. `ProgressChecker` catches lost outputs and a damaged upload as a job that never
+catches up.
+
+## What the simulator missed at first
+Two bugs survived 300 seeds, so the simulator was changed:
+
+- **Take another term's commit.** It needs a late append, a fence, a join that reuses the journal, and then a second
+  failure. `Echoes` now lands copies of a term's last commit among its successor's.
+- **Read without proof of ownership.** It needs a reader to reach a worker that is fenced and does not know it. The engine's
+  client leaves an owner at its first failure, and few cuts left a worker deaf to Kafka and the controllers yet open to readers.
+  Hence `StaleRouteReader` and the fault `KEEP_OWNER_IN_THE_DARK`. This is still the weakest spot: 3 seeds in 400 catch it.

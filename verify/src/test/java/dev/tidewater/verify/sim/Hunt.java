@@ -1,0 +1,29 @@
+package dev.tidewater.verify.sim;
+
+import dev.tidewater.verify.sim.Simulation.Outcome;
+
+/**
+ * The main class of a JVM whose engine has a planted bug. It prints {@code SEED CHECKER MESSAGE} for each seed that
+ * fails, and exits at the first that the wanted checker fails.
+ */
+final class Hunt {
+    private Hunt() {}
+
+    /** Takes the checker, the number of seeds and the number of threads. */
+    static void main(String[] arguments) {
+        Trace.silence();
+        Campaign.run(1, Long.parseLong(arguments[1]), Integer.parseInt(arguments[2]), failed -> {
+            String reason = String.valueOf(failed.failure()).lines().findFirst().orElse("");
+            System.out.println(failed.seed() + " " + catcherOf(failed) + " " + reason);
+            if (catcherOf(failed).equals(arguments[0])) {
+                System.exit(0);
+            }
+        });
+    }
+
+    /** The class that threw: a checker, or one of the engine's own that asserts an invariant. */
+    private static String catcherOf(Outcome failed) {
+        StackTraceElement[] frames = failed.failure().getStackTrace();
+        return frames.length == 0 ? "unknown" : frames[0].getClassName().replaceAll(".*\\.|\\$.*", "");
+    }
+}

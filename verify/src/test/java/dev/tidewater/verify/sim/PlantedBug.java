@@ -1,0 +1,109 @@
+package dev.tidewater.verify.sim;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.spi.ToolProvider;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** One entry of {@code planted-bugs.txt}: edits to one class of the engine, and the checker that must notice them. */
+record PlantedBug(String name, String className, String checker, List<Edit> edits) {
+    private static final String CATALOGUE = "planted-bugs.txt";
+    private static final Pattern HEADING = Pattern.compile("([a-z-]+) in (\\w+), caught by (\\w+)");
+    private static final Pattern TOKEN = Pattern.compile("\\w+|\\S");
+
+    record Edit(String before, String after) {
+        /** Finds the text however the formatter has wrapped it. */
+        List<MatchResult> placesIn(String source) {
+            String tokens = TOKEN.matcher(before)
+                    .results()
+                    .map(token -> Pattern.quote(token.group()))
+                    .collect(Collectors.joining("\\s*"));
+            return Pattern.compile(tokens).matcher(source).results().toList();
+        }
+    }
+
+    static List<PlantedBug> all() throws IOException {
+        String text;
+        try (InputStream in = PlantedBug.class.getResourceAsStream("/" + CATALOGUE)) {
+            text = new String(in.readAllBytes(), StandardCharsets.UTF_8);
+        }
+        return Stream.of(text.split("\\R\\R"))
+                .map(paragraph ->
+                        paragraph.lines().filter(line -> !line.startsWith("#")).toList())
+                .filter(lines -> !lines.isEmpty())
+                .map(PlantedBug::parse)
+                .toList();
+    }
+
+    private static PlantedBug parse(List<String> lines) {
+        Matcher heading = HEADING.matcher(lines.getFirst());
+        List<Edit> edits = new ArrayList<>();
+        for (int i = 1;
+                i + 1 < lines.size()
+                        && lines.get(i).startsWith("-")
+                        && lines.get(i + 1).startsWith("+");
+                i += 2) {
+            edits.add(new Edit(lines.get(i).substring(1), lines.get(i + 1).substring(1)));
+        }
+        if (!heading.matches() || edits.isEmpty() || lines.size() != 1 + 2 * edits.size()) {
+            throw new IllegalArgumentException(lines + " is not in the form that the top of " + CATALOGUE + " gives");
+        }
+        return new PlantedBug(heading.group(1), heading.group(2), heading.group(3), edits);
+    }
+
+    /** Leaves the edited source and its classes in a directory, which can then go first on a class path. */
+    void plant(Path engineSources, Path directory) throws IOException {
+        Path copy = Files.createDirectories(directory).resolve(className + ".java");
+        Files.writeString(copy, applyTo(Files.readString(find(engineSources))));
+        StringWriter errors = new StringWriter();
+        PrintWriter out = new PrintWriter(errors);
+        String classPath = System.getProperty("java.class.path");
+        int status = ToolProvider.findFirst("javac")
+                .orElseThrow()
+                .run(out, out, "-proc:none", "-cp", classPath, "-d", directory.toString(), copy.toString());
+        if (status != 0) {
+            throw outOfDate("the result does not compile:\n" + errors);
+        }
+    }
+
+    private String applyTo(String source) {
+        String edited = source;
+        for (Edit edit : edits) {
+            List<MatchResult> places = edit.placesIn(edited);
+            if (places.size() != 1) {
+                throw outOfDate("`" + edit.before().strip() + "` occurs " + places.size() + " times");
+            }
+            MatchResult place = places.getFirst();
+            edited = edited.substring(0, place.start()) + edit.after() + edited.substring(place.end());
+        }
+        return edited;
+    }
+
+    private Path find(Path engineSources) throws IOException {
+        try (Stream<Path> files = Files.walk(engineSources)) {
+            List<Path> found =
+                    files.filter(file -> file.endsWith(className + ".java")).toList();
+            if (found.size() != 1) {
+                throw outOfDate("the engine has " + found.size() + " classes of that name");
+            }
+            return found.getFirst();
+        }
+    }
+
+    private AssertionError outOfDate(String why) {
+        return new AssertionError("The bug " + name + " no longer applies to " + className + ": " + why
+                + ". Edit its entry in verify/src/test/resources/" + CATALOGUE
+                + " so that it breaks the same safeguard in the code as it is now.");
+    }
+}
