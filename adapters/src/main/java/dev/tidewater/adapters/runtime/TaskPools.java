@@ -3,6 +3,8 @@ package dev.tidewater.adapters.runtime;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadFactory;
@@ -41,6 +43,16 @@ public final class TaskPools implements Tasks, AutoCloseable {
                 loop.execute(answer);
             }
         });
+    }
+
+    @Override
+    public void pause(long nanos) throws IOException {
+        try {
+            Thread.sleep(Duration.ofNanos(nanos));
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("the pools are closed");
+        }
     }
 
     /** Interrupts running tasks and drops waiting ones. Neither kind is answered. */

@@ -1,6 +1,7 @@
 package dev.tidewater.engine.input;
 
 import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Rare;
@@ -23,11 +24,14 @@ import java.util.function.LongSupplier;
  */
 public final class Inputs {
     private static final long NEAR_OFFSETS = 4096;
+    private static final int SAMPLE_READS = 8;
+    private static final int SAMPLE_BYTES = 16 << 10;
     private static final long LONGEST_INTERVAL_NANOS = Duration.ofMillis(25).toNanos();
 
     private final Ports ports;
     private final String topic;
     private final Runnable onInput;
+    private final int partitions;
     private final int queueBytes;
     private final LongSupplier commitPeriodNanos;
     private final long retryNanos;
@@ -37,6 +41,7 @@ public final class Inputs {
     private long serial;
     private long lastRoundNanos;
     private boolean roundScheduled;
+    private boolean sampling;
 
     /** @param commitPeriodNanos how often the term has lately been able to commit */
     public Inputs(
@@ -48,6 +53,7 @@ public final class Inputs {
             Runnable onInput) {
         this.ports = ports;
         this.topic = topic;
+        this.partitions = partitions;
         this.onInput = onInput;
         this.queueBytes = settings.commitBytes();
         this.commitPeriodNanos = commitPeriodNanos;
@@ -96,6 +102,28 @@ public final class Inputs {
                     });
                 }
             }
+        }
+    }
+
+    /** Follows the end of some partition for a few reads, for no range, unless it is doing so already. */
+    public void sample() {
+        if (!sampling) {
+            sampling = true;
+            Partition partition = new Partition(topic, ports.random().nextInt(partitions));
+            ports.log().extent(partition, extent -> sample(partition, extent.map(Log.Extent::end), SAMPLE_READS));
+        }
+    }
+
+    private void sample(Partition partition, Result<Long> offset, int readsLeft) {
+        if (readsLeft > 0 && offset instanceof Result.Ok<Long>(Long from)) {
+            ports.log()
+                    .read(
+                            partition,
+                            from,
+                            SAMPLE_BYTES,
+                            read -> sample(partition, read.map(Records::nextOffset), readsLeft - 1));
+        } else {
+            sampling = false;
         }
     }
 

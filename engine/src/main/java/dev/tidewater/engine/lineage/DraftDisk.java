@@ -18,9 +18,11 @@ final class DraftDisk implements Disk {
     private record Piece(long position, int length, long checksum) {}
 
     private final Disk disk;
+    private final UploadPace pace;
     private final Map<String, Checked> drafts = Collections.synchronizedMap(new HashMap<>());
 
-    DraftDisk(Disk disk) {
+    DraftDisk(Disk disk, UploadPace pace) {
+        this.pace = pace;
         this.disk = disk;
     }
 
@@ -75,6 +77,7 @@ final class DraftDisk implements Disk {
 
         @Override
         public byte[] read(String name, long position, int length) throws IOException {
+            pace.await(length);
             byte[] bytes = new byte[length];
             for (int done = 0; done < length; ) {
                 Piece piece = pieceAt(position + done);

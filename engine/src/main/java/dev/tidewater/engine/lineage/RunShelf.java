@@ -22,6 +22,7 @@ public final class RunShelf {
     private final Ports ports;
     private final String instance;
     private final Term term;
+    private final UploadPace uploadPace;
     private final DraftDisk disk;
     private final RunFiles files;
     private final Map<String, Integer> holds = new HashMap<>();
@@ -33,9 +34,14 @@ public final class RunShelf {
         this.ports = ports;
         this.instance = instance;
         this.term = term;
-        this.disk = new DraftDisk(ports.disk());
+        this.uploadPace = new UploadPace(ports);
+        this.disk = new DraftDisk(ports.disk(), uploadPace);
         this.files =
                 new RunFiles(disk, ports.store(), settings.blockBytes(), settings.cacheBytes() / INDEX_CACHE_SHARE);
+    }
+
+    public UploadPace uploadPace() {
+        return uploadPace;
     }
 
     public RunFiles files() {

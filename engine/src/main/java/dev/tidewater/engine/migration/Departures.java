@@ -39,7 +39,7 @@ public final class Departures {
         Pacer pacer = facilities.pacer();
         switch (request) {
             case Request.Fetch fetch ->
-                with(fetch.epoch(), reply, state -> fetch(state.cache(), fetch.queries(), reply));
+                with(fetch.epoch(), reply, state -> fetch(state.cache(), fetch.touches(), reply));
             case Request.ReadSpan read ->
                 pacer.whenAllowed(
                         Pacer.SPANS,
@@ -62,25 +62,26 @@ public final class Departures {
                 .ifPresentOrElse(action, () -> reply.accept(new Response.Declined("no frozen copy of " + epoch)));
     }
 
-    private static void fetch(RangeCache cache, List<PageQuery> queries, Consumer<Response> reply) {
+    private static void fetch(RangeCache cache, List<Request.Touch> touches, Consumer<Response> reply) {
         TreeMap<Integer, KeyPages> answers = new TreeMap<>();
-        for (int i = 0; i < queries.size(); i++) {
+        for (int i = 0; i < touches.size(); i++) {
             int index = i;
-            answer(cache, queries.get(i), pages -> {
+            answer(cache, touches.get(i), pages -> {
                 answers.put(index, pages);
-                if (answers.size() == queries.size()) {
+                if (answers.size() == touches.size()) {
                     reply.accept(new Response.Pages(List.copyOf(answers.values())));
                 }
             });
         }
     }
 
-    private static void answer(RangeCache cache, PageQuery query, Consumer<KeyPages> then) {
+    private static void answer(RangeCache cache, Request.Touch touch, Consumer<KeyPages> then) {
+        PageQuery query = touch.query();
         CachedKey key = cache.key(query.key());
         if (cache.knows(key, query)) {
-            then.accept(cache.answer(key, query, EXTRA_BYTES_PER_KEY));
+            then.accept(cache.answer(key, query, touch.first() ? EXTRA_BYTES_PER_KEY : 0));
         } else {
-            cache.load(key, query, () -> answer(cache, query, then));
+            cache.load(key, query, () -> answer(cache, touch, then));
         }
     }
 

@@ -1,7 +1,6 @@
 package dev.tidewater.engine.migration;
 
 import dev.tidewater.engine.cell.Page;
-import dev.tidewater.engine.cell.PageQuery;
 import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.protocol.Grant.Source;
 import dev.tidewater.engine.protocol.Request;
@@ -16,9 +15,9 @@ import java.util.function.Consumer;
 /** Pulls the pages that events are waiting for from the old owner. The misses of one turn of the loop go together. */
 final class FirstTouch {
     private static final int MOST_QUERIES = 128;
-    private static final int MOST_WANTED_BYTES = 512 << 10;
+    private static final int MOST_WANTED_BYTES = 4 << 20;
 
-    private record Want(PageQuery query, Consumer<List<Page>> then, Runnable orElse) {}
+    private record Want(Request.Touch touch, Consumer<List<Page>> then, Runnable orElse) {}
 
     private static final class Batch {
         final List<Want> wants = new ArrayList<>();
@@ -34,7 +33,7 @@ final class FirstTouch {
         this.sources = sources;
     }
 
-    void fetch(Source source, PageQuery query, Consumer<List<Page>> then, Runnable orElse) {
+    void fetch(Source source, Request.Touch touch, Consumer<List<Page>> then, Runnable orElse) {
         facilities.tally().firstTouchFetches++;
         Batch batch = gathering.get(source);
         if (batch == null) {
@@ -42,8 +41,8 @@ final class FirstTouch {
             gathering.put(source, batch);
             facilities.ports().loop().schedule(0, () -> send(source));
         }
-        batch.wants.add(new Want(query, then, orElse));
-        batch.wantedBytes += query.wantedBytes();
+        batch.wants.add(new Want(touch, then, orElse));
+        batch.wantedBytes += touch.query().wantedBytes();
         if (batch.wants.size() == MOST_QUERIES || batch.wantedBytes >= MOST_WANTED_BYTES) {
             send(source);
         }
@@ -56,7 +55,7 @@ final class FirstTouch {
         }
         List<Want> wants = batch.wants;
         Request.Fetch request = new Request.Fetch(
-                source.epoch(), wants.stream().map(Want::query).toList());
+                source.epoch(), wants.stream().map(Want::touch).toList());
         Duration timeout = facilities.settings().failureTimeout().dividedBy(2);
         sources.ask(source, request, Response.Pages.class, timeout, answer -> {
             if (answer.isPresent() && answer.get().keys().size() == wants.size()) {

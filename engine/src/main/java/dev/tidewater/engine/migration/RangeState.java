@@ -9,6 +9,7 @@ import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Grant;
+import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.state.RangeCache;
 import java.util.ArrayList;
 import java.util.List;
@@ -136,11 +137,11 @@ public final class RangeState {
         lineage.close();
     }
 
-    private void load(PageQuery query, int hash, Consumer<List<Page>> then) {
+    private void load(PageQuery query, int hash, boolean first, Consumer<List<Page>> then) {
         if (closed) {
             return;
         }
-        Runnable again = () -> load(query, hash, then);
+        Runnable again = () -> load(query, hash, first, then);
         Consumer<List<Page>> loaded = pages -> {
             readBackoff.succeeded();
             then.accept(pages);
@@ -150,7 +151,7 @@ public final class RangeState {
             if (frozen) {
                 facilities.ports().witness().saw(Rare.FETCH_FORWARDED);
             }
-            firstTouch.fetch(source.get(), query, loaded, again);
+            firstTouch.fetch(source.get(), new Request.Touch(query, first), loaded, again);
         } else if (lineage.isReadable()) {
             readRuns(query, loaded, again);
         } else {

@@ -66,6 +66,11 @@ public final class Lifetime {
 
     private final class ScopedTasks implements Tasks {
         @Override
+        public void pause(long nanos) throws IOException {
+            outer.tasks().pause(nanos);
+        }
+
+        @Override
         public <T> void submit(Kind kind, Task<T> task, Consumer<Result<T>> then) {
             outer.tasks().submit(kind, task, whileAlive(then));
         }

@@ -22,6 +22,9 @@ public interface Tasks {
         T run() throws IOException;
     }
 
+    /** Called from within a task, to spread its work over time. Where time is not real, it need not wait. */
+    default void pause(long nanos) throws IOException {}
+
     /** An {@link IOException} becomes a failed result. Any other exception is a bug, and ends the node. */
     <T> void submit(Kind kind, Task<T> task, Consumer<Result<T>> then);
 }

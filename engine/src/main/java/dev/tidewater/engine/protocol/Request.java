@@ -13,7 +13,10 @@ public sealed interface Request {
     sealed interface OfSource extends Request {}
 
     /** First touches. Answered with {@link Response.Pages}, in the same order. */
-    record Fetch(Epoch epoch, List<PageQuery> queries) implements OfSource {}
+    record Fetch(Epoch epoch, List<Touch> touches) implements OfSource {}
+
+    /** @param first whether to send the rest of the key's working set too */
+    record Touch(PageQuery query, boolean first) {}
 
     /** The next piece of a span. Answered with {@link Response.Sections}. */
     record ReadSpan(Span span, long fromCommit) implements OfSource {}

@@ -4,6 +4,7 @@ import dev.tidewater.engine.cell.CellNames;
 import dev.tidewater.engine.cell.CellReader;
 import dev.tidewater.engine.cell.CellWriter;
 import dev.tidewater.engine.cell.Page;
+import dev.tidewater.engine.cell.PageQuery;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,19 @@ final class PageEditor {
             from = until;
         }
         return growth;
+    }
+
+    /** The part of a page that a query wants, up to the cell that follows it. */
+    Page excerpt(CachedPage page, PageQuery query, int wantedBytes) {
+        byte[] from = CellNames.compare(page.from, query.from()) < 0 ? query.from() : page.from;
+        writer.clear();
+        for (boolean more = reader.reset(page.cells).seek(from); more; more = reader.next()) {
+            if (reader.compareTo(query.until()) >= 0 || (writer.size() > 0 && writer.size() >= wantedBytes)) {
+                return new Page(from, reader.copyName(), writer.toArray());
+            }
+            writer.add(reader);
+        }
+        return new Page(from, page.until, writer.toArray());
     }
 
     int apply(CachedKey key, WriteSet writes, long commit) {

@@ -10,6 +10,8 @@ public interface PageSource {
     /**
      * Answers later, and only with success: with pages of the key, one of which contains the start of the query. They
      * must hold every write that has been evicted from memory.
+     *
+     * @param firstTouch whether nothing else of the key is known or asked for
      */
-    void load(PageQuery query, int hash, Consumer<List<Page>> then);
+    void load(PageQuery query, int hash, boolean firstTouch, Consumer<List<Page>> then);
 }

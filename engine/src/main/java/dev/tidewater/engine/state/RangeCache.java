@@ -146,19 +146,23 @@ public final class RangeCache {
         return key.find(query.from()) >= 0;
     }
 
-    /** The pages that answer a query, which must be {@linkplain #knows known}, and a few more of the key's. */
+    /**
+     * The pages that answer a query, which must be {@linkplain #knows known}.
+     *
+     * @param extraBytes room for the key's other pages, if they are likely to be wanted
+     */
     public KeyPages answer(CachedKey key, PageQuery query, int extraBytes) {
         List<Page> pages = new ArrayList<>();
-        int first = key.find(query.from());
-        int end = first;
+        int index = key.find(query.from());
         int bytes = 0;
         do {
-            bytes += key.page(end).cells.length;
-            pages.add(key.page(end++).toPage());
-        } while (end < key.pageCount()
+            Page part = memory.editor.excerpt(key.page(index++), query, query.wantedBytes() - bytes);
+            pages.add(part);
+            bytes += part.cells().length;
+        } while (index < key.pageCount()
                 && bytes < query.wantedBytes()
-                && CellNames.compare(key.page(end).from, query.until()) < 0);
-        addUsedPages(key, first, end, extraBytes, pages);
+                && CellNames.compare(key.page(index).from, query.until()) < 0);
+        addWorkingSet(key, extraBytes, pages);
         return new KeyPages(key.key, pages);
     }
 
@@ -172,7 +176,7 @@ public final class RangeCache {
             CachedKey key = table.at(slot);
             if (key != null && slice.contains(key.hash)) {
                 List<Page> pages = new ArrayList<>(1);
-                bytes += addUsedPages(key, 0, 0, bytesPerKey, pages);
+                bytes += addWorkingSet(key, bytesPerKey, pages);
                 if (!pages.isEmpty()) {
                     out.add(new KeyPages(key.key, pages));
                 }
@@ -207,7 +211,7 @@ public final class RangeCache {
     private void ask(long offset, CachedKey key, PageQuery query) {
         loadsInFlight++;
         key.queriesInFlight++;
-        source.load(query, key.hash, pages -> {
+        source.load(query, key.hash, key.pageCount() == 0 && key.queriesInFlight == 1, pages -> {
             loadsInFlight--;
             if (closed) {
                 return;
@@ -237,13 +241,21 @@ public final class RangeCache {
         return true;
     }
 
-    /** Adds lately used pages, other than a stretch of them, while they fit. The smallest are the likeliest to be hot. */
-    private static int addUsedPages(CachedKey key, int skipFrom, int skipUntil, int maxBytes, List<Page> out) {
+    /** Adds all of a small key, and of a big one what its last event touched, while that fits. */
+    private static int addWorkingSet(CachedKey key, int maxBytes, List<Page> out) {
+        if (maxBytes == 0) {
+            return 0;
+        }
+        long lastEvent = NO_EVENT;
+        long keyBytes = 0;
+        for (int i = 0; i < key.pageCount(); i++) {
+            lastEvent = Math.max(lastEvent, key.page(i).neededAt);
+            keyBytes += key.page(i).footprint();
+        }
         int bytes = 0;
-        for (int i = 0; i < key.pageCount() && bytes < maxBytes; i++) {
+        for (int i = 0; i < key.pageCount(); i++) {
             CachedPage page = key.page(i);
-            boolean wanted = (i < skipFrom || i >= skipUntil) && (page.usedLately || page.writtenIn > 0);
-            if (wanted && bytes + page.footprint() <= maxBytes) {
+            if ((keyBytes <= maxBytes || page.neededAt == lastEvent) && bytes + page.footprint() <= maxBytes) {
                 out.add(page.toPage());
                 bytes += page.footprint();
             }

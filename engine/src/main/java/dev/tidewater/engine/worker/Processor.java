@@ -114,6 +114,7 @@ final class Processor {
         sealed = sealed.advancedTo(offset);
         byte[] groups = changes.drain();
         if (groups.length > 0) {
+            workshop.facilities().shelf().uploadPace().onChanges(groups.length);
             state.lineage().add(new Lineage.Change(commit, seekOffset, tally.journalBytes, loop.nanos(), groups));
         }
         boolean beforeLanding = groups.length > 0 && !state.hasLanded();

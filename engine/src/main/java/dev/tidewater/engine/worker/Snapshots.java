@@ -27,6 +27,11 @@ final class Snapshots {
                 .toList();
         recentBytes =
                 open.stream().mapToLong(state -> state.lineage().recentBytes()).sum();
+        int mostLayers = open.stream()
+                .mapToInt(state -> state.lineage().layers().size())
+                .max()
+                .orElse(0);
+        facilities.shelf().uploadPace().tick(mostLayers, pressure() > 1.5);
         long running =
                 open.stream().filter(state -> state.upkeep().isSnapshotting()).count();
         for (RangeState state : open) {

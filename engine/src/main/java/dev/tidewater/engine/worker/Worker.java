@@ -16,6 +16,7 @@ import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.protocol.WorkerInfo;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,6 +33,7 @@ public final class Worker {
     private final Runnable onDismissed;
     private final Exchange exchange;
     private final Client client;
+    private @Nullable WorkerTerm current;
     private Runnable onGranted = () -> {};
 
     private Worker(
@@ -76,6 +78,16 @@ public final class Worker {
         onGranted = action;
     }
 
+    /**
+     * Has a spare make an empty commit and read a little input. That opens its connections to the brokers and, done often,
+     * warms the code behind the log port.
+     */
+    public void exercise() {
+        if (current != null) {
+            current.exercise();
+        }
+    }
+
     private void beginLife() {
         exchange.handleWith(new Exchange.Handler() {});
         new Backoff(ports.loop())
@@ -95,6 +107,7 @@ public final class Worker {
     }
 
     private void onTermEnded(Term term, WorkerTerm.Ending ending) {
+        current = null;
         switch (ending) {
             case FENCED -> {
                 LOG.warn("Term {} was fenced; joining again with no state", term);
@@ -129,7 +142,7 @@ public final class Worker {
                 admitted = true;
                 Term term = assignment.admission().term();
                 LOG.info("Joined as term {}", term);
-                WorkerTerm.start(
+                current = WorkerTerm.start(
                         ports,
                         settings,
                         topics,

@@ -95,7 +95,7 @@ final class WorkerTerm implements Exchange.Handler {
         this.reads = new Reads(workshop, ranges.values());
     }
 
-    static void start(
+    static WorkerTerm start(
             Ports ports,
             Settings settings,
             Topics topics,
@@ -111,6 +111,7 @@ final class WorkerTerm implements Exchange.Handler {
         term.link.start();
         term.tick();
         term.onNotice(first);
+        return term;
     }
 
     @Override
@@ -147,6 +148,14 @@ final class WorkerTerm implements Exchange.Handler {
             case Request.OfSource ofSource -> departures.serve(ofSource, reply);
             case Request.Read read -> reads.serve(read, reply);
             case Request.OfController _ -> Exchange.Handler.super.onRequest(request, reply);
+        }
+    }
+
+    void exercise() {
+        if (ranges.isEmpty()) {
+            workshop.committer().commitSoon();
+            workshop.inputs().sample();
+            wake();
         }
     }
 

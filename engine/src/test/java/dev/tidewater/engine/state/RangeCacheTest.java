@@ -223,7 +223,7 @@ class RangeCacheTest {
                 () -> {});
     }
 
-    private void load(PageQuery query, int hash, Consumer<List<Page>> then) {
+    private void load(PageQuery query, int hash, boolean first, Consumer<List<Page>> then) {
         loads++;
         CellWriter cells = new CellWriter();
         byte[] until = CellNames.LAST;

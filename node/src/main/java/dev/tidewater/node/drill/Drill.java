@@ -104,6 +104,10 @@ public final class Drill {
         return drill;
     }
 
+    public boolean isRunning() {
+        return !ended.isDone();
+    }
+
     /** Does not wait. */
     public void stop() {
         ended.complete("the worker is needed");
@@ -122,6 +126,7 @@ public final class Drill {
                     plans,
                     why);
         } catch (Exception e) {
+            ended.completeExceptionally(e);
             LOG.warn("The warm-up failed, so the first move may be felt more", e);
         }
     }

@@ -58,10 +58,7 @@ public final class Nodes {
             Optional<Drill> drill = warmUp.isZero()
                     ? Optional.empty()
                     : Optional.of(Drill.begin(config.job(), directory.resolve("warm-up"), warmUp));
-            node.work(id, directory, new LocalDisk(directory.resolve("runs")), () -> {
-                drill.ifPresent(Drill::stop);
-                LowPriority.forOptimizingCompiler();
-            });
+            node.work(id, directory, new LocalDisk(directory.resolve("runs")), drill);
         }
     }
 
@@ -70,7 +67,7 @@ public final class Nodes {
         new Nodes(config).control(partitionsOfNewTopics);
     }
 
-    private void work(String id, Path directory, Disk disk, Runnable onFirstGrant) {
+    private void work(String id, Path directory, Disk disk, Optional<Drill> drill) {
         TcpNetwork network = bindNetwork();
         Services.awaitKafka(config);
         Services.awaitController(config);
@@ -80,7 +77,10 @@ public final class Nodes {
                 id, network.address(), api.url(), ProcessHandle.current().pid(), directory.toString());
         LOG.info("Worker {} of {} listens at {}, with its API at {}", id, config.jobName(), info.address(), api.url());
         CompletableFuture<Boolean> granted = new CompletableFuture<>();
-        var _ = granted.thenRunAsync(onFirstGrant);
+        var _ = granted.thenRunAsync(() -> {
+            drill.ifPresent(Drill::stop);
+            LowPriority.forOptimizingCompiler();
+        });
         run(() -> {
             Worker worker = Worker.start(
                     ports,
@@ -91,9 +91,18 @@ public final class Nodes {
                     config.controllerAddresses(),
                     () -> dismissed.complete(true));
             worker.whenGranted(() -> granted.complete(true));
+            drill.ifPresent(running -> exerciseDuring(running, worker));
             return worker.client();
         });
         LOG.info("Worker {} has been released, and exits", id);
+    }
+
+    /** The drill has a log in memory, so the real one needs warming beside it. */
+    private void exerciseDuring(Drill drill, Worker worker) {
+        if (drill.isRunning()) {
+            worker.exercise();
+            loop.schedule(config.settings().commitInterval().plusMillis(1), () -> exerciseDuring(drill, worker));
+        }
     }
 
     private void control(Optional<Integer> partitionsOfNewTopics) {
