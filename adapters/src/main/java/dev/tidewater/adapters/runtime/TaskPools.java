@@ -21,6 +21,7 @@ public final class TaskPools implements Tasks, AutoCloseable {
     private final ExecutorService remoteReads;
     private final ExecutorService upkeep;
     private final ExecutorService merges;
+    private final ExecutorService longMerges;
     private volatile boolean closed;
 
     public TaskPools(Executor loop) {
@@ -33,6 +34,7 @@ public final class TaskPools implements Tasks, AutoCloseable {
         this.remoteReads = new GrowingPool(256, threads(threadPrefix + "remote-read-"));
         this.upkeep = new GrowingPool(16, threads(threadPrefix + "upkeep-"));
         this.merges = new GrowingPool(1, LowPriority.of(threads(threadPrefix + "merge-")));
+        this.longMerges = new GrowingPool(1, LowPriority.of(threads(threadPrefix + "long-merge-")));
     }
 
     @Override
@@ -70,6 +72,7 @@ public final class TaskPools implements Tasks, AutoCloseable {
             case REMOTE_READ -> remoteReads;
             case UPKEEP -> upkeep;
             case MERGE -> merges;
+            case LONG_MERGE -> longMerges;
         };
     }
 

@@ -8,17 +8,12 @@ import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Tally;
-import dev.tidewater.engine.run.Layer;
-import dev.tidewater.engine.run.MergePolicy;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Keeps one lineage short: folds what it inherited, takes its snapshots and merges its runs. */
 public final class Upkeep {
-    /** Processing waits for a merge when a range has this many runs. */
-    private static final int MOST_LAYERS = 48;
-
     /** Hears that the lineage has changed, so that the next commit can say so. */
     public interface Listener {
         void onSnapshot(long throughCommit);
@@ -36,9 +31,8 @@ public final class Upkeep {
     private final Tally tally;
     private final Listener listener;
     private final Backoff snapshotBackoff;
-    private final Backoff mergeBackoff;
+    private final Merges merges;
     private boolean snapshotting;
-    private boolean merging;
     private boolean closed;
 
     /** Set when the lineage may no longer change. A merge reads it from its own thread. */
@@ -52,7 +46,10 @@ public final class Upkeep {
         this.tally = tally;
         this.listener = listener;
         this.snapshotBackoff = new Backoff(ports.loop());
-        this.mergeBackoff = new Backoff(ports.loop());
+        this.merges = new Merges(ports.loop(), settings, lineage, shelf, () -> frozen, () -> {
+            tally.merges++;
+            listener.onLineageChanged();
+        });
     }
 
     /** Makes the inherited spans readable, and then replaces them in the lineage. A frozen epoch does only the first. */
@@ -110,21 +107,18 @@ public final class Upkeep {
     }
 
     public void mergeIfDue() {
-        if (!merging && !frozen) {
-            MergePolicy.choose(lineage.layers(), shelf.files()::isLocal)
-                    .ifPresentOrElse(this::merge, mergeBackoff::succeeded);
-        }
+        merges.startIfDue();
     }
 
     public boolean isFarBehind() {
-        return merging && lineage.layers().size() >= MOST_LAYERS;
+        return merges.isFarBehind();
     }
 
     public Optional<String> problem() {
         return snapshotBackoff
                 .problem()
                 .map(why -> "cannot take a snapshot: " + why)
-                .or(() -> mergeBackoff.problem().map(why -> "cannot merge runs: " + why));
+                .or(merges::problem);
     }
 
     /** The lineage stays as it is from now on, because it is about to be handed over. */
@@ -156,21 +150,6 @@ public final class Upkeep {
                 })
                 .onFailed(() -> snapshotting = false)
                 .write(name -> shelf.files().fold(name, lineage.slice(), sections));
-    }
-
-    private void merge(MergePolicy.Choice choice) {
-        List<Layer> inputs = lineage.layers().subList(choice.from(), choice.until());
-        boolean nothingBeneath = choice.until() == lineage.layers().size();
-        merging = true;
-        shelf.draft(Tasks.Kind.MERGE, mergeBackoff, () -> !frozen)
-                .onSaved(run -> {
-                    merging = false;
-                    tally.merges++;
-                    lineage.mergeSaved(inputs, run);
-                    listener.onLineageChanged();
-                })
-                .onFailed(() -> merging = false)
-                .write(name -> shelf.files().merge(name, inputs, nothingBeneath, () -> frozen));
     }
 
     /** A joined range may have newer runs for the rest of a span's keys, so each span keeps strictly to its own slice. */

@@ -13,8 +13,10 @@ public interface Tasks {
         REMOTE_READ,
         /** Snapshots, transfers and clean-up. */
         UPKEEP,
-        /** Merging runs: long, and never urgent. */
-        MERGE
+        /** Merging small runs: never urgent. */
+        MERGE,
+        /** Merging big runs, which can take minutes. */
+        LONG_MERGE
     }
 
     /** Work that shares nothing mutable with the loop, unless that is thread-safe. */

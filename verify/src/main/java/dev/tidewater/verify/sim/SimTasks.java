@@ -42,6 +42,7 @@ final class SimTasks implements Tasks {
             case LOCAL_READ, REMOTE_READ -> Timeline.MILLIS;
             case UPKEEP -> 15 * Timeline.MILLIS;
             case MERGE -> 150 * Timeline.MILLIS;
+            case LONG_MERGE -> 600 * Timeline.MILLIS;
         };
         return world.dice().nanos(10 * Timeline.MICROS, most);
     }

@@ -1,0 +1,89 @@
+package dev.tidewater.engine.lineage;
+
+import dev.tidewater.engine.port.Backoff;
+import dev.tidewater.engine.port.Loop;
+import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.run.Layer;
+import dev.tidewater.engine.run.MergePolicy;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Merges one lineage's runs. A merge of big runs can take minutes, and snapshots keep coming meanwhile, so long merges
+ * have a queue of their own and short ones go on above them.
+ */
+final class Merges {
+    /** Processing waits for a merge when a range has this many runs. */
+    private static final int MOST_LAYERS = 48;
+
+    /** A merge is long if it rewrites as much as this many full snapshots would. */
+    private static final int SNAPSHOTS_PER_LONG_MERGE = 4;
+
+    private final Lineage lineage;
+    private final RunShelf shelf;
+    private final Backoff backoff;
+    private final long longBytes;
+    private final BooleanSupplier frozen;
+    private final Runnable onMerged;
+    private boolean shortIsRunning;
+    private List<Layer> inLongMerge = List.of();
+
+    /** @param frozen is also asked from a merge's own thread */
+    Merges(Loop loop, Settings settings, Lineage lineage, RunShelf shelf, BooleanSupplier frozen, Runnable onMerged) {
+        this.lineage = lineage;
+        this.shelf = shelf;
+        this.backoff = new Backoff(loop);
+        this.longBytes = SNAPSHOTS_PER_LONG_MERGE * settings.snapshotJournalBytes();
+        this.frozen = frozen;
+        this.onMerged = onMerged;
+    }
+
+    void startIfDue() {
+        if (shortIsRunning || frozen.getAsBoolean()) {
+            return;
+        }
+        List<Layer> layers = lineage.layers();
+        if (inLongMerge.isEmpty()) {
+            MergePolicy.choose(layers, shelf.files()::isLocal).ifPresentOrElse(this::merge, backoff::succeeded);
+        } else {
+            List<Layer> above = layers.subList(0, Collections.indexOfSubList(layers, inLongMerge));
+            MergePolicy.choose(
+                            above,
+                            layer -> layer.bytes() < longBytes && shelf.files().isLocal(layer))
+                    .ifPresent(this::merge);
+        }
+    }
+
+    boolean isFarBehind() {
+        return (shortIsRunning || !inLongMerge.isEmpty())
+                && lineage.layers().size() - inLongMerge.size() >= MOST_LAYERS;
+    }
+
+    Optional<String> problem() {
+        return backoff.problem().map(why -> "cannot merge runs: " + why);
+    }
+
+    private void merge(MergePolicy.Choice choice) {
+        List<Layer> inputs = lineage.layers().subList(choice.from(), choice.until());
+        boolean nothingBeneath = choice.until() == lineage.layers().size();
+        boolean isLong =
+                inLongMerge.isEmpty() && inputs.stream().mapToLong(Layer::bytes).sum() >= longBytes;
+        Runnable ended = isLong ? () -> inLongMerge = List.of() : () -> shortIsRunning = false;
+        if (isLong) {
+            inLongMerge = inputs;
+        } else {
+            shortIsRunning = true;
+        }
+        shelf.draft(isLong ? Tasks.Kind.LONG_MERGE : Tasks.Kind.MERGE, backoff, () -> !frozen.getAsBoolean())
+                .onSaved(run -> {
+                    ended.run();
+                    lineage.mergeSaved(inputs, run);
+                    onMerged.run();
+                })
+                .onFailed(ended)
+                .write(name -> shelf.files().merge(name, inputs, nothingBeneath, frozen));
+    }
+}
