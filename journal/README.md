@@ -1,0 +1,31 @@
+# The journal
+
+One file for each key decision: the problem and how we knew, the options with their numbers, the wrong guesses, and why
+one won. Figures here are as they were measured then; [docs/benchmarks.md](../docs/benchmarks.md) has the current ones.
+
+## The protocol
+- [Commits are plain appends, not Kafka transactions](commit-without-transactions.md)
+- [Closing an epoch, and telling workers](closing-an-epoch.md)
+- [Placement](placement.md)
+
+## State
+- [State in memory](state-in-memory.md)
+- [Run files](run-files.md), and [runs or RocksDB](runs-or-rocksdb.md)
+- [What a miss costs](misses.md)
+- [Big merges](big-merges.md)
+
+## Speed
+- [The baseline](baseline.md)
+- [Cold workers](cold-workers.md)
+- [What a first touch brings](first-touch.md)
+- [Pacing](pacing.md)
+- [Commit interval, journal size and the collector](cost-of-a-commit.md)
+- [Our own Kafka client](own-kafka-client.md), [the transport](transport.md), [start-up](node-start-up.md), [metering's JSON](metering-json.md)
+- [The load generator](load-generator.md), and [making the peers hard to beat](fair-peers.md)
+
+## Evidence, and the bugs that it found
+- [Model checking](model-checking.md)
+- [Bugs found by the simulator](bugs-found-by-the-simulator.md), [by chaos](bugs-found-by-chaos.md) and [by fuzzing](fuzzing.md)
+- [Planted bugs](planted-bugs.md)
+- [Faults on separate machines](faults-on-separate-machines.md)
+- [The long runs](long-runs.md)
