@@ -30,7 +30,7 @@ public final class TaskPools implements Tasks, AutoCloseable {
 
     public TaskPools(Executor loop, String threadPrefix) {
         this.loop = loop;
-        this.localReads = new GrowingPool(4, threads(threadPrefix + "local-read-"));
+        this.localReads = new GrowingPool(32, threads(threadPrefix + "local-read-"));
         this.remoteReads = new GrowingPool(256, threads(threadPrefix + "remote-read-"));
         this.upkeep = new GrowingPool(16, threads(threadPrefix + "upkeep-"));
         this.merges = new GrowingPool(1, LowPriority.of(threads(threadPrefix + "merge-")));

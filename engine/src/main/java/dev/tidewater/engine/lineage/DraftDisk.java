@@ -9,19 +9,25 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A disk that remembers checksums of what is written to new runs. Between writing and uploading, the disk has the only
  * copy of a run; a bit that flipped there would otherwise become the durable twin. Thread-safe.
  */
 final class DraftDisk implements Disk {
+    /** Holds an upload back before it takes some more bytes. */
+    interface Pace {
+        void await(int bytes) throws IOException;
+    }
+
     private record Piece(long position, int length, long checksum) {}
 
     private final Disk disk;
-    private final UploadPace pace;
+    private final Pace pace;
     private final Map<String, Checked> drafts = Collections.synchronizedMap(new HashMap<>());
 
-    DraftDisk(Disk disk, UploadPace pace) {
+    DraftDisk(Disk disk, Pace pace) {
         this.pace = pace;
         this.disk = disk;
     }
@@ -70,6 +76,8 @@ final class DraftDisk implements Disk {
     final class Checked implements Disk {
         private final TreeMap<Long, Piece> pieces = new TreeMap<>();
         private volatile boolean damaged;
+        private @Nullable Piece current;
+        private byte[] currentBytes = new byte[0];
 
         boolean isDamaged() {
             return damaged;
@@ -77,13 +85,12 @@ final class DraftDisk implements Disk {
 
         @Override
         public byte[] read(String name, long position, int length) throws IOException {
-            pace.await(length);
             byte[] bytes = new byte[length];
             for (int done = 0; done < length; ) {
                 Piece piece = pieceAt(position + done);
                 int skipped = (int) (position + done - piece.position());
                 int taken = Math.min(length - done, piece.length() - skipped);
-                System.arraycopy(verified(name, piece), skipped, bytes, done, taken);
+                System.arraycopy(contentOf(name, piece), skipped, bytes, done, taken);
                 done += taken;
             }
             return bytes;
@@ -102,6 +109,16 @@ final class DraftDisk implements Disk {
         @Override
         public List<String> list() throws IOException {
             return disk.list();
+        }
+
+        /** An upload reads in order, and in far smaller steps than were written. */
+        private synchronized byte[] contentOf(String name, Piece piece) throws IOException {
+            if (!piece.equals(current)) {
+                pace.await(piece.length());
+                currentBytes = verified(name, piece);
+                current = piece;
+            }
+            return currentBytes;
         }
 
         private byte[] verified(String name, Piece piece) throws IOException {

@@ -14,7 +14,8 @@ import java.util.function.Consumer;
 
 /** Reads pages from runs away from the loop. Local reads are so short that they cross between threads in batches. */
 public final class RunLoads {
-    private static final int BATCH = 32;
+    /** Small, because a batch's reads follow one another, and a disk needs many at once to be quick. */
+    private static final int BATCH = 8;
 
     private record Load(List<Layer> layers, PageQuery query, Consumer<Result<Page>> then) {}
 

@@ -35,7 +35,7 @@ public final class RunShelf {
         this.instance = instance;
         this.term = term;
         this.uploadPace = new UploadPace(ports);
-        this.disk = new DraftDisk(ports.disk(), uploadPace);
+        this.disk = new DraftDisk(ports.disk(), uploadPace::await);
         this.files =
                 new RunFiles(disk, ports.store(), settings.blockBytes(), settings.cacheBytes() / INDEX_CACHE_SHARE);
     }
