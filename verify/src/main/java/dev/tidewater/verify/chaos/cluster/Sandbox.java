@@ -14,7 +14,8 @@ import java.util.concurrent.atomic.AtomicInteger;
  * clears everything away however the run ends.
  */
 public final class Sandbox {
-    static final String STORE_HOST = "10.77.0.2";
+    /** In a block that RFC 2544 sets aside for tests, so that it is nobody's real address. */
+    static final String STORE_HOST = "198.18.0.2";
 
     private static final String INSIDE = "TIDEWATER_CHAOS_SANDBOX";
 
@@ -25,8 +26,8 @@ public final class Sandbox {
             mkdir -p /run/netns
             mount -t tmpfs netns /run/netns
             ip link set lo up
-            ip link add name hub address 02:00:00:00:77:01 type bridge
-            ip address add 10.77.0.1/16 dev hub
+            ip link add name hub address 02:00:00:00:00:01 type bridge
+            ip address add 198.18.0.1/16 dev hub
             ip address add %s/16 dev hub
             ip link set dev hub up
             """.formatted(STORE_HOST);
@@ -75,7 +76,7 @@ public final class Sandbox {
     /** Makes a network namespace of this name, and returns its address. */
     String addHost(String name) throws IOException {
         hosts++;
-        String address = "10.77." + (1 + hosts / 200) + "." + (1 + hosts % 200);
+        String address = "198.18." + (1 + hosts / 200) + "." + (1 + hosts % 200);
         Shell.run("""
                 ip netns add "$1"
                 ip link add name "$1" type veth peer name eth0 netns "$1"
