@@ -3,7 +3,9 @@ package dev.tidewater.verify.chaos.clients;
 import static java.util.stream.Collectors.toMap;
 
 import dev.tidewater.engine.commit.JournalRecord;
+import dev.tidewater.engine.keyspace.Term;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -52,27 +54,49 @@ public final class LogBounds implements AutoCloseable {
                         .collect(toMap(Map.Entry::getKey, Map.Entry::getValue)));
     }
 
-    /** Whether a partition of the journal still ends at this offset, and the oldest record that it keeps is a fence. */
+    /** Whether a partition of the journal still ends at this offset, and keeps nothing that ever counted. */
     public boolean restsAtAFence(TopicPartition partition, long end) {
-        if (!partition.topic().equals(internalTopics.getFirst())) {
-            return false;
-        }
-        Map<String, Object> config = Map.of("bootstrap.servers", bootstrap);
-        try (var reader = new KafkaConsumer<>(config, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
-            reader.assign(List.of(partition));
-            reader.seekToBeginning(List.of(partition));
-            return reader.poll(Duration.ofSeconds(2)).records(partition).stream()
-                            .limit(1)
-                            .flatMap(first ->
-                                    JournalRecord.FORMAT.decodeIfOurs(first.value(), 0, first.value().length).stream())
-                            .anyMatch(JournalRecord.Fence.class::isInstance)
-                    && ends(List.of(partition)).equals(Optional.of(Map.of(partition, end)));
-        }
+        return partition.topic().equals(internalTopics.getFirst())
+                && journalBelow(partition, end).filter(LogBounds::isVoid).isPresent()
+                && ends(List.of(partition)).equals(Optional.of(Map.of(partition, end)));
+    }
+
+    /** Whether these begin with a fence, and no later term has used their partition since. */
+    static boolean isVoid(List<JournalRecord> kept) {
+        return !kept.isEmpty()
+                && kept.getFirst() instanceof JournalRecord.Fence(Term fenced)
+                && kept.stream().allMatch(record -> switch (record) {
+                    case JournalRecord.Commit commit -> commit.term().compareTo(fenced) <= 0;
+                    case JournalRecord.Fence(Term term) -> term.compareTo(fenced) <= 0;
+                    case JournalRecord.Probe _ -> true;
+                });
     }
 
     @Override
     public void close() {
         admin.close(Duration.ZERO);
+    }
+
+    private Optional<List<JournalRecord>> journalBelow(TopicPartition partition, long end) {
+        Map<String, Object> config = Map.of("bootstrap.servers", bootstrap, "auto.offset.reset", "earliest");
+        try (var reader = new KafkaConsumer<>(config, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
+            reader.assign(List.of(partition));
+            List<JournalRecord> kept = new ArrayList<>();
+            long next = -1;
+            while (next < end) {
+                var fetched = reader.poll(Duration.ofSeconds(2));
+                if (fetched.isEmpty()) {
+                    return Optional.empty();
+                }
+                for (var record : fetched) {
+                    JournalRecord.FORMAT
+                            .decodeIfOurs(record.value(), 0, record.value().length)
+                            .ifPresent(kept::add);
+                    next = record.offset() + 1;
+                }
+            }
+            return Optional.of(kept);
+        }
     }
 
     private Optional<Map<TopicPartition, Long>> offsets(List<TopicPartition> partitions, OffsetSpec which) {
