@@ -25,6 +25,7 @@ final class Chronicle implements SimPartition.Observer {
         final Admission admission;
         final Map<Long, Integer> commitHashes = new HashMap<>();
         long firstFence = -1;
+        int commitsBeforeFence;
         boolean wroteAfterFence;
 
         Life(Admission admission) {
@@ -108,6 +109,7 @@ final class Chronicle implements SimPartition.Observer {
         LOG.debug("fence for {} at {}", term, offset);
         if (life.firstFence < 0) {
             life.firstFence = offset;
+            life.commitsBeforeFence = life.commitHashes.size();
             ownership.onFence(term);
         } else {
             coverage.reached(life.wroteAfterFence ? Situation.COMMIT_BETWEEN_FENCES : Situation.FENCED_TWICE);
@@ -125,6 +127,10 @@ final class Chronicle implements SimPartition.Observer {
             throw new Violation("P4", what + " was written twice, with different contents");
         }
         if (life.firstFence >= 0) {
+            // What follows an unused journal's fence is never trimmed, so there may be only what was in flight.
+            if (commit.number() > life.commitsBeforeFence + 1) {
+                throw new Violation("P4", what + " was written although the one before it came after the fence");
+            }
             life.wroteAfterFence = true;
             boolean reused = !life.equals(lastInJournal.get(journal));
             coverage.reached(reused ? Situation.RECORD_OF_AN_EARLIER_TERM : Situation.COMMIT_AFTER_FENCE);
