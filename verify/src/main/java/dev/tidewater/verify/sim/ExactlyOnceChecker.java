@@ -58,10 +58,6 @@ final class ExactlyOnceChecker {
         }
     }
 
-    int published() {
-        return totals.size() + entries.size() + deadLetters.size();
-    }
-
     /** Names a result that has yet to be published, if there is one. */
     Optional<String> missing() {
         for (History history : oracle.histories()) {

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /** P5: when faults stop, everything catches up, every move ends and all garbage is collected, with no operator. */
@@ -20,28 +19,19 @@ final class ProgressChecker {
     private final World world;
     private final Cluster cluster;
     private final Operator operator;
-    private final IntSupplier results;
     private final long cacheBytes;
 
-    /** @param results how many different results have been published */
-    ProgressChecker(World world, Scenario scenario, Cluster cluster, Operator operator, IntSupplier results) {
+    ProgressChecker(World world, Scenario scenario, Cluster cluster, Operator operator) {
         this.world = world;
         this.cluster = cluster;
         this.operator = operator;
-        this.results = results;
         this.cacheBytes = scenario.settings().cacheBytes();
     }
 
     /** Lets time pass until nothing is in the way of a goal. */
     void await(String goal, Supplier<Optional<String>> obstacle) {
         long deadline = world.timeline().now() + PATIENCE_NANOS;
-        int published = results.getAsInt();
         for (Optional<String> left = obstacle.get(); left.isPresent(); left = obstacle.get()) {
-            // A backlog may take any time with a cache smaller than one key, but it is finite, and may never stall.
-            if (results.getAsInt() > published) {
-                published = results.getAsInt();
-                deadline = world.timeline().now() + PATIENCE_NANOS;
-            }
             if (world.timeline().now() > deadline) {
                 throw new Violation("P5", "waiting for " + goal + ": " + left.get() + "\n" + operator.status());
             }

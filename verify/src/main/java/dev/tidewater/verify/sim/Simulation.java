@@ -55,7 +55,7 @@ final class Simulation {
         ownership = new OwnershipChecker(world.coverage(), nemesis::onMove);
         chronicle = new Chronicle(world.coverage(), ownership);
         reads = new ReadChecker(oracle, ownership::committedOffset);
-        progress = new ProgressChecker(world, scenario, cluster, operator, exactlyOnce::published);
+        progress = new ProgressChecker(world, scenario, cluster, operator);
         twins = new TwinChecker(world.timeline(), cluster, ownership);
         readers = new Readers(world, cluster, workload, reads);
     }
