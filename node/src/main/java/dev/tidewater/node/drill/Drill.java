@@ -47,7 +47,7 @@ public final class Drill {
     public static final String NAME = "drill";
 
     private static final Logger LOG = LoggerFactory.getLogger(Drill.class);
-    private static final Duration LONGEST = Duration.ofSeconds(90);
+    private static final int LONGEST_IN_PATIENCES = 20;
     private static final int PLANS_BEFORE_FAILOVER = 6;
     private static final int WORKERS = 3;
     private static final Duration BETWEEN_MOVES = Duration.ofMillis(60);
@@ -89,13 +89,16 @@ public final class Drill {
 
     /**
      * Starts a drill, and returns after the given time at most. It goes on in the background until the compiler has
-     * little left to do, which on one core takes half a minute, or until it is stopped.
+     * little left to do, which on one core takes a minute; or for twenty times as long; or until it is stopped.
      *
      * @param directory is used and then deleted
      */
     public static Drill begin(Job<?, ?> job, Path directory, Duration patience) {
         Drill drill = new Drill(job, directory);
-        Thread thread = Thread.ofPlatform().name("warm-up").daemon().start(drill::run);
+        Thread thread = Thread.ofPlatform()
+                .name("warm-up")
+                .daemon()
+                .start(() -> drill.run(patience.multipliedBy(LONGEST_IN_PATIENCES)));
         try {
             thread.join(patience);
         } catch (InterruptedException e) {
@@ -113,12 +116,12 @@ public final class Drill {
         ended.complete("the worker is needed");
     }
 
-    private void run() {
+    private void run(Duration longest) {
         long startNanos = System.nanoTime();
         try (OpenStore store = Stores.open(emptied(directory).resolve("store").toString());
                 AutoCloseable _ = this::close) {
             start(store);
-            String why = ended.completeOnTimeout("its time is up", LONGEST.toMillis(), TimeUnit.MILLISECONDS)
+            String why = ended.completeOnTimeout("its time is up", longest.toMillis(), TimeUnit.MILLISECONDS)
                     .join();
             LOG.info(
                     "The warm-up ended after {} s and {} plans: {}",

@@ -128,6 +128,10 @@ final class Starter {
                 .redirectOutput(Redirect.appendTo(log))
                 .redirectErrorStream(true);
         builder.command().addAll(arguments);
+        if (Runtime.getRuntime().availableProcessors() <= FEW_CORES) {
+            // A spare that went on warming up for a minute would take the cores from the workers that have the job.
+            builder.environment().putIfAbsent("TIDEWATER_WARM_UP", "1");
+        }
         builder.environment().put("TIDEWATER_LIB", record.lib());
         builder.environment().merge("TIDEWATER_WORKER_OPTS", workerJvmOptions(), (given, own) -> given + " " + own);
         long logStart = log.length();
