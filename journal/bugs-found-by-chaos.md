@@ -18,7 +18,7 @@ were the fences of released workers. An unused partition is trimmed up to its fe
 the checker's own cluster had reused every partition. The check now excuses a partition only if its oldest record decodes
 as a fence and its end has not moved. Every other old record must still go.
 
-## Open: a range with a backlog crawls until its runs have landed
+## A range with a backlog crawled until its runs had landed
 **Found** by `chaos --duration 7m --seed 3 --faults-at-once 4 --rate 3000 --meters 8000 --reads 400 --partitions 3 --max-workers 6`,
 on five cores of a machine whose load average was 56 to 75. It failed P5: the job had not caught up two minutes after the
 storm, nor two minutes after that. It was slow, not stuck, and P2 to P4 held; P1 failed too, as events were left uncovered.
@@ -27,5 +27,14 @@ storm, nor two minutes after that. It was slow, not stuck, and P2 to P4 held; P1
 land a few megabytes and another took 91 s, although `move-deadline` was 10 s. Soon after landing the partition gave 800 to
 2,600 a second, which with a 1 MiB cache was too little to clear the backlog in time.
 
-**Suspected, not shown.** Look-ahead starts up to 1,024 loads whatever the cache can hold. When they go to a slow store,
-they crowd out both the load that the first event waits for and the copying of the runs, which would end the misses.
+**Cause.** Look-ahead loaded pages for up to 8,192 events whatever the cache could hold, and nothing kept them until their
+events' turn. With memory over budget they were evicted at once, so each event missed again, alone, at one trip to the store
+each; and the wasted loads competed with the copying of the runs. The simulator had met the same thing as seeds that were slow
+to converge, and its check had been loosened for them. It has since been made strict again.
+
+**Fix.** A page stays until the last event known to need it has run, and look-ahead may hold a quarter of the cache. Runs are
+copied from the store sixteen pieces at a time. The same command, on the same number of cores and a similar load, then passed:
+caught up 49 and 55 s after its two storms, with 201 faults and 221 rescales.
+
+**Regression tests.** `RangeCacheTest.whatIsLoadedForALaterEventOutlastsAnyPressureUntilThatEventHasRun` and
+`loadingAheadStopsAtItsShareOfMemoryAndResumesAsEventsRun`.
