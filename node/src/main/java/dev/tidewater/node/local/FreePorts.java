@@ -4,6 +4,8 @@ import dev.tidewater.node.problem.ProblemException;
 import dev.tidewater.node.setup.Endpoint;
 import java.io.IOException;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
@@ -14,7 +16,8 @@ import java.util.concurrent.ThreadLocalRandom;
  */
 final class FreePorts {
     private static final int FIRST = 10_000;
-    private static final int END = 32_000;
+    private static final int USUAL_END = 32_000;
+    private static final int END = belowTheKernelsRange();
     private static final int TRIES = 1_000;
     private static final Set<Integer> GIVEN_OUT = new HashSet<>();
 
@@ -29,6 +32,18 @@ final class FreePorts {
             }
         }
         throw new ProblemException("found no free port on " + Endpoint.LOOPBACK + " from " + FIRST + " to " + END);
+    }
+
+    /** That range usually starts at 32768, but not everywhere. If it leaves no room, we take our chances within it. */
+    private static int belowTheKernelsRange() {
+        try {
+            String range = Files.readAllLines(Path.of("/proc/sys/net/ipv4/ip_local_port_range"))
+                    .getFirst();
+            int start = Integer.parseInt(range.strip().replaceFirst("\\s.*", ""));
+            return start > FIRST + TRIES ? Math.min(start, USUAL_END) : USUAL_END;
+        } catch (IOException notLinux) {
+            return USUAL_END;
+        }
     }
 
     static boolean isFree(Endpoint endpoint) {
