@@ -80,8 +80,8 @@ public final class RangeCache {
      * @param guesses more of the same key that may be wanted next
      */
     public void loadForEvent(long offset, CachedKey key, PageQuery query, List<PageQuery> guesses, Runnable then) {
-        if (key.waiters != null) {
-            key.waiters.add(then);
+        if (key.isLoading()) {
+            whenLoaded(key, then);
             return;
         }
         key.waiters = new ArrayList<>(2);
@@ -101,6 +101,11 @@ public final class RangeCache {
      */
     public void warm(int[] hashes, int count) {
         table.warm(hashes, count);
+    }
+
+    /** For a key that is loading. */
+    public void whenLoaded(CachedKey key, Runnable then) {
+        Objects.requireNonNull(key.waiters).add(then);
     }
 
     public long loadsStarted() {

@@ -6,8 +6,8 @@ import dev.tidewater.engine.input.InputQueue;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.state.CachedKey;
 import dev.tidewater.engine.state.RangeCache;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Rehearses the events that are queued behind one that has missed, so that their misses are loaded together rather than
@@ -58,7 +58,9 @@ final class LookAhead {
         }
         CachedKey key = Processor.keyOf(cache, batch, index);
         if (key.isLoading()) {
-            // Its own miss may be a different one. If so, it is found when the event's turn comes.
+            // Its own miss may be a different one, and any that is left until its turn costs the whole range a round
+            // trip.
+            cache.whenLoaded(key, () -> rehearse(batch, index, missesSoFar));
             return;
         }
         if (!(workshop.call().rehearse(key, batch.records(), index)
@@ -70,14 +72,11 @@ final class LookAhead {
         }
         workshop.facilities().tally().misses++;
         List<PageQuery> followers = missesSoFar.isEmpty() ? workshop.habits().followersOf(miss) : List.of();
-        List<PageQuery> misses = new ArrayList<>(missesSoFar);
-        misses.add(miss);
-        // After a guess it is likely complete, and to make sure would cost as much again as running it.
+        // An event that has had a guess is not watched: it may not need all that it got.
+        List<PageQuery> misses = followers.isEmpty()
+                ? Stream.concat(missesSoFar.stream(), Stream.of(miss)).toList()
+                : List.of();
         cache.loadForEvent(
-                batch.records().offsets()[index],
-                key,
-                miss,
-                followers,
-                followers.isEmpty() ? () -> rehearse(batch, index, misses) : () -> {});
+                batch.records().offsets()[index], key, miss, followers, () -> rehearse(batch, index, misses));
     }
 }
