@@ -3,6 +3,7 @@ package dev.tidewater.engine.control;
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.checkpoint.RecoveryPoint;
 import dev.tidewater.engine.checkpoint.RunName;
+import dev.tidewater.engine.checkpoint.Span;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Rare;
@@ -93,9 +94,7 @@ final class Collector {
             }
             keepFrom[member.admission().journal()] = point.seekOffset();
         }
-        roots.stream()
-                .flatMap(root -> root.spans().stream())
-                .forEach(span -> keepFrom[span.journal()] = Math.min(keepFrom[span.journal()], span.seekOffset()));
+        roots.forEach(root -> spare(root.spans(), keepFrom));
         council.decisions()
                 .whenConfirmed(() -> IntStream.range(0, keepFrom.length)
                         .filter(journal -> keepFrom[journal] > trimmedTo.getOrDefault(journal, 0L))
@@ -105,6 +104,18 @@ final class Collector {
                                 trimmedTo.merge(journal, keepFrom[journal], Math::max);
                             }
                         })));
+    }
+
+    /**
+     * Moves each journal's cut back to before these spans. A deposed leader that does not know it yet may hear of a
+     * journal that only its successor has given out; none of its trims will be confirmed.
+     */
+    static void spare(List<Span> spans, long[] keepFrom) {
+        for (Span span : spans) {
+            if (span.journal() < keepFrom.length) {
+                keepFrom[span.journal()] = Math.min(keepFrom[span.journal()], span.seekOffset());
+            }
+        }
     }
 
     private void sweepStore(Runnable then) {
