@@ -16,7 +16,8 @@ from a task is taken for a bug, which ends the process. The simulator cannot see
 The first run against a cluster started by `tidewater up` reported one record left in each of two journal partitions. Both
 were the fences of released workers. An unused partition is trimmed up to its fence and not past it, which pins nothing;
 the checker's own cluster had reused every partition. The check now excuses a partition only if its oldest record decodes
-as a fence and its end has not moved. Every other old record must still go.
+as a fence and its end has not moved. Every other old record must still go. A review found that too kind: an earlier term's
+fence would have excused all of the next term's commits. Now no record of a later term may follow it (`LogBoundsTest`).
 
 ## A range with a backlog crawled until its runs had landed
 **Found** by `chaos --duration 7m --seed 3 --faults-at-once 4 --rate 3000 --meters 8000 --reads 400 --partitions 3 --max-workers 6`,

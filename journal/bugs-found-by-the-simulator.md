@@ -47,11 +47,22 @@ by size happened to bring them together. Fix: "Reunite a split run in a join wha
 Each disconnect caused a connect, and each refusal a disconnect. Fix: "Dial a worker that hung up only once". Too rare for
 2,000 seeds to guard.
 
+## Against 3f77530
+
+**A deposed controller crashed on a journal that it had never heard of.** Seed 25737, 1 of 12,000. Cut off from Kafka, it
+did not know that it was deposed, and went on taking heartbeats. One named a span in a journal partition that only its
+successor had given out, and the collector indexed past the end of its own list. Nothing could have been trimmed, since
+that waits for the control log. Fix: "Let a deposed collector hear of a journal that it does not know". Regression test:
+`CollectorTest`.
+
 ## Where the checker was wrong
 - It expected journals to be trimmed to nothing. The last fence stays, by design, and so does a stranger's record in a
-  partition that no term has used.
+  partition that no term has used. So does whatever follows that fence; a review found nothing that bounded it, and
+  `Chronicle` now allows a fenced term only the one commit that it had in flight.
 - P5 allowed 60 s in all. Seeds 383 and 4167 drew a flood and a cache of under 3 KB, and were still working through it,
-  correctly. It now allows 60 s since the last new result. Results are finite, so a stall still fails; mere slowness does not.
+  correctly. For a while it allowed 60 s since the last new result, which let any crawl pass. The 60 s in all are back, and
+  none of 32,000 seeds has exceeded them. We suspected that the looser bound had hidden the look-ahead bug that chaos found,
+  but the engine just before that fix also meets the strict one on 6,000 seeds: the simulator is poor at seeing slowness.
 
 ## What it cannot see
 A task runs in one step, so races inside one are left to the unit tests. Brokers never forget a producer id. No term lives
