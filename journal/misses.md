@@ -21,3 +21,13 @@ each gave; the same stretch then peaked at 1.3 s (one run each, 100,000 and 60,0
 Pages loaded for events far down the queue were evicted before their turn when memory was short, so each event missed again,
 alone. See [bugs-found-by-chaos.md](bugs-found-by-chaos.md). A page now records the last event that needs it and stays until
 that has run, and look-ahead may hold a quarter of the cache.
+
+## Look-ahead that passed over misses
+On 8-core machines the hard cases then still added 0.2 to 2.9 s, always in the second in which the quarter hour began, and we
+took it for a shortage of processor time. The profile said otherwise: the loop was busy for about a tenth of that stretch.
+The ranges were waiting, one round trip at a time. Look-ahead had two short cuts, each with a comment explaining why it was
+cheap. It skipped an event whose key was already loading, and it did not check an event again after a guess. Either way the
+miss was found only at the head of the queue, where it holds up the whole range, and in a new quarter hour there are thousands.
+
+Every queued event is now rehearsed until it has no misses. `bench quarter-hour` with 48,000 meters on 8 cores went from adding
+468 and 612 ms (grow, shrink) to 50 and 65, one run each; [docs/benchmarks.md](../docs/benchmarks.md) has the full cases.
