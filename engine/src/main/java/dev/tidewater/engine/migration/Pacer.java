@@ -25,6 +25,7 @@ public final class Pacer {
     private static final double LEAST_BYTES_PER_SECOND = 4 << 20;
     private static final double FIRST_BYTES_PER_SECOND = 12 << 20;
     private static final double RISE = 1.12;
+    private static final double CAREFUL_RISE = 1.025;
     private static final double FALL = 0.8;
     private static final long WINDOW_NANOS = Duration.ofMillis(100).toNanos();
     private static final long BURST_NANOS = Duration.ofMillis(2).toNanos();
@@ -43,6 +44,9 @@ public final class Pacer {
     private boolean scheduled;
     private long freeAtNanos;
     private double bytesPerSecond = FIRST_BYTES_PER_SECOND;
+    /** The rate at which commits last slowed. Near it, a step too far fills the link's queue before it can be seen. */
+    private double troubledBytesPerSecond = Double.MAX_VALUE;
+
     private long moveBytes;
 
     private long windowStartNanos;
@@ -75,11 +79,17 @@ public final class Pacer {
         longestQueueingNanos = Math.max(longestQueueingNanos, nanos);
     }
 
-    /** @param bytesToMove what this node has yet to send or receive */
-    public void tick(long bytesToMove) {
+    /**
+     * @param bytesToMove what this node has yet to send or receive
+     * @param commitInFlightNanos the age of the commit in flight: in the worst queues none finishes within a window
+     */
+    public void tick(long bytesToMove, long commitInFlightNanos) {
         moveBytes = bytesToMove == 0 ? 0 : Math.max(moveBytes, bytesToMove);
         long elapsedNanos = loop.nanos() - windowStartNanos;
         if (elapsedNanos >= WINDOW_NANOS) {
+            if (quickestCommitNanos == UNKNOWN && commitInFlightNanos >= elapsedNanos) {
+                quickestCommitNanos = commitInFlightNanos;
+            }
             endWindow(windowBytes * 1e9 / elapsedNanos);
             windowStartNanos += elapsedNanos;
             windowBytes = 0;
@@ -103,6 +113,7 @@ public final class Pacer {
             bytesPerSecond = (double) settings.transferBytesPerSecond();
         } else if (moveBytes == 0 && usedBytesPerSecond == 0 && turns.isEmpty()) {
             bytesPerSecond = FIRST_BYTES_PER_SECOND;
+            troubledBytesPerSecond = Double.MAX_VALUE;
             pausedWindowsLeft = 0;
             learnUsual(8);
         } else if (pausedWindowsLeft > 0) {
@@ -132,9 +143,11 @@ public final class Pacer {
                 && quickestCommitNanos > usualCommitNanos + usualCommitNanos / 3 + TOLERATED_DELAY_NANOS;
         delayedWindows = commitsAreSlow ? delayedWindows + 1 : Math.max(0, delayedWindows - 1);
         if (commitsAreSlow || longestQueueingNanos > 4 * TOLERATED_DELAY_NANOS) {
-            bytesPerSecond *= FALL;
+            troubledBytesPerSecond = commitsAreSlow ? bytesPerSecond : troubledBytesPerSecond;
+            // What has been asked for may be well above what the link has been carrying.
+            bytesPerSecond = FALL * Math.min(bytesPerSecond, Math.max(usedBytesPerSecond, bytesPerSecond / 2));
         } else if (usedBytesPerSecond > 0.6 * bytesPerSecond) {
-            bytesPerSecond *= RISE;
+            bytesPerSecond *= bytesPerSecond < 1.5 * troubledBytesPerSecond ? CAREFUL_RISE : RISE;
         }
         // A third is added for the pauses.
         double floor = moveBytes * 1.33e9 / settings.moveDeadline().toNanos();

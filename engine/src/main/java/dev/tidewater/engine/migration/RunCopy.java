@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * a local file that has turned out to be damaged.
  */
 final class RunCopy {
-    private static final int PIECES_IN_FLIGHT = 4;
+    /** All that is in flight can end up in one queue, ahead of commits. */
+    private static final int PIECES_IN_FLIGHT = 2;
 
     /** The store takes longer to answer than a worker does, and has no other ranges to be fair to. */
     private static final int PIECES_IN_FLIGHT_FROM_STORE = 16;

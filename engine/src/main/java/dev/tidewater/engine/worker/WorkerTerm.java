@@ -215,7 +215,7 @@ final class WorkerTerm implements Exchange.Handler {
             range.tick();
             bytesToMove += range.bytesToMove();
         }
-        facilities.pacer().tick(bytesToMove);
+        facilities.pacer().tick(bytesToMove, workshop.committer().stalledNanos());
         snapshots.startDue(workshop.committer().counted());
         wake();
         ports.loop().schedule(facilities.settings().tickInterval(), this::tick);
