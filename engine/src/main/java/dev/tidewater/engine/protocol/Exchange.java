@@ -7,6 +7,7 @@ import dev.tidewater.engine.port.Network.Lane;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.wire.MalformedException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -34,11 +35,18 @@ public final class Exchange implements Network.Listener {
 
     private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
 
+    /**
+     * A source that is answering other calls is busy, not gone, and its twin is slower still. So a fetch from it is given
+     * this many more timeouts.
+     */
+    private static final int FETCH_EXTENSIONS = 8;
+
     private record Pending(Address peer, Consumer<Result<Response>> then) {}
 
     private final Loop loop;
     private final Network network;
     private final Map<Long, Pending> pending = new LinkedHashMap<>();
+    private final Map<Address, Long> lastReplyNanos = new HashMap<>();
     private Handler handler = new Handler() {};
     private long nextId;
 
@@ -87,7 +95,7 @@ public final class Exchange implements Network.Listener {
                                         Result.failed(fault, detail);
                                 })));
         network.send(peer, Lane.URGENT, Message.FORMAT.encode(new Message.Call(id, address(), instance, request)));
-        loop.schedule(timeout, () -> fail(id, "did not answer in time"));
+        loop.schedule(timeout, () -> onTimeout(id, timeout, request instanceof Request.Fetch ? FETCH_EXTENSIONS : 0));
     }
 
     /** Fails the calls that wait for a peer, rather than let each run to its timeout. */
@@ -117,6 +125,7 @@ public final class Exchange implements Network.Listener {
             case Message.Reply reply -> {
                 Pending call = pending.remove(reply.id());
                 if (call != null) {
+                    lastReplyNanos.put(call.peer(), loop.nanos());
                     call.then().accept(Result.ok(reply.response()));
                 }
             }
@@ -125,6 +134,7 @@ public final class Exchange implements Network.Listener {
 
     @Override
     public void onDisconnect(Address peer) {
+        lastReplyNanos.remove(peer);
         giveUpOn(peer);
         handler.onDisconnect(peer);
     }
@@ -136,6 +146,16 @@ public final class Exchange implements Network.Listener {
         };
         int payloadBytes = response instanceof Response.Bytes(byte[] bytes) ? bytes.length : 0;
         network.send(call.caller(), lane, Message.FORMAT.encode(new Message.Reply(call.id(), response), payloadBytes));
+    }
+
+    private void onTimeout(long id, Duration timeout, int extensions) {
+        Pending call = pending.get(id);
+        Long replied = call == null ? null : lastReplyNanos.get(call.peer());
+        if (extensions > 0 && replied != null && loop.nanos() - replied < timeout.toNanos()) {
+            loop.schedule(timeout, () -> onTimeout(id, timeout, extensions - 1));
+        } else {
+            fail(id, "did not answer in time");
+        }
     }
 
     private void fail(long id, String why) {
