@@ -25,7 +25,6 @@ public final class Pacer {
     private static final double LEAST_BYTES_PER_SECOND = 4 << 20;
     private static final double FIRST_BYTES_PER_SECOND = 12 << 20;
     private static final double RISE = 1.12;
-    private static final double CAREFUL_RISE = 1.025;
     private static final double FALL = 0.8;
     private static final long WINDOW_NANOS = Duration.ofMillis(100).toNanos();
     private static final long BURST_NANOS = Duration.ofMillis(2).toNanos();
@@ -44,9 +43,6 @@ public final class Pacer {
     private boolean scheduled;
     private long freeAtNanos;
     private double bytesPerSecond = FIRST_BYTES_PER_SECOND;
-    /** The rate at which commits last slowed. Near it, a step too far fills the link's queue before it can be seen. */
-    private double troubledBytesPerSecond = Double.MAX_VALUE;
-
     private long moveBytes;
 
     private long windowStartNanos;
@@ -113,7 +109,6 @@ public final class Pacer {
             bytesPerSecond = (double) settings.transferBytesPerSecond();
         } else if (moveBytes == 0 && usedBytesPerSecond == 0 && turns.isEmpty()) {
             bytesPerSecond = FIRST_BYTES_PER_SECOND;
-            troubledBytesPerSecond = Double.MAX_VALUE;
             pausedWindowsLeft = 0;
             learnUsual(8);
         } else if (pausedWindowsLeft > 0) {
@@ -143,11 +138,10 @@ public final class Pacer {
                 && quickestCommitNanos > usualCommitNanos + usualCommitNanos / 3 + TOLERATED_DELAY_NANOS;
         delayedWindows = commitsAreSlow ? delayedWindows + 1 : Math.max(0, delayedWindows - 1);
         if (commitsAreSlow || longestQueueingNanos > 4 * TOLERATED_DELAY_NANOS) {
-            troubledBytesPerSecond = commitsAreSlow ? bytesPerSecond : troubledBytesPerSecond;
             // What has been asked for may be well above what the link has been carrying.
             bytesPerSecond = FALL * Math.min(bytesPerSecond, Math.max(usedBytesPerSecond, bytesPerSecond / 2));
         } else if (usedBytesPerSecond > 0.6 * bytesPerSecond) {
-            bytesPerSecond *= bytesPerSecond < 1.5 * troubledBytesPerSecond ? CAREFUL_RISE : RISE;
+            bytesPerSecond *= RISE;
         }
         // A third is added for the pauses.
         double floor = moveBytes * 1.33e9 / settings.moveDeadline().toNanos();

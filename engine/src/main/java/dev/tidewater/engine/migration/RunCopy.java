@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RunCopy {
     /** All that is in flight can end up in one queue, ahead of commits. */
-    private static final int PIECES_IN_FLIGHT = 2;
+    private static final int PIECES_IN_FLIGHT = 4;
 
     /** The store takes longer to answer than a worker does, and has no other ranges to be fair to. */
     private static final int PIECES_IN_FLIGHT_FROM_STORE = 16;
