@@ -55,6 +55,13 @@ successor had given out, and the collector indexed past the end of its own list.
 that waits for the control log. Fix: "Let a deposed collector hear of a journal that it does not know". Regression test:
 `CollectorTest`.
 
+## Against f3ea733
+
+**A move never ended, because its source's copy of a run was damaged.** Seed 60657, 1 of 100,800, P5. The new owner copied the run,
+found a bad block on reading it, fell back to the store, and copied it again from the same source, for ever. With several such
+runs it was never wholly local, so the source was never retired. Every answer was right. Fix: "Copy a run from the store once a
+copy of it has proved damaged". Regression test: `RunCopyTest`, which fails without the fix.
+
 ## Where the checker was wrong
 - It expected journals to be trimmed to nothing. The last fence stays, by design, and so does a stranger's record in a
   partition that no term has used. So does whatever follows that fence; a review found nothing that bounded it, and

@@ -37,6 +37,10 @@ final class RunCopy {
     private final Sources sources;
     private final Lineage lineage;
     private final Backoff backoff;
+
+    /** If one of these is missing again it was damaged, maybe already at its source, so the next copy is the store's. */
+    private final Set<Layer> copied = new HashSet<>();
+
     private @Nullable LayerCopy current;
     private boolean stopped;
 
@@ -136,7 +140,9 @@ final class RunCopy {
         }
 
         private Optional<Source> holder() {
-            return sources.usable().filter(source -> !lacking.contains(source)).findFirst();
+            return sources.usable()
+                    .filter(source -> !lacking.contains(source) && !copied.contains(layer))
+                    .findFirst();
         }
 
         private void fromSource(Source source, Extent piece, Sequel sequel) {
@@ -201,6 +207,8 @@ final class RunCopy {
             }
             if (inFlight == 0) {
                 facilities.shelf().files().markLocal(layer);
+                copied.retainAll(lineage.layers());
+                copied.add(layer);
                 end();
                 resume();
             }

@@ -1,0 +1,163 @@
+package dev.tidewater.engine.migration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.engine.cell.CellNames;
+import dev.tidewater.engine.cell.CellWriter;
+import dev.tidewater.engine.cell.Groups;
+import dev.tidewater.engine.cell.PageQuery;
+import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.lineage.Lineage;
+import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.port.Loop;
+import dev.tidewater.engine.port.Network;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.protocol.Admission;
+import dev.tidewater.engine.protocol.Exchange;
+import dev.tidewater.engine.protocol.Grant;
+import dev.tidewater.engine.protocol.Layout;
+import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Response;
+import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.protocol.Topics;
+import dev.tidewater.engine.run.Layer;
+import dev.tidewater.engine.run.MemoryDisk;
+import dev.tidewater.engine.run.MemoryStore;
+import dev.tidewater.engine.run.Run;
+import dev.tidewater.engine.run.RunFiles;
+import dev.tidewater.engine.wire.ByteWriter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** The test plays the loop, the tasks, and a network with one old owner on it. */
+class RunCopyTest implements Loop, Tasks, Network {
+    private static final byte[] KEY = {7};
+    private static final byte[] NAME = CellNames.startOf("value");
+    private static final PageQuery QUERY = new PageQuery(KEY, NAME, CellNames.after(NAME), 1);
+
+    private final TreeMap<Long, Runnable> due = new TreeMap<>();
+    private final MemoryDisk sourceDisk = new MemoryDisk();
+    private final MemoryStore store = new MemoryStore();
+    private Listener listener;
+    private long now;
+
+    @Test
+    void aRunThatArrivedDamagedIsCopiedAgainFromTheStoreAndNotFromItsSource() throws IOException {
+        Layer layer = runDamagedAtTheSource();
+        Range range = Range.whole(0);
+        Admission admission = new Admission(new Term(2), 0, null, 0, 0, 0);
+        Ports ports = new Ports(this, null, this, this, new MemoryDisk(), store, new Random(1));
+        Facilities facilities = Facilities.open(
+                ports,
+                Settings.DEFAULTS,
+                new Topics("job"),
+                new Layout("job", 1, List.of()),
+                admission,
+                new Exchange(this, this, ports.random()));
+        Grant.Source source = new Grant.Source(new Epoch(1), range, new Address("old:1"));
+        Sources sources = new Sources(
+                facilities, new Grant(new Epoch(2), range, List.of(), -1, List.of(source), List.of(), false));
+        Lineage lineage = new Lineage(
+                Checkpoint.empty(new Epoch(2), range, 0).withLineage(List.of(layer), List.of()),
+                admission,
+                facilities.shelf());
+        RunCopy copy = new RunCopy(facilities, sources, lineage);
+        RunFiles files = facilities.shelf().files();
+
+        finish(copy);
+        assertThat(facilities.tally().twinReads).isZero();
+        files.read(List.of(layer), QUERY);
+        assertThat(lineage.isLocal()).isFalse();
+
+        finish(copy);
+        assertThat(files.read(List.of(layer), QUERY).cells()).isNotEmpty();
+        assertThat(lineage.isLocal()).isTrue();
+    }
+
+    private Layer runDamagedAtTheSource() throws IOException {
+        CellWriter cells = new CellWriter();
+        cells.add(NAME, NAME.length, KEY, 0, 1);
+        ByteWriter groups = new ByteWriter(64);
+        Groups.write(groups, Keys.hash(KEY), KEY, cells);
+        Run run = new RunFiles(sourceDisk, store, 1024, 0)
+                .fold("run", Slice.ALL, List.of(groups.toArray()))
+                .orElseThrow();
+        store.upload("run", sourceDisk, run.size());
+        sourceDisk.write("run", 5, new byte[] {(byte) ~sourceDisk.read("run", 5, 1)[0]}, 1);
+        return new Layer(run, Slice.ALL);
+    }
+
+    private void finish(RunCopy copy) {
+        copy.resume();
+        while (!due.isEmpty()) {
+            now = due.firstKey();
+            due.remove(now).run();
+        }
+    }
+
+    @Override
+    public void send(Address peer, Lane lane, byte[] message) {
+        Message.Call call = (Message.Call) Message.FORMAT.decode(message);
+        Request.ReadRun read = (Request.ReadRun) call.request();
+        submit(
+                Kind.UPKEEP,
+                () -> new Response.Bytes(sourceDisk.read("run", read.position(), read.length())),
+                result -> listener.onMessage(Message.FORMAT.encode(
+                        new Message.Reply(call.id(), ((Result.Ok<Response.Bytes>) result).value()))));
+    }
+
+    @Override
+    public <T> void submit(Kind kind, Task<T> task, Consumer<Result<T>> then) {
+        schedule(0, () -> {
+            try {
+                then.accept(Result.ok(task.run()));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable action) {
+        long at = now + delayNanos;
+        while (due.putIfAbsent(at, action) != null) {
+            at++;
+        }
+    }
+
+    @Override
+    public long nanos() {
+        return now;
+    }
+
+    @Override
+    public long wallMillis() {
+        return 0;
+    }
+
+    @Override
+    public Address address() {
+        return new Address("new:1");
+    }
+
+    @Override
+    public void listen(Listener newListener) {
+        listener = newListener;
+    }
+
+    @Override
+    public void connect(Address peer) {}
+}
