@@ -1,0 +1,40 @@
+# Pacing
+
+## The problem
+Background transfer shares a worker's link, disk and processor with live traffic. Too fast and commits queue behind it; too
+slow and released workers cannot be switched off. The right rate differs from one machine, and one second, to the next.
+
+## What we do
+Each node has one budget for what it sends and receives. Every 100 ms it looks at its *quickest* commit, since chance slows
+some commits and a standing queue slows all, and at how long input has waited for the loop. It raises the rate by 12% or cuts it
+by a fifth or more, and never goes below what the move's deadline needs.
+
+## Measured
+`bench everyday --meters 60000 --traffic zipf:0.8`, shortened, at 75,000 events/s. Eight 2-core workers on separate machines, each
+capped at **200 Mbit/s**; three brokers; S3. Three clusters ran each variant once, in rotation, at commit `fb12fdd`. Every answer was
+right. The other two variants are `--set transfer-bytes-per-second=10GiB` and `=12MiB`.
+
+| added p99, ms | grow | shrink | no rescale | grow took, s |
+| --- | --- | --- | --- | --- |
+| paced | 369, 500, 621 | 183, 279, 311 | 0, 1, 12 | 28 to 30 |
+| fixed at 12 MiB/s | 473, 795, 869 | 45, 62, 1,171 | 0, 265, 609 | 35 |
+| unpaced | 6,091, 6,150, 6,956 | 737, 3,881, 4,029 | -48, 1, 568 | 19 to 20 |
+
+Pacing is worth a factor of twelve against none. Against a fixed rate that was chosen knowing the link it is a little quicker and
+about as gentle. **At this link speed it is on the edge of the promise**, and the worst second often comes in the middle of the
+transfer, so the pacer still overshoots.
+
+## Wrong guesses
+- **"Usual" can be learnt between moves.** A new worker's usual commit was an idle one, so under load every window looked
+  delayed, and 1.8 GB crawled at the floor for 93 s. The pacer now pauses when backing off has not helped, and relearns.
+- **Only moves need pacing.** With no rescale at all, one run added 524 ms; we put that down to merged runs being uploaded at
+  full speed. Uploads are now spread at eight times the rate at which state changes, and faster as runs pile up. With leaner
+  first touches ([first-touch.md](first-touch.md)) in the same commit, a paced grow went from 1,251 ms, in one run, to the above.
+- **A window with no commit is quiet.** In the worst queues none finishes, and the rate rose. It now counts as slow.
+- **Overshoot can be cured by care.** Commit `2473c5b` rose by 2.5% near the rate that last gave trouble, and kept two pieces in
+  flight a range in place of four. Two runs added 71 and 600 ms growing and 695 and 113 shrinking, one of them with 455 ms in its
+  control: no gain that we could see. On one machine moves took twice as long, so it was taken out. A limit on a node's bytes in
+  flight, tied to its rate, is what we would try next.
+- **A late fetch means that the source is gone.** At 10 GB a worker, new owners saturated their cores and one was fenced in
+  mid-move, while the sources were half idle. From the thread counts we inferred that a fetch had timed out and sent every miss to
+  S3, which costs far more. A source that is answering anything is now waited for, and store reads run at low priority.
