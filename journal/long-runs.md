@@ -1,0 +1,36 @@
+# The long runs
+
+The test command runs 2,000 simulated seeds and a short chaos check. These are the runs that are too long for it.
+
+## The simulator
+| commit | seeds | result |
+| --- | --- | --- |
+| `8f3a759` | 100,000 | all passed |
+| `f3ea733` | 100,800 | one failed: [a move that never ended](bugs-found-by-the-simulator.md#against-f3ea733) |
+| `191952f` | the same 100,800 | all passed, in about 600 simulated hours; each share of 4,200 reached all 115 faults and rare paths |
+
+We had taken the first clean run to mean that the rare cases were found. But a seed's schedule changes with every change to the
+engine, so each long run is a new sample, and the second one found a bug that 2,000 seeds would miss 98 times in 100. Repeat it
+after any change to the engine: it takes about ten core-hours.
+
+## Chaos
+`./tidewater chaos --duration D --rate 2000 --meters 4000 --faults-at-once 3`, on three brokers, on one machine that was busy with
+other work. Every promise held in each.
+
+| commit | D | seed | faults (during a move) | rescales | repartitions | events | reads |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `3b8b8bd` | 1h | 567470 | 1,458 (1,309) | 1,713 | 977 | 7,796,765 | 472,675 |
+| `f3ea733` | 10m | 777989 | 242 (229) | 270 | 133 | 1,340,314 | 76,841 |
+
+The hour was fifteen storms of four minutes. Once a storm's last fault was undone, the job had caught up and ended every move within
+0.8 s. Nothing grew without bound:
+
+| level in each third of the hour | first | second | third |
+| --- | --- | --- | --- |
+| journal records | 336 | 383 | 271 |
+| store, MB | 26 | 34 | 35 |
+| workers' disks, MB | 34 | 48 | 40 |
+| memory, MB | 299 | 298 | 301 |
+
+State here is tens of megabytes, so these runs say little about large merges or long moves under faults. The hour has not been
+repeated on the later commits. An earlier and harsher run did fail: see [the bugs found by chaos](bugs-found-by-chaos.md).
