@@ -207,6 +207,19 @@ class LocalClusterIT {
 
     @Test
     @Order(11)
+    void upKeepsASizeThatWasSetFromElsewhereAndRefusesOtherPartitions() {
+        String url = "--url=" + cluster.status().http();
+        assertThat(Run.tidewater("rescale", 3, url, "--wait").succeeds()).contains("  ! ");
+        Run.tidewater("rescale", 2, url, "--wait").succeeds();
+
+        cluster.run("up").succeeds();
+
+        assertThat(cluster.status().activeWorkers()).isEqualTo(2);
+        assertThat(cluster.run("up", "--partitions=99").failsInOneLine()).contains(Vectors.PARTITIONS + " partitions");
+    }
+
+    @Test
+    @Order(12)
     void holdsTheJobWhenItsInputGainsPartitions() throws Exception {
         int rejects = kafka.read("rejects").size();
         try (var admin = kafka.admin()) {

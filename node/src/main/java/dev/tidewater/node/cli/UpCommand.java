@@ -82,7 +82,7 @@ final class UpCommand implements Runnable {
                 .ifPresent(kafka -> Services.requireKafka(
                         Endpoint.parseAll(kafka), blueprint.job(), definition, blueprint.partitions()));
         blueprint.store().ifPresent(Services::requireStore);
-        Status status = cluster.up(blueprint);
+        Status status = cluster.up(blueprint, workers != null);
         System.out.printf(
                 "%s is running on %s, with %s.%n",
                 status.job(),
@@ -134,6 +134,9 @@ final class UpCommand implements Runnable {
         }
         if (old.bootstrap().isPresent() != now.bootstrap().isPresent()) {
             throw differs("runs its own Kafka");
+        }
+        if (old.bootstrap().isEmpty() && old.partitions() != now.partitions()) {
+            throw differs("has " + Words.count(old.partitions(), "partition"));
         }
         if (!old.store().map(UpCommand::withoutQuery).equals(now.store().map(UpCommand::withoutQuery))) {
             throw differs("keeps its snapshots in " + old.store().orElse("its own directory"));

@@ -57,13 +57,16 @@ final class Waiting {
                 status = job.status(DURING_PLAN);
                 JobStatus.Plan plan = status.plan();
                 if (plan.number() > number || (plan.number() == number && plan.finished())) {
+                    showNewProblems(status);
                     return plan;
                 }
             } while (untilReport.again());
             System.out.println(StatusReport.progress(status.plan()));
-            status.problems().stream()
-                    .filter(problemsShown::add)
-                    .forEach(problem -> System.out.println("  ! " + problem));
+            showNewProblems(status);
         }
+    }
+
+    private void showNewProblems(Status status) {
+        status.problems().stream().filter(problemsShown::add).forEach(problem -> System.out.println("  ! " + problem));
     }
 }

@@ -41,8 +41,12 @@ public final class LocalCluster {
         return directory.find().map(ClusterRecord::blueprint);
     }
 
-    /** Starts whichever processes are not running, and returns once the job is. If it fails, it stops them again. */
-    public Status up(Blueprint blueprint) {
+    /**
+     * Starts whichever processes are not running, and returns once the job is. If it fails, it stops them again.
+     *
+     * @param resize whether the blueprint's size overrules the job's own, which a drain or a remote command may have set
+     */
+    public Status up(Blueprint blueprint, boolean resize) {
         return directory.locked(() -> {
             Starter starter = new Starter(directory, recordFor(blueprint));
             return undoingOnFailure(starter, () -> {
@@ -50,7 +54,9 @@ public final class LocalCluster {
                 starter.startServices();
                 int running = starter.record().alive(Member.WORKER).size();
                 starter.startWorkers(blueprint.workers() + blueprint.spares() - running);
-                return awaitRunning(starter, blueprint);
+                Status status = awaitRunning(starter, blueprint, resize);
+                directory.write(starter.record().with(blueprint.withWorkers(status.wantedWorkers())));
+                return status;
             });
         });
     }
@@ -130,24 +136,25 @@ public final class LocalCluster {
         return before.get().with(blueprint);
     }
 
-    private Status awaitRunning(Starter starter, Blueprint blueprint) {
+    private Status awaitRunning(Starter starter, Blueprint blueprint, boolean resize) {
         RemoteJob job = new RemoteJob(urlsOf(starter.record()));
-        int processes = blueprint.workers() + blueprint.spares();
         Poll poll = new Poll(START_PATIENCE);
         String obstacle;
         do {
             starter.checkChildren();
             try {
                 Status status = job.status();
+                int workers = resize || status.wantedWorkers() == 0 ? blueprint.workers() : status.wantedWorkers();
+                int processes = workers + blueprint.spares();
                 Census census = Census.of(directory, starter.record(), status);
                 // A job that comes back smaller releases workers that were meant to be its spares.
                 starter.startWorkers(
                         processes - census.usable() - census.joining().size());
                 if (census.usable() < processes || census.dead() > 0) {
                     obstacle = census.usable() + " of " + processes + " workers have joined";
-                } else if (status.wantedWorkers() != blueprint.workers()) {
-                    obstacle = "plan " + job.rescale(blueprint.workers()).plan() + " has only just been made";
-                } else if (!status.running() || status.activeWorkers() != blueprint.workers()) {
+                } else if (status.wantedWorkers() != workers) {
+                    obstacle = "plan " + job.rescale(workers).plan() + " has only just been made";
+                } else if (!status.running() || status.activeWorkers() != workers) {
                     obstacle = "not every range has been taken up " + status.problems();
                 } else {
                     return status;
