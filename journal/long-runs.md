@@ -21,6 +21,7 @@ other work. Every promise held in each.
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | `3b8b8bd` | 1h | 567470 | 1,458 (1,309) | 1,713 | 977 | 7,796,765 | 472,675 |
 | `f3ea733` | 10m | 777989 | 242 (229) | 270 | 133 | 1,340,314 | 76,841 |
+| `191952f` | 10m | 784952 | 251 (226) | 293 | 149 | 1,313,075 | 78,754 |
 
 The hour was fifteen storms of four minutes. Once a storm's last fault was undone, the job had caught up and ended every move within
 0.8 s. Nothing grew without bound:
