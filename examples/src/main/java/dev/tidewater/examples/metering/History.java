@@ -1,6 +1,7 @@
 package dev.tidewater.examples.metering;
 
 import dev.tidewater.api.MapState;
+import dev.tidewater.api.ValueState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -11,15 +12,14 @@ import java.util.Map;
  * may cost a trip to a disk or to another worker, so a span is one read, and a slot that cannot exist is none.
  */
 final class History {
-    private static final int WEEK = 7 * Slot.PER_DAY;
-    private static final int MONTH = 35 * Slot.PER_DAY;
-
     private final Meter meter;
     private final MapState<Long, Slot> closed;
+    private final Outlook outlook;
 
-    History(Meter meter, MapState<Long, Slot> closed) {
+    History(String id, Meter meter, MapState<Long, Slot> closed, ValueState<List<Outlook.Past>> ahead) {
         this.meter = meter;
         this.closed = closed;
+        this.outlook = new Outlook(id, meter, ahead, this::closedIn);
     }
 
     /** Adds energy to a slot, and returns what it held before. */
@@ -49,10 +49,10 @@ final class History {
     /** The energy of the slot a week before this one. */
     long weekBefore(long slot) {
         if (slot != meter.newest) {
-            return get(slot - WEEK).wh();
+            return get(slot - Slot.PER_WEEK).wh();
         }
         if (meter.weekAgoWh == Meter.NOT_LOOKED_UP) {
-            meter.weekAgoWh = get(slot - WEEK).wh();
+            meter.weekAgoWh = get(slot - Slot.PER_WEEK).wh();
         }
         return meter.weekAgoWh;
     }
@@ -82,7 +82,7 @@ final class History {
     private void write(long slot, Slot before, long wh) {
         meter.totalWh += wh;
         meter.absorb(wh);
-        if (slot <= meter.newest - MONTH) {
+        if (slot <= meter.newest - Slot.PER_MONTH) {
             return;
         }
         Slot after = before.plus(wh, meter.digest);
@@ -91,12 +91,13 @@ final class History {
         } else {
             closed.put(slot, after);
             meter.oldest = Math.min(meter.oldest, slot);
+            outlook.onChanged(slot);
         }
         meter.monthWh += wh;
         if (slot > meter.newest - Slot.PER_DAY) {
             meter.dayWh += wh;
         }
-        if (slot == meter.newest - WEEK) {
+        if (slot == meter.newest - Slot.PER_WEEK) {
             meter.weekAgoWh = after.wh();
         }
     }
@@ -106,16 +107,32 @@ final class History {
         if (slot <= meter.newest) {
             return;
         }
-        if (meter.open == null || slot - meter.newest >= MONTH) {
+        meter.weekAgoWh = Meter.NOT_LOOKED_UP;
+        if (meter.open == null || slot - meter.newest >= Slot.PER_MONTH) {
             startOverAt(slot);
         } else {
-            startDayAt(slot - Slot.PER_DAY + 1);
-            startMonthAt(slot - MONTH + 1);
+            if (slot - meter.newest <= Outlook.SLOTS) {
+                stepTo(slot);
+            } else {
+                startDayAt(slot - Slot.PER_DAY + 1);
+                startMonthAt(slot - Slot.PER_MONTH + 1);
+            }
             closed.put(meter.newest, meter.open);
         }
         meter.newest = slot;
         meter.open = Slot.EMPTY;
-        meter.weekAgoWh = Meter.NOT_LOOKED_UP;
+    }
+
+    private void stepTo(long slot) {
+        for (long next = meter.newest + 1; next <= slot; next++) {
+            Outlook.Past past = outlook.take(next);
+            meter.dayWh -= past.dayWh();
+            meter.weekAgoWh = past.weekWh();
+            meter.monthWh -= past.monthWh();
+            if (meter.oldest == next - Slot.PER_MONTH) {
+                closed.remove(meter.oldest++);
+            }
+        }
     }
 
     private void startOverAt(long slot) {

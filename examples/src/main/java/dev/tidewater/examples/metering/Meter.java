@@ -32,6 +32,9 @@ final class Meter {
     /** The energy of the slot a week before the open one. */
     long weekAgoWh = NOT_LOOKED_UP;
 
+    /** The {@link Outlook} holds what the slots after the open one and before this one need. */
+    long outlookUntil;
+
     void absorb(long value) {
         digest = mix(digest, value);
     }
@@ -47,7 +50,7 @@ final class Meter {
     private static final class MeterCodec implements Codec<Meter> {
         @Override
         public byte[] encode(Meter meter) {
-            Packer out = new Packer(14)
+            Packer out = new Packer(15)
                     .varint(meter.events)
                     .varint(meter.late)
                     .varint(meter.voltage)
@@ -62,7 +65,8 @@ final class Meter {
                         .varint(meter.newest - meter.oldest)
                         .varint(meter.open.wh())
                         .fixed(meter.open.seal())
-                        .varint(meter.weekAgoWh - NOT_LOOKED_UP);
+                        .varint(meter.weekAgoWh - NOT_LOOKED_UP)
+                        .varint(Math.max(0, meter.outlookUntil - meter.newest));
             }
             return out.finish();
         }
@@ -85,6 +89,7 @@ final class Meter {
                 meter.oldest = meter.newest - in.varint();
                 meter.open = new Slot(in.varint(), in.fixed());
                 meter.weekAgoWh = in.varint() + NOT_LOOKED_UP;
+                meter.outlookUntil = meter.newest + in.varint();
             }
             return meter;
         }

@@ -12,12 +12,14 @@ import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.examples.metering.Event.Profile;
 import dev.tidewater.examples.metering.Event.Reading;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The metering job: events from {@code readings}, results to {@code usage}, anomalies and bills to {@code notices}. */
 public final class Metering implements JobProvider {
     private static final ValueSpec<Meter> METER = new ValueSpec<>("meter", Meter.CODEC);
+    private static final ValueSpec<List<Outlook.Past>> OUTLOOK = new ValueSpec<>("outlook", Outlook.CODEC);
     private static final MapSpec<Long, Slot> SLOTS = new MapSpec<>("slots", Codecs.LONG, Slot.CODEC);
 
     private static final Codec<String> METER_ID = new MeterIdCodec();
@@ -46,7 +48,7 @@ public final class Metering implements JobProvider {
     private static void process(String id, Event event, Context context) {
         ValueState<Meter> state = context.state(METER);
         Meter meter = Objects.requireNonNullElseGet(state.get(), Meter::new);
-        History history = new History(meter, context.state(SLOTS));
+        History history = new History(id, meter, context.state(SLOTS), context.state(OUTLOOK));
 
         meter.events++;
         meter.absorb(event.ts());

@@ -6,6 +6,8 @@ import dev.tidewater.api.Codec;
 record Slot(long wh, long seal) {
     static final Slot EMPTY = new Slot(0, 0);
     static final int PER_DAY = 96;
+    static final int PER_WEEK = 7 * PER_DAY;
+    static final int PER_MONTH = 35 * PER_DAY;
     static final Codec<Slot> CODEC = new SlotCodec();
 
     private static final long MILLIS = 900_000;

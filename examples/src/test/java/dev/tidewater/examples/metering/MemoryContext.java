@@ -30,7 +30,7 @@ final class MemoryContext implements Context {
     static final ObjectMapper JSON = new ObjectMapper();
 
     final NavigableMap<byte[], byte[]> map = new TreeMap<>(Arrays::compareUnsigned);
-    byte[] value;
+    final Map<String, byte[]> values = new HashMap<>();
     int mapReads;
     int mapWrites;
 
@@ -71,17 +71,17 @@ final class MemoryContext implements Context {
         return new ValueState<>() {
             @Override
             public T get() {
-                return decode(spec.codec(), value);
+                return decode(spec.codec(), values.get(spec.name()));
             }
 
             @Override
             public void set(T next) {
-                value = spec.codec().encode(next);
+                values.put(spec.name(), spec.codec().encode(next));
             }
 
             @Override
             public void clear() {
-                value = null;
+                values.remove(spec.name());
             }
         };
     }

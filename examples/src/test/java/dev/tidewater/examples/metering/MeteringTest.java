@@ -117,7 +117,56 @@ class MeteringTest {
 
         send(meter, new Reading(NOW + 1, 5, 230));
         assertThat(meter.mapReads + meter.mapWrites).isZero();
-        assertThat(meter.value).hasSizeLessThanOrEqualTo(45);
+        assertThat(meter.values.get("meter")).hasSizeLessThanOrEqualTo(46);
+    }
+
+    @Test
+    void metersTakeTurnsToReadTheirHistory() throws Exception {
+        int[] readers = new int[2 * Outlook.SLOTS];
+        int meters = 320;
+        for (int id = 0; id < meters; id++) {
+            MemoryContext context = new MemoryContext(Codecs.STRING.encode("m" + id));
+            send(context, new Profile(NOW - 200 * SLOT_MILLIS, new int[96]));
+            send(context, new Reading(NOW - 2 * SLOT_MILLIS, 5, 230));
+            send(context, new Reading(NOW - SLOT_MILLIS, 5, 230));
+            for (int slot = 0; slot < readers.length; slot++) {
+                send(context, new Reading(NOW + slot * SLOT_MILLIS, 5, 230));
+                readers[slot] += context.mapReads > 0 ? 1 : 0;
+            }
+        }
+        assertThat(Arrays.stream(readers).sum()).isEqualTo(2 * meters);
+        assertThat(Arrays.stream(readers).max().orElseThrow()).isLessThan(meters / 10);
+    }
+
+    @Test
+    void agreesWithTheLiteralSpecificationWhenLateEventsChangeWhatWasReadAhead() throws Exception {
+        for (int seed = 0; seed < 10; seed++) {
+            Random random = new Random(seed);
+            MemoryContext actual = new MemoryContext(new byte[] {(byte) ('a' + seed)});
+            LiteralMeter expected = new LiteralMeter();
+            for (int i = 0; i < 1000; i++) {
+                Event event = i < 35
+                        ? new Profile(
+                                NOW + i * 96 * SLOT_MILLIS,
+                                random.ints(96, 0, 4).toArray())
+                        : new Reading(nearTheOutlook(random, expected.newest) * SLOT_MILLIS, random.nextInt(12), 230);
+                expected.apply(event);
+                send(actual, event);
+                assertThat(actual.emitted("usage"))
+                        .as("seed %d, event %d", seed, i)
+                        .containsExactly(expected.usage());
+                assertThat(actual.map.size()).isEqualTo(expected.slots.size() - 1);
+            }
+        }
+    }
+
+    private static long nearTheOutlook(Random random, long newest) {
+        int age = List.of(Slot.PER_DAY, Slot.PER_WEEK, Slot.PER_MONTH).get(random.nextInt(3));
+        return switch (random.nextInt(20)) {
+            case 0 -> newest + random.nextInt(Outlook.SLOTS + 3);
+            case 1, 2, 3 -> newest - age + random.nextInt(-1, Outlook.SLOTS + 2);
+            default -> newest + random.nextInt(2);
+        };
     }
 
     private static Event randomEvent(Random random, long newest) {

@@ -15,7 +15,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The context of one event. It offers just what metering uses, so that a peer pays for no generality: one value, one
+ * The context of one event. It offers just what metering uses, so that a peer pays for no generality: two values, one
  * map with numbers for keys, and outputs under the event's own key.
  */
 final class Call implements Context {
@@ -36,20 +36,26 @@ final class Call implements Context {
 
     @Override
     public <T> ValueState<T> state(ValueSpec<T> spec) {
+        boolean isHead = spec.name().equals("meter");
         return new ValueState<>() {
             @Override
             public @Nullable T get() {
-                return head == null ? null : spec.codec().decode(head, 0, head.length);
+                byte[] bytes = isHead ? head : pages.outlook();
+                return bytes == null ? null : spec.codec().decode(bytes, 0, bytes.length);
             }
 
             @Override
             public void set(T value) {
-                head = spec.codec().encode(value);
+                if (isHead) {
+                    head = spec.codec().encode(value);
+                } else {
+                    pages.setOutlook(spec.codec().encode(value));
+                }
             }
 
             @Override
             public void clear() {
-                throw unused("clearing the head record");
+                throw unused("clearing a value");
             }
         };
     }

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The pages that one event has touched. Each is read from the store once at most, and written once at most. */
 final class Pages {
@@ -11,6 +12,7 @@ final class Pages {
     private static final int MOST_POINT_READS = 16;
 
     private final Stored stored;
+    private byte @Nullable [] newOutlook;
     private final NavigableMap<Long, Page> touched = new TreeMap<>();
 
     Pages(Stored stored) {
@@ -18,16 +20,15 @@ final class Pages {
     }
 
     Page get(long number) {
-        Page page = touched.get(number);
-        if (page == null) {
-            try {
-                page = new Page(stored.page(number));
-            } catch (Exception e) {
-                throw new IllegalStateException("the peer could not read page " + number, e);
-            }
-            touched.put(number, page);
-        }
-        return page;
+        return touched.computeIfAbsent(number, _ -> new Page(read(number)));
+    }
+
+    byte @Nullable [] outlook() {
+        return newOutlook != null ? newOutlook : read(Stored.OUTLOOK_PAGE);
+    }
+
+    void setOutlook(byte[] bytes) {
+        newOutlook = bytes;
     }
 
     /** In order, with both ends included. */
@@ -43,7 +44,7 @@ final class Pages {
     }
 
     Map<Long, byte[]> changes() {
-        if (touched.isEmpty()) {
+        if (touched.isEmpty() && newOutlook == null) {
             return Map.of();
         }
         Map<Long, byte[]> changes = new HashMap<>();
@@ -52,12 +53,29 @@ final class Pages {
                 changes.put(number, page.encode());
             }
         });
+        if (newOutlook != null) {
+            changes.put(Stored.OUTLOOK_PAGE, newOutlook);
+        }
         return changes;
+    }
+
+    private byte @Nullable [] read(long number) {
+        try {
+            return stored.page(number);
+        } catch (Stored.NotYet e) {
+            throw e;
+        } catch (Exception e) {
+            throw new IllegalStateException("the peer could not read page " + number, e);
+        }
     }
 
     private void scan() {
         try {
-            stored.allPages().forEach(page -> touched.putIfAbsent(page.getKey(), new Page(page.getValue())));
+            for (Map.Entry<Long, byte[]> page : stored.allPages()) {
+                if (page.getKey() != Stored.OUTLOOK_PAGE) {
+                    touched.putIfAbsent(page.getKey(), new Page(page.getValue()));
+                }
+            }
         } catch (Exception e) {
             throw new IllegalStateException("the peer could not scan a meter's pages", e);
         }
