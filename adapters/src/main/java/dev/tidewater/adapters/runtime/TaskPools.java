@@ -33,7 +33,7 @@ public final class TaskPools implements Tasks, AutoCloseable {
         this.localReads = new GrowingPool(32, threads(threadPrefix + "local-read-"));
         // At normal priority, so many threads would starve the loop of a small machine until it missed its heartbeats.
         this.remoteReads = new GrowingPool(256, LowPriority.of(threads(threadPrefix + "remote-read-")));
-        this.upkeep = new GrowingPool(16, threads(threadPrefix + "upkeep-"));
+        this.upkeep = new GrowingPool(16, LowPriority.of(threads(threadPrefix + "upkeep-")));
         this.merges = new GrowingPool(1, LowPriority.of(threads(threadPrefix + "merge-")));
         this.longMerges = new GrowingPool(1, LowPriority.of(threads(threadPrefix + "long-merge-")));
     }

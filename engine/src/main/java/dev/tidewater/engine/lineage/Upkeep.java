@@ -86,8 +86,8 @@ public final class Upkeep {
         return snapshotting && !frozen;
     }
 
-    /** Starts a snapshot of the commits that count, if one is due or memory is short. Returns whether it did. */
-    public boolean snapshotIfDue(long countedCommit, boolean memoryIsShort) {
+    /** Starts a snapshot of the commits that count, if one is due or wanted early. Returns whether it did. */
+    public boolean snapshotIfDue(long countedCommit, boolean early) {
         Lineage.Change oldest = lineage.oldestChange();
         if (snapshotting
                 || frozen
@@ -96,7 +96,7 @@ public final class Upkeep {
                 || oldest.commit() > countedCommit) {
             return false;
         }
-        if (!memoryIsShort && tally.journalBytes - oldest.journalBytes() < settings.snapshotJournalBytes()) {
+        if (!early && tally.journalBytes - oldest.journalBytes() < settings.snapshotJournalBytes()) {
             if (ports.loop().nanos() - oldest.nanos() < settings.snapshotAge().toNanos()) {
                 return false;
             }

@@ -13,6 +13,7 @@ final class Snapshots {
     private final Facilities facilities;
     private final Collection<HeldRange> ranges;
     private long recentBytes;
+    private long journalBytesAtLastStart;
 
     Snapshots(Facilities facilities, Collection<HeldRange> ranges) {
         this.facilities = facilities;
@@ -35,10 +36,20 @@ final class Snapshots {
         long running =
                 open.stream().filter(state -> state.upkeep().isSnapshotting()).count();
         for (RangeState state : open) {
-            if (running < MOST_AT_ONCE && state.upkeep().snapshotIfDue(countedCommit, pressure() > 1.5)) {
+            boolean early = pressure() > 1.5 || (running == 0 && turnIsDue(open));
+            if (running < MOST_AT_ONCE && state.upkeep().snapshotIfDue(countedCommit, early)) {
                 running++;
+                journalBytesAtLastStart = facilities.tally().journalBytes;
             }
         }
+    }
+
+    /** Ranges that began together would fall due together for ever, so each goes as its share of the journal fills. */
+    private boolean turnIsDue(List<RangeState> open) {
+        long changing =
+                open.stream().filter(state -> state.lineage().recentBytes() > 0).count();
+        return (facilities.tally().journalBytes - journalBytesAtLastStart) * changing
+                >= facilities.settings().snapshotJournalBytes();
     }
 
     /** A range is held back only if a snapshot or a merge of its own would free it. */
