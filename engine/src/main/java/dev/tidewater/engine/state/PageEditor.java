@@ -53,6 +53,12 @@ final class PageEditor {
         return new Page(from, page.until, writer.toArray());
     }
 
+    /** Whether a page's first cell is a whole state, as a value is, rather than one entry of a map. */
+    boolean startsWithValue(CachedPage page) {
+        return reader.reset(page.cells).next()
+                && CellNames.stateLength(reader.name(), reader.nameLength()) == reader.nameLength();
+    }
+
     int apply(CachedKey key, WriteSet writes, long commit) {
         int growth = 0;
         int first = 0;

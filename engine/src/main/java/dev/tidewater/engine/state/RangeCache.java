@@ -13,6 +13,7 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 
 /** One epoch's cells in memory: its writes since the last snapshot, which must stay, and whatever else is in use. */
 public final class RangeCache {
@@ -246,8 +247,8 @@ public final class RangeCache {
         return true;
     }
 
-    /** Adds all of a small key, and of a big one what its last event touched, while that fits. */
-    private static int addWorkingSet(CachedKey key, int maxBytes, List<Page> out) {
+    /** Adds all of a small key. Of a big one it adds the values, and then what its last event touched, while that fits. */
+    private int addWorkingSet(CachedKey key, int maxBytes, List<Page> out) {
         if (maxBytes == 0) {
             return 0;
         }
@@ -257,10 +258,24 @@ public final class RangeCache {
             lastEvent = Math.max(lastEvent, key.page(i).neededAt);
             keyBytes += key.page(i).footprint();
         }
+        boolean small = keyBytes <= maxBytes;
+        long last = lastEvent;
+        int bytes = addPages(key, page -> small || memory.editor.startsWithValue(page), maxBytes, out);
+        return small
+                ? bytes
+                : bytes
+                        + addPages(
+                                key,
+                                page -> page.neededAt == last && !memory.editor.startsWithValue(page),
+                                maxBytes - bytes,
+                                out);
+    }
+
+    private static int addPages(CachedKey key, Predicate<CachedPage> wanted, int maxBytes, List<Page> out) {
         int bytes = 0;
         for (int i = 0; i < key.pageCount(); i++) {
             CachedPage page = key.page(i);
-            if ((keyBytes <= maxBytes || page.neededAt == lastEvent) && bytes + page.footprint() <= maxBytes) {
+            if (bytes + page.footprint() <= maxBytes && wanted.test(page)) {
                 out.add(page.toPage());
                 bytes += page.footprint();
             }
