@@ -17,9 +17,9 @@ import java.util.PriorityQueue;
  */
 public final class Pacer {
     /** Ranks: the lowest goes first. */
-    static final int SPANS = 0;
+    static final int WORKING_SET = 0;
 
-    static final int WORKING_SET = 1;
+    static final int SPANS = 1;
     static final int RUNS = 2;
 
     private static final double LEAST_BYTES_PER_SECOND = 4 << 20;
@@ -47,6 +47,7 @@ public final class Pacer {
 
     private long windowStartNanos;
     private long windowBytes;
+    private long recentBytesPerSecond;
     private long quickestCommitNanos = UNKNOWN;
     private long longestQueueingNanos;
     private long usualCommitNanos = UNKNOWN;
@@ -86,12 +87,17 @@ public final class Pacer {
             if (quickestCommitNanos == UNKNOWN && commitInFlightNanos >= elapsedNanos) {
                 quickestCommitNanos = commitInFlightNanos;
             }
-            endWindow(windowBytes * 1e9 / elapsedNanos);
+            recentBytesPerSecond = (long) (windowBytes * 1e9 / elapsedNanos);
+            endWindow((double) recentBytesPerSecond);
             windowStartNanos += elapsedNanos;
             windowBytes = 0;
             quickestCommitNanos = UNKNOWN;
             longestQueueingNanos = 0;
         }
+    }
+
+    public long recentBytesPerSecond() {
+        return recentBytesPerSecond;
     }
 
     /** For a piece whose size is not known beforehand. */

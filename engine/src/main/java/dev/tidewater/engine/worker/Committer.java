@@ -28,6 +28,7 @@ final class Committer {
     private static final int MOST_UNPUBLISHED_COMMITS = 4;
 
     private final Facilities facilities;
+    private final Pulse pulse;
     private final Loop loop;
     private final Settings settings;
     private final CommitDraft draft;
@@ -52,12 +53,14 @@ final class Committer {
 
     Committer(
             Facilities facilities,
+            Pulse pulse,
             Topics topics,
             CommitDraft draft,
             Collection<HeldRange> ranges,
             Runnable wake,
             Runnable onFenced) {
         this.facilities = facilities;
+        this.pulse = pulse;
         this.loop = facilities.ports().loop();
         this.settings = facilities.settings();
         this.draft = draft;
@@ -183,6 +186,7 @@ final class Committer {
             long latencyNanos = loop.nanos() - now;
             usualLatencyNanos += (latencyNanos - usualLatencyNanos) / 16;
             facilities.pacer().onCommit(latencyNanos);
+            pulse.waited(Pulse.Stage.COMMIT, latencyNanos);
             onCounted(commit, here, released);
             waiting.forEach(Runnable::run);
             wake.run();
@@ -205,6 +209,8 @@ final class Committer {
         counted = commit.number();
         facilities.tally().commits++;
         publisher.add(commit);
+        long countedNanos = loop.nanos();
+        publisher.whenPublished(() -> pulse.waited(Pulse.Stage.PUBLISH, loop.nanos() - countedNanos));
         commit.restatement().ifPresent(restated -> {
             restatement = restated;
             if (!released.isEmpty() && publisher.backlogBytes() > 0) {

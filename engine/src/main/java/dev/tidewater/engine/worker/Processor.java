@@ -17,6 +17,7 @@ import dev.tidewater.engine.state.CachedKey;
 import dev.tidewater.engine.state.RangeCache;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -78,6 +79,12 @@ final class Processor {
 
     /** Returns whether it could go on at once. */
     boolean process(long deadlineNanos) {
+        if (!input.isEmpty()) {
+            InputBatch batch = input.headBatch();
+            long ageMillis = loop.wallMillis() - batch.records().timestamps()[input.headIndex()];
+            workshop.pulse().waited(Pulse.Stage.INPUT, TimeUnit.MILLISECONDS.toNanos(ageMillis));
+            workshop.pulse().waited(Pulse.Stage.QUEUE, loop.nanos() - batch.readNanos());
+        }
         boolean more = applyEvents(deadlineNanos);
         cache.advanceTo(input.position());
         if (input.position() != sealed.offset()) {
@@ -246,12 +253,14 @@ final class Processor {
         boolean dense = eventsSinceMiss < DENSE_MISS_EVENTS * (cache.loadsStarted() - loadsAtMiss);
         eventsSinceMiss = 0;
         loadsAtMiss = cache.loadsStarted();
-        lookAheadAtNanos = loop.nanos() + (dense ? 0 : LONG_WAIT_NANOS);
+        long missedNanos = loop.nanos();
+        lookAheadAtNanos = missedNanos + (dense ? 0 : LONG_WAIT_NANOS);
         if (!dense) {
             loop.schedule(LONG_WAIT_NANOS, workshop.wake());
         }
         cache.loadForEvent(input.position(), key, query, workshop.habits().followersOf(query), () -> {
             waiting = false;
+            workshop.pulse().waited(Pulse.Stage.MISS, loop.nanos() - missedNanos);
             workshop.wake().run();
         });
     }

@@ -76,14 +76,16 @@ final class WorkerTerm implements Exchange.Handler {
         this.facilities = Facilities.open(ports, settings, topics, layout, first.admission(), exchange);
         this.link = new ControllerLink(facilities, controllers, this::report);
         CommitDraft draft = new CommitDraft(job, layout);
+        Pulse pulse = new Pulse(facilities);
         Committer committer =
-                new Committer(facilities, topics, draft, ranges.values(), this::wake, () -> end(Ending.FENCED));
+                new Committer(facilities, pulse, topics, draft, ranges.values(), this::wake, () -> end(Ending.FENCED));
         Inputs inputs = new Inputs(
                 ports, settings, job.inputTopic(), layout.inputPartitions(), committer::periodNanos, this::wake);
         this.workshop = new Workshop(
                 facilities,
                 new JobCall<>(job, layout),
                 new MissHabits(),
+                pulse,
                 inputs,
                 draft,
                 committer,
@@ -218,7 +220,13 @@ final class WorkerTerm implements Exchange.Handler {
         facilities.pacer().tick(bytesToMove, workshop.committer().stalledNanos());
         snapshots.startDue(workshop.committer().counted());
         wake();
-        ports.loop().schedule(facilities.settings().tickInterval(), this::tick);
+        workshop.pulse().tick();
+        Duration interval = facilities.settings().tickInterval();
+        long dueNanos = ports.loop().nanos() + interval.toNanos();
+        ports.loop().schedule(interval, () -> {
+            workshop.pulse().waited(Pulse.Stage.LOOP, ports.loop().nanos() - dueNanos);
+            tick();
+        });
     }
 
     private Report report() {

@@ -13,6 +13,7 @@ record Workshop(
         Facilities facilities,
         JobCall<?, ?> call,
         MissHabits habits,
+        Pulse pulse,
         Inputs inputs,
         CommitDraft draft,
         Committer committer,
