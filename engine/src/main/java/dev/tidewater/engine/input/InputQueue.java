@@ -31,11 +31,13 @@ public final class InputQueue {
         }
     }
 
+    private static final long UNSEEN = -1;
+
     private final Range range;
     private final Deque<Share> shares = new ArrayDeque<>();
     private @Nullable Checkpoint start;
     private long readOffset;
-    private long endOffset;
+    private long endOffset = UNSEEN;
     private long queuedBytes;
 
     String problem = "";
@@ -127,8 +129,9 @@ public final class InputQueue {
         return queuedBytes;
     }
 
+    /** Until it has seen the end of its partition, it may be. */
     boolean isBehind() {
-        return readOffset < endOffset;
+        return readOffset < endOffset || endOffset == UNSEEN;
     }
 
     void clear() {

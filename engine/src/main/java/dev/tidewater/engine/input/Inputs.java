@@ -8,7 +8,6 @@ import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Settings;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -26,37 +25,32 @@ public final class Inputs {
     private static final long NEAR_OFFSETS = 4096;
     private static final int SAMPLE_READS = 8;
     private static final int SAMPLE_BYTES = 16 << 10;
-    private static final long LONGEST_INTERVAL_NANOS = Duration.ofMillis(25).toNanos();
 
     private final Ports ports;
     private final String topic;
     private final Runnable onInput;
     private final int partitions;
     private final int queueBytes;
-    private final LongSupplier commitPeriodNanos;
+    private final LongSupplier roundNanos;
     private final long retryNanos;
     private final Map<Integer, List<InputQueue>> queues = new TreeMap<>();
     private final Map<Integer, List<Long>> readsInFlight = new HashMap<>();
     private final PartitionCheck partitionCheck;
     private long serial;
     private long lastRoundNanos;
+    private int roundReadsLeft;
     private boolean roundScheduled;
     private boolean sampling;
 
-    /** @param commitPeriodNanos how often the term has lately been able to commit */
+    /** @param roundNanos the time between reads at the end of the log */
     public Inputs(
-            Ports ports,
-            Settings settings,
-            String topic,
-            int partitions,
-            LongSupplier commitPeriodNanos,
-            Runnable onInput) {
+            Ports ports, Settings settings, String topic, int partitions, LongSupplier roundNanos, Runnable onInput) {
         this.ports = ports;
         this.topic = topic;
         this.partitions = partitions;
         this.onInput = onInput;
         this.queueBytes = settings.commitBytes();
-        this.commitPeriodNanos = commitPeriodNanos;
+        this.roundNanos = roundNanos;
         this.retryNanos = settings.heartbeatInterval().toNanos();
         this.partitionCheck = new PartitionCheck(ports, topic, partitions, () -> serial, onInput);
         this.lastRoundNanos = ports.loop().nanos();
@@ -79,11 +73,26 @@ public final class Inputs {
         return partitionCheck;
     }
 
+    /** Whether records of the latest round are still to come, or to be processed. */
+    public boolean isRoundUnfinished() {
+        return roundReadsLeft > 0 || lag() > 0;
+    }
+
+    /** How many offsets the ranges are behind, all together. */
+    public long lag() {
+        long lag = 0;
+        for (List<InputQueue> open : queues.values()) {
+            for (InputQueue queue : open) {
+                lag += queue.lag();
+            }
+        }
+        return lag;
+    }
+
     /** Reads for the queues that have room. Those at the end of the log read in rounds, which makes for fewer, fuller reads. */
     public void refill() {
         long now = ports.loop().nanos();
-        // An event waits for the next commit anyway, and at the end of the log the cost is in requests, not records.
-        long intervalNanos = Math.min(commitPeriodNanos.getAsLong() / 2, LONGEST_INTERVAL_NANOS);
+        long intervalNanos = roundNanos.getAsLong();
         boolean roundIsDue = now - lastRoundNanos >= intervalNanos;
         for (List<InputQueue> open : queues.values()) {
             open.sort(Comparator.comparingLong(InputQueue::readOffset));
@@ -92,7 +101,10 @@ public final class Inputs {
                     continue;
                 }
                 if (roundIsDue || queue.isBehind()) {
-                    lastRoundNanos = roundIsDue ? now : lastRoundNanos;
+                    if (roundIsDue && lastRoundNanos != now) {
+                        lastRoundNanos = now;
+                        roundReadsLeft = 0;
+                    }
                     read(queue.partition(), queue.readOffset());
                 } else if (!roundScheduled) {
                     roundScheduled = true;
@@ -145,8 +157,11 @@ public final class Inputs {
             ports.witness().saw(Rare.INPUT_READ_AT_TWO_OFFSETS);
         }
         inFlight.add(offset);
+        long round = lastRoundNanos;
+        roundReadsLeft++;
         ports.log().read(new Partition(topic, partition), offset, Math.max(1, queueBytes / 2), result -> {
             inFlight.remove(Long.valueOf(offset));
+            roundReadsLeft -= round == lastRoundNanos ? 1 : 0;
             List<InputQueue> open = queues.getOrDefault(partition, List.of());
             switch (result) {
                 case Result.Ok<Records>(Records records) -> {

@@ -5,7 +5,7 @@ import java.time.Duration;
 /**
  * The engine's limits and intervals. They decide when it acts, never whether that is safe.
  *
- * @param commitInterval the least time between the starts of two commits
+ * @param commitInterval how often input is read and committed while a worker keeps up
  * @param commitBytes processing waits when a commit has grown this large
  * @param cacheBytes a worker's memory for cells
  * @param snapshotJournalBytes a range takes a snapshot when its replay would read this much journal
@@ -31,7 +31,7 @@ public record Settings(
         Duration collectionInterval) {
 
     public static final Settings DEFAULTS = new Settings(
-            Duration.ofMillis(10),
+            Duration.ofMillis(25),
             2 << 20,
             512L << 20,
             32L << 20,

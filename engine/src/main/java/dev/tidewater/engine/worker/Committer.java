@@ -36,17 +36,16 @@ final class Committer {
     private final Runnable wake;
     private final FencedAppender<JournalRecord> journal;
     private final Publisher publisher;
+    private final Cadence cadence;
 
     private final Deque<Long> releasedNanos = new ArrayDeque<>();
     private List<Runnable> waiters = new ArrayList<>();
     private boolean wanted;
     private boolean urgent;
     private boolean mustRestate;
-    private boolean timerSet;
-    private long sealedNanos;
+    private long timerNanos = Long.MAX_VALUE;
     private long restatedNanos;
 
-    private long usualLatencyNanos;
     private long counted;
     private Restatement restatement = Restatement.NONE;
     private RecoveryPoint recoveryPoint;
@@ -76,7 +75,7 @@ final class Committer {
                 onFenced);
         this.publisher = Publisher.ofOwnTerm(facilities.ports(), admission.producerId(), wake);
         this.recoveryPoint = new RecoveryPoint(1, admission.startOffset());
-        this.sealedNanos = loop.nanos();
+        this.cadence = new Cadence(settings.commitInterval(), loop.nanos());
         this.restatedNanos = loop.nanos();
     }
 
@@ -86,6 +85,7 @@ final class Committer {
     }
 
     void commitSoon() {
+        cadence.onAdvanced(loop.nanos());
         wanted = true;
     }
 
@@ -107,28 +107,29 @@ final class Committer {
         wanted = true;
     }
 
-    void sealIfDue() {
+    void sealIfDue(Cadence.Intake intake) {
         long now = loop.nanos();
         // Even an idle term commits now and then, which is how it would find that it cannot.
         boolean overdue = now - restatedNanos >= 2 * settings.failureTimeout().toNanos();
         if (journal.isBusy() || !(wanted || overdue)) {
             return;
         }
-        long waitNanos = sealedNanos + settings.commitInterval().toNanos() - now;
-        if (waitNanos <= 0 || urgent || draft.bytes() >= settings.commitBytes()) {
+        long dueNanos = cadence.dueNanos(intake, facilities.tally().events);
+        if (dueNanos <= now || urgent || draft.bytes() >= settings.commitBytes()) {
             seal(now);
-        } else if (!timerSet) {
-            timerSet = true;
-            loop.schedule(waitNanos, () -> {
-                timerSet = false;
-                wake.run();
+        } else if (dueNanos < timerNanos) {
+            timerNanos = dueNanos;
+            loop.schedule(dueNanos - now, () -> {
+                if (timerNanos == dueNanos) {
+                    timerNanos = Long.MAX_VALUE;
+                    wake.run();
+                }
             });
         }
     }
 
-    /** With one commit in flight, the interval stretches to Kafka's latency by itself. */
-    long periodNanos() {
-        return Math.max(settings.commitInterval().toNanos(), usualLatencyNanos);
+    long roundNanos() {
+        return cadence.roundNanos();
     }
 
     /** The number of the last commit that counts. */
@@ -178,13 +179,14 @@ final class Committer {
         waiters = new ArrayList<>();
         wanted = false;
         urgent = false;
-        sealedNanos = now;
+        timerNanos = Long.MAX_VALUE;
+        cadence.onSealed(now, facilities.tally().events);
 
         byte[] record = JournalRecord.FORMAT.encode(commit, payloadBytes);
         facilities.tally().journalBytes += record.length;
         journal.append(record, offset -> {
             long latencyNanos = loop.nanos() - now;
-            usualLatencyNanos += (latencyNanos - usualLatencyNanos) / 16;
+            cadence.onCounted(latencyNanos);
             facilities.pacer().onCommit(latencyNanos);
             pulse.waited(Pulse.Stage.COMMIT, latencyNanos);
             onCounted(commit, here, released);

@@ -32,6 +32,8 @@ import org.slf4j.LoggerFactory;
 final class HeldRange {
     private static final Logger LOG = LoggerFactory.getLogger(HeldRange.class);
 
+    private static final int LAG_OF_A_BACKLOG = 4096;
+
     private enum Phase {
         WAITING,
         OPEN,
@@ -89,6 +91,16 @@ final class HeldRange {
     /** Returns whether it could go on at once. */
     boolean process(long deadlineNanos) {
         return phase == Phase.OPEN && processor().process(deadlineNanos);
+    }
+
+    /**
+     * Ranges that keep up come first. The others go in the order of their reads, each to the end of its read, so that a
+     * commit holds many events of few keys rather than few of many.
+     */
+    long placeInBacklog() {
+        return input.isEmpty() || input.lag() <= LAG_OF_A_BACKLOG
+                ? 0
+                : input.headBatch().serial();
     }
 
     void tick() {

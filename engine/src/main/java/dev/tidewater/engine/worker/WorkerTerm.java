@@ -21,6 +21,7 @@ import dev.tidewater.engine.protocol.Topics;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -80,7 +81,7 @@ final class WorkerTerm implements Exchange.Handler {
         Committer committer =
                 new Committer(facilities, pulse, topics, draft, ranges.values(), this::wake, () -> end(Ending.FENCED));
         Inputs inputs = new Inputs(
-                ports, settings, job.inputTopic(), layout.inputPartitions(), committer::periodNanos, this::wake);
+                ports, settings, job.inputTopic(), layout.inputPartitions(), committer::roundNanos, this::wake);
         this.workshop = new Workshop(
                 facilities,
                 new JobCall<>(job, layout),
@@ -197,14 +198,16 @@ final class WorkerTerm implements Exchange.Handler {
         long deadlineNanos = ports.loop().nanos() + STEP_NANOS;
         List<HeldRange> inTurn = new ArrayList<>(ranges.values());
         Collections.rotate(inTurn, -firstToRun++);
+        inTurn.sort(Comparator.comparingLong(HeldRange::placeInBacklog));
         boolean more = false;
         for (HeldRange range : inTurn) {
             if (workshop.committer().hasRoom() && snapshots.hasRoomFor(range)) {
                 more |= range.process(deadlineNanos);
             }
         }
-        workshop.committer().sealIfDue();
-        workshop.inputs().refill();
+        Inputs inputs = workshop.inputs();
+        workshop.committer().sealIfDue(new Cadence.Intake(inputs.isRoundUnfinished(), more ? inputs.lag() : 0));
+        inputs.refill();
         facilities.memory().sweep();
         if (more) {
             wake();
