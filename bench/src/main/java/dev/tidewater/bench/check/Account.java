@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Account {
     private final int id;
+    private final int partition;
     private final Meter oracle;
     private final Timeline timeline;
     private final Findings findings;
@@ -29,8 +30,9 @@ final class Account {
     private @Nullable Deque<Notice> earlyNotices;
     private @Nullable Reads reads;
 
-    Account(int id, History history, Timeline timeline, Findings findings) {
+    Account(int id, int partition, History history, Timeline timeline, Findings findings) {
         this.id = id;
+        this.partition = partition;
         this.oracle = new Meter(history, id);
         this.timeline = timeline;
         this.findings = findings;
@@ -106,7 +108,7 @@ final class Account {
             reads.oracleReached(oracle.usage());
         }
         if (notices.isEmpty()) {
-            timeline.noteAnswered(sent.scheduledMicros, nowMicros);
+            timeline.noteAnswered(partition, sent.scheduledMicros, nowMicros);
         }
         for (int i = 0; i < notices.size(); i++) {
             expect(new Awaited(notices.get(i), i == notices.size() - 1, sent.scheduledMicros), nowMicros);
@@ -130,7 +132,7 @@ final class Account {
             wrong("got " + notice + ", expected " + awaited.notice());
         }
         if (awaited.lastOfEvent()) {
-            timeline.noteAnswered(awaited.scheduledMicros(), nowMicros);
+            timeline.noteAnswered(partition, awaited.scheduledMicros(), nowMicros);
         }
     }
 

@@ -5,6 +5,7 @@ import dev.tidewater.bench.oracle.History;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The accounts of the meters in some partitions, each at a fixed index. One thread sends, and one other receives. */
@@ -12,18 +13,19 @@ public final class Ledger {
     private final int[] meters;
     private final int[] partitions;
     private final Account[] accounts;
-    private final Timeline timeline = new Timeline();
+    private final Timeline timeline;
     private final Findings findings;
 
     /** The meters' numbers must be in rising order. */
     public Ledger(int[] meters, int partitionCount, History history, Findings findings) {
         this.meters = meters;
         this.findings = findings;
+        this.timeline = new Timeline(partitionCount);
         this.partitions = Arrays.stream(meters)
                 .map(meter -> MeterKeys.partition(meter, partitionCount))
                 .toArray();
-        this.accounts = Arrays.stream(meters)
-                .mapToObj(meter -> new Account(meter, history, timeline, findings))
+        this.accounts = IntStream.range(0, meters.length)
+                .mapToObj(index -> new Account(meters[index], partitions[index], history, timeline, findings))
                 .toArray(Account[]::new);
     }
 

@@ -10,6 +10,7 @@ public final class Timeline {
     public static final long MICROS_PER_SECOND = 1_000_000;
 
     private final Map<Long, Second> seconds = new ConcurrentHashMap<>();
+    private final int partitions;
     private final AtomicLong sent = new AtomicLong();
     private final AtomicLong answered = new AtomicLong();
 
@@ -18,6 +19,10 @@ public final class Timeline {
         Histogram histogram = new Histogram(8, 100_000, 3);
         histogram.setAutoResize(true);
         return histogram;
+    }
+
+    Timeline(int partitions) {
+        this.partitions = partitions;
     }
 
     public long sent() {
@@ -35,11 +40,15 @@ public final class Timeline {
                         entry.getKey() > epochSecond || entry.getValue().complete());
     }
 
-    /** Adds the latencies of one second's events to a histogram. */
-    public void addTo(Histogram latencies, long epochSecond) {
+    public boolean hasSentIn(long epochSecond) {
+        return seconds.containsKey(epochSecond);
+    }
+
+    /** Adds the latencies of one second's events to a histogram, and each partition's longest to a map. */
+    public void addTo(Histogram latencies, Map<Integer, Integer> longestMillis, long epochSecond) {
         Second second = seconds.get(epochSecond);
         if (second != null) {
-            second.addTo(latencies);
+            second.addTo(latencies, longestMillis);
         }
     }
 
@@ -58,15 +67,17 @@ public final class Timeline {
         sent.incrementAndGet();
     }
 
-    void noteAnswered(long scheduledMicros, long nowMicros) {
-        secondOf(scheduledMicros).add(nowMicros - scheduledMicros);
+    void noteAnswered(int partition, long scheduledMicros, long nowMicros) {
+        secondOf(scheduledMicros).add(partition, nowMicros - scheduledMicros);
         answered.incrementAndGet();
     }
 
     private Second secondOf(long micros) {
         // Unlike computeIfAbsent, get never locks.
         Second second = seconds.get(micros / MICROS_PER_SECOND);
-        return second != null ? second : seconds.computeIfAbsent(micros / MICROS_PER_SECOND, _ -> new Second());
+        return second != null
+                ? second
+                : seconds.computeIfAbsent(micros / MICROS_PER_SECOND, _ -> new Second(partitions));
     }
 
     private static final class Second {
@@ -74,12 +85,24 @@ public final class Timeline {
         final AtomicLong senderLagMicros = new AtomicLong();
         private final Histogram latencies = newHistogram();
 
-        synchronized void add(long latencyMicros) {
-            latencies.recordValue(latencyMicros);
+        private final int[] longestMillis;
+
+        Second(int partitions) {
+            longestMillis = new int[partitions];
         }
 
-        synchronized void addTo(Histogram sum) {
+        synchronized void add(int partition, long latencyMicros) {
+            latencies.recordValue(latencyMicros);
+            longestMillis[partition] = Math.max(longestMillis[partition], (int) Math.ceilDiv(latencyMicros, 1000));
+        }
+
+        synchronized void addTo(Histogram sum, Map<Integer, Integer> longest) {
             sum.add(latencies);
+            for (int partition = 0; partition < longestMillis.length; partition++) {
+                if (longestMillis[partition] > 0) {
+                    longest.merge(partition, longestMillis[partition], Math::max);
+                }
+            }
         }
 
         synchronized boolean complete() {

@@ -2,12 +2,19 @@ package dev.tidewater.bench.engine;
 
 import java.net.URI;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** A stream processor that runs the metering job. One thread calls it, except that any may call {@link #stop}. */
 public interface Engine {
     /** Returns once a new, empty job is running on its four topics, and the spares are ready. */
     void start(int workers, int spares) throws InterruptedException;
+
+    /** Instead of {@link #start}, for a shard that only sends and checks: returns once the job's topics exist. */
+    default void attach() throws InterruptedException {
+        throw new BenchException("this engine cannot be shared by shards; leave out --shard");
+    }
 
     String bootstrap();
 
@@ -22,6 +29,11 @@ public interface Engine {
 
     /** How far the last rescale or failure has been dealt with. Called up to ten times a second. */
     Progress progress() throws InterruptedException;
+
+    /** The input partitions that each worker read at the last {@link #progress}, if the engine says. */
+    default Map<String, Set<Integer>> partitionsByWorker() {
+        return Map.of();
+    }
 
     /** The processes on this machine that do the job's work, spares included. */
     List<ProcessHandle> workerProcesses();

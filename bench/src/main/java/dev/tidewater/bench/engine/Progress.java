@@ -18,4 +18,11 @@ public record Progress(
         boolean finished,
         long bytesLeft,
         Map<String, Long> counters,
-        List<String> problems) {}
+        List<String> problems) {
+
+    /** The counter of workers that came back under an id that had been seen before. */
+    public static final String REJOINS = "rejoins";
+
+    /** For whoever does not ask. */
+    public static final Progress UNKNOWN = new Progress(0, false, false, 0, Map.of(), List.of());
+}

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Drives Tidewater as an operator would: the launcher to start and stop it, and HTTP for the rest. */
 final class Tidewater implements Engine {
+    private static final int RESCALE_ATTEMPTS = 4;
     private static final List<Map.Entry<String, String>> COUNTER_LABELS = List.of(
             Map.entry("moved_bytes", "moved bytes"),
             Map.entry("first_touch_fetches", "first-touch fetches"),
@@ -34,6 +35,7 @@ final class Tidewater implements Engine {
     private final Map<Long, Map<String, Long>> countersByTerm = new HashMap<>();
 
     private final Map<String, ProcessHandle> processes = new LinkedHashMap<>();
+    private final Set<String> ids = new HashSet<>();
     private final Set<String> failed = new HashSet<>();
     private @Nullable TidewaterApi api;
     private @Nullable Status status;
@@ -49,11 +51,22 @@ final class Tidewater implements Engine {
     public void start(int workers, int spares) throws InterruptedException {
         wantedWorkers = workers;
         try {
-            api = new TidewaterApi(spec.url().isPresent() ? spec.url().get() : up(workers, spares));
+            if (spec.url().isPresent()) {
+                attach();
+                RemoteStart.run(api(), workers);
+            } else {
+                api = new TidewaterApi(up(workers, spares));
+            }
             refresh();
         } catch (IOException e) {
             throw new BenchException("cannot get the job's status: " + e, e);
         }
+    }
+
+    @Override
+    public void attach() throws InterruptedException {
+        api = new TidewaterApi(spec.url().orElseThrow());
+        status = RemoteStart.await(api, "a controller to answer", _ -> true);
     }
 
     @Override
@@ -70,10 +83,16 @@ final class Tidewater implements Engine {
     public void rescale(int workers) throws InterruptedException {
         beforeRescale = status().active();
         wantedWorkers = workers;
-        try {
-            plan = api().rescale(workers);
-        } catch (IOException e) {
-            throw new BenchException("the rescale to " + workers + " workers was not accepted: " + e, e);
+        for (int attempt = 1; ; attempt++) {
+            try {
+                plan = api().rescale(workers);
+                return;
+            } catch (IOException e) {
+                // The controller may be failing over, and a rescale that is carried out twice moves nothing more.
+                if (attempt == RESCALE_ATTEMPTS) {
+                    throw new BenchException("the rescale to " + workers + " workers was not accepted: " + e, e);
+                }
+            }
         }
     }
 
@@ -115,6 +134,17 @@ final class Tidewater implements Engine {
                         .noneMatch(range -> range.phase().equals("waiting"));
         boolean finished = carrying && now.plan().finished() && releasedHaveExited(now);
         return new Progress(active.size(), carrying, finished, now.plan().bytesLeft(), counters(), now.problems());
+    }
+
+    @Override
+    public Map<String, Set<Integer>> partitionsByWorker() {
+        Map<String, Set<Integer>> held = new HashMap<>();
+        for (Worker worker : status().active()) {
+            worker.ranges()
+                    .forEach(range -> held.computeIfAbsent(worker.id(), _ -> new HashSet<>())
+                            .add(range.partition()));
+        }
+        return held;
     }
 
     @Override
@@ -168,6 +198,7 @@ final class Tidewater implements Engine {
     private void refresh() throws IOException, InterruptedException {
         status = api().status();
         for (Worker worker : status.everyone()) {
+            ids.add(worker.id());
             Map<String, Long> counters = countersByTerm.computeIfAbsent(worker.term(), _ -> new HashMap<>());
             worker.counters().forEach((name, value) -> counters.merge(name, value, Math::max));
             if (spec.url().isEmpty() && !processes.containsKey(worker.id())) {
@@ -190,6 +221,7 @@ final class Tidewater implements Engine {
                     .values()
                     .forEach(term -> totals.merge(label.getValue(), term.getOrDefault(label.getKey(), 0L), Long::sum));
         }
+        totals.put(Progress.REJOINS, (long) countersByTerm.size() - ids.size());
         return totals;
     }
 

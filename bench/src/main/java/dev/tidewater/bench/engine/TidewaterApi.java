@@ -29,6 +29,7 @@ final class TidewaterApi {
             String bootstrap,
             String http,
             boolean running,
+            int wantedWorkers,
             List<String> problems,
             Plan plan,
             List<Worker> workers,
@@ -54,7 +55,7 @@ final class TidewaterApi {
         }
     }
 
-    record Range(String phase, long bytes) {}
+    record Range(int partition, String phase, long bytes) {}
 
     TidewaterApi(URI base) {
         this.base = base;

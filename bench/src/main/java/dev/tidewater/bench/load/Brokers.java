@@ -5,16 +5,21 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.TopicExistsException;
 
 /** What the bench asks of Kafka's admin API. */
 final class Brokers {
@@ -27,6 +32,19 @@ final class Brokers {
     int partitionCount() throws InterruptedException {
         var topics = Kafka.await(admin.describeTopics(List.of(Kafka.READINGS)).allTopicNames());
         return topics.values().iterator().next().partitions().size();
+    }
+
+    /** With one partition, and the brokers' usual number of replicas. */
+    void createIfMissing(String topic) throws InterruptedException {
+        try {
+            Kafka.await(admin.createTopics(List.of(new NewTopic(topic, Optional.of(1), Optional.empty())))
+                    .all());
+        } catch (KafkaException e) {
+            if (!(e.getCause() instanceof ExecutionException failed
+                    && failed.getCause() instanceof TopicExistsException)) {
+                throw e;
+            }
+        }
     }
 
     Map<TopicPartition, Long> endOffsets(List<TopicPartition> partitions) throws InterruptedException {

@@ -29,6 +29,7 @@ final class Housekeeping {
     private final List<TopicPartition> trimmed;
     private final List<Lane> lanes;
     private final Rejects rejects;
+    private final boolean counts;
     private final Deque<Mark> marks = new ArrayDeque<>();
     private final Map<TopicPartition, Growth> growth = new HashMap<>();
     private final AtomicLong bytesWritten = new AtomicLong();
@@ -38,7 +39,9 @@ final class Housekeeping {
 
     private record Growth(long size, long lastStep) {}
 
-    Housekeeping(Brokers brokers, List<TopicPartition> trimmed, List<Lane> lanes, Rejects rejects) {
+    /** @param counts whether to count bytes, which is of all topics and so needs only one shard */
+    Housekeeping(Brokers brokers, List<TopicPartition> trimmed, List<Lane> lanes, Rejects rejects, boolean counts) {
+        this.counts = counts;
         this.brokers = brokers;
         this.trimmed = trimmed;
         this.lanes = lanes;
@@ -52,13 +55,15 @@ final class Housekeeping {
     void step() throws InterruptedException {
         Thread.sleep(PAUSE);
         try {
-            brokers.sizes().forEach(this::measure);
             if (marks.isEmpty() || WallClock.second() >= marks.getLast().second() + MARK_SECONDS) {
                 Map<TopicPartition, Long> ends = brokers.endOffsets(trimmed);
                 marks.add(new Mark(WallClock.second(), ends));
             }
             if (spent(marks.getFirst())) {
                 brokers.deleteBefore(marks.removeFirst().offsets());
+            }
+            if (counts) {
+                brokers.sizes().forEach(this::measure);
             }
         } catch (KafkaException e) {
             LOG.debug("Housekeeping failed, and will be tried again", e);

@@ -6,8 +6,8 @@ import dev.tidewater.bench.check.Ledger;
 import dev.tidewater.bench.check.MeterKeys;
 import dev.tidewater.bench.check.Timeline;
 import dev.tidewater.bench.engine.BenchException;
+import dev.tidewater.bench.oracle.History;
 import java.net.URI;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,10 +22,11 @@ import org.apache.kafka.common.TopicPartition;
 /**
  * One shard of the main job's load, and the checking of its answers. Orders return at once and are carried out by the
  * lanes; {@link #idle} says when they are done. Rates and counts are those of the whole run, of which the shard sends
- * its part. One thread gives the orders.
+ * its part. One thread gives the orders, and the first shard's {@link Cue}s reach all the others.
  */
 public final class Load {
-    private static final int HISTORY_WINDOW = 20_000;
+    private static final int HISTORY_WINDOW_SLOTS = 2_000_000;
+    private static final int MOST_HISTORY_WINDOW = 100_000;
     private static final int BILLS_WINDOW = 500;
 
     private final LoadSpec spec;
@@ -38,7 +39,10 @@ public final class Load {
     private final BadRecords badRecords;
     private final Optional<HttpReads> reads;
     private final Housekeeping housekeeping;
+    private final Optional<Cues> cues;
     private AtomicLong liveUntilMicros = new AtomicLong();
+    private volatile long firstLiveMicros = Long.MAX_VALUE;
+    private volatile boolean ended;
 
     /** Connects and starts the threads; {@code keys} is where the engine answers reads, if it does. */
     public Load(LoadSpec spec, String bootstrap, Optional<URI> keys) throws InterruptedException {
@@ -61,12 +65,10 @@ public final class Load {
         List<Ledger> ledgers = lanes.stream().map(lane -> lane.ledger).toList();
         badRecords = new BadRecords(spec, partitionCount, ledgers, kafka, findings);
         reads = keys.map(uri -> new HttpReads(uri, ledgers));
-        housekeeping = new Housekeeping(brokers, own, lanes, badRecords.rejects);
+        housekeeping = new Housekeeping(
+                brokers, own, lanes, badRecords.rejects, spec.shard().leads());
+        cues = spec.shard().count() == 1 ? Optional.empty() : Optional.of(new Cues(kafka, brokers, this::hear));
         startThreads();
-    }
-
-    public MeterClock clock() {
-        return clock;
     }
 
     public Findings findings() {
@@ -93,34 +95,40 @@ public final class Load {
     /** Sends every meter's history as fast as its results come back, and returns how many events that takes. */
     public long sendHistory() {
         int days = spec.history().days();
-        lanes.forEach(lane -> lane.add(new Feed(window(lane, HISTORY_WINDOW), lane.sources.history(days))));
+        int slotsEach = Math.clamp(spec.historySlots(), 1, History.DAY_SLOTS);
+        int window = Math.min(MOST_HISTORY_WINDOW, HISTORY_WINDOW_SLOTS / slotsEach);
+        lanes.forEach(lane -> lane.add(new Feed(window(lane, window), lane.sources.history(days))));
         return lanes.stream()
                 .mapToLong(lane -> (long) lane.ledger.size() * days)
                 .sum();
     }
 
-    /** From this moment, which must not be past, live traffic is open loop at this rate. */
-    public void sendLive(long startMicros, double eventsPerSecond) {
-        replaceLive(startMicros, lane -> Feed.Pace.scheduled(startMicros, at -> eventsPerSecond * lane.draw.share(at)));
-    }
-
-    /** From now on, live traffic comes as fast as it takes to keep this many events unanswered. */
-    public void keepBacklog(long events) {
-        replaceLive(WallClock.micros(), lane -> window(lane, events));
-    }
-
-    public void stopLive() {
-        liveUntilMicros.set(WallClock.micros());
-        badRecords.sending(false);
-    }
-
-    /** On top of the live traffic, sends one bill or reading each to so many meters, evenly over this time. */
-    public void sweep(int meters, boolean bills, long startMicros, Duration length) {
-        for (Lane lane : lanes) {
-            int count = part(lane, meters);
-            double rate = count * 1000.0 / Math.max(1, length.toMillis());
-            lane.add(new Feed(Feed.Pace.scheduled(startMicros, _ -> rate), lane.sources.sweep(count, bills)));
+    /** Acts on a cue, and passes it on to the other shards. */
+    public void give(Cue cue) throws InterruptedException {
+        act(cue);
+        if (cues.isPresent() && (spec.shard().leads() || cue instanceof Cue.Ready)) {
+            cues.get().give(cue);
         }
+    }
+
+    /** How many shards have yet to say that they are {@link Cue.Ready}. */
+    public int unreadyShards() {
+        return cues.map(heard -> spec.shard().count() - heard.readyShards()).orElse(0);
+    }
+
+    public boolean hasEnded() {
+        return ended;
+    }
+
+    /** Far in the future until the meters' clock is started. */
+    public long firstLiveSecond() {
+        return firstLiveMicros / Timeline.MICROS_PER_SECOND;
+    }
+
+    /** Whether this second's events were sent, and they and all before them have been answered. */
+    public boolean hasAnswered(long epochSecond) {
+        return timelines().stream()
+                .allMatch(timeline -> timeline.hasSentIn(epochSecond + 1) && timeline.answeredThrough(epochSecond));
     }
 
     /** Bills so many meters, as fast as results come back. A bill reads all of a meter's state. */
@@ -157,6 +165,7 @@ public final class Load {
         badRecords.close();
         badRecords.rejects.settle();
         reads.ifPresent(HttpReads::close);
+        cues.ifPresent(Cues::close);
         brokers.close();
         return new Answers(
                 sent(),
@@ -204,6 +213,48 @@ public final class Load {
         threads.repeat("bad-records", badRecords::step);
         threads.repeat("housekeeping", housekeeping::step);
         reads.ifPresent(reader -> threads.repeat("http-reads", reader::step));
+        cues.ifPresent(heard -> threads.repeat("cues", heard::step));
+    }
+
+    private void hear(Cue cue) {
+        if (!spec.shard().leads()) {
+            act(cue);
+        }
+    }
+
+    private void act(Cue cue) {
+        switch (cue) {
+            case Cue.StartClock(long micros) -> {
+                clock.startAt(micros);
+                firstLiveMicros = micros;
+            }
+            case Cue.QuarterHour(long micros) -> clock.beginQuarterHourAt(micros);
+            case Cue.Live(long startMicros, double rate) ->
+                replaceLive(startMicros, lane -> Feed.Pace.scheduled(startMicros, at -> rate * lane.draw.share(at)));
+            case Cue.Backlog(long events) ->
+                replaceLive(
+                        WallClock.micros(),
+                        lane -> window(lane, events / spec.shard().count()));
+            case Cue.Sweep sweep -> lanes.forEach(lane -> sweep(lane, sweep));
+            case Cue.Stop _ -> stopLive();
+            case Cue.End _ -> {
+                stopLive();
+                ended = true;
+            }
+            case Cue.Ready _ -> {}
+        }
+    }
+
+    private void stopLive() {
+        liveUntilMicros.accumulateAndGet(WallClock.micros(), Math::min);
+        badRecords.sending(false);
+    }
+
+    private void sweep(Lane lane, Cue.Sweep sweep) {
+        int count = part(lane, sweep.meters());
+        double rate = count * 1000.0 / Math.max(1, sweep.lengthMillis());
+        lane.add(new Feed(
+                Feed.Pace.scheduled(sweep.startMicros(), _ -> rate), lane.sources.sweep(count, sweep.bills())));
     }
 
     private void replaceLive(long startMicros, Function<Lane, Feed.Pace> pace) {

@@ -17,6 +17,11 @@ public record Shard(int index, int count) {
         return new Shard(Integer.parseInt(text.substring(0, slash)), Integer.parseInt(text.substring(slash + 1)));
     }
 
+    /** The first shard runs the scenario, and the others follow its cues. */
+    public boolean leads() {
+        return index == 0;
+    }
+
     boolean has(int partition) {
         return partition % count == index;
     }

@@ -19,6 +19,10 @@ public record Cost(
                 brokerBytes - earlier.brokerBytes);
     }
 
+    Cost withEvents(long count) {
+        return new Cost(seconds, count, workerCpuSeconds, brokerCpuSeconds, benchCpuSeconds, brokerBytes);
+    }
+
     public double eventsPerSecond() {
         return events / seconds;
     }

@@ -53,6 +53,7 @@ public final class Figures {
         double steadyP99 = calm.millisAt(99);
         List<Stretch> rescales = recording.stretches(Kind.RESCALE);
         recording.stretches(Kind.RESCALE, Kind.FAILOVER).forEach(stretch -> describe(stretch, steadyP99));
+        addFaults(steady, steadyP99);
         if (!rescales.isEmpty()) {
             add("added p99", most(rescales, stretch -> worstP99(stretch) - steadyP99), "ms", "");
         }
@@ -65,7 +66,7 @@ public final class Figures {
         }
         add("steady p99", steadyP99, "ms", format("p50 %.1f ms, over %d s", calm.millisAt(50), steady.seconds()));
         Recording.Second all =
-                recording.sum(recording.stretches(Kind.STEADY, Kind.RESCALE, Kind.FAILOVER, Kind.CONTROL));
+                recording.sum(recording.stretches(Kind.STEADY, Kind.RESCALE, Kind.FAILOVER, Kind.FAULTS, Kind.CONTROL));
         double warmUpMillis = recording.sum(recording.stretches(Kind.WARM_UP)).millisAt(100);
         add("longest latency", all.millisAt(100), "ms", format("%.0f ms in the warm-up", warmUpMillis));
         if (!rescales.isEmpty()) {
@@ -85,6 +86,18 @@ public final class Figures {
         }
         addCost(steady.cost(), calm.latencies().getTotalCount() * steady.cost().seconds() / steady.seconds());
         add("sender lag", all.senderLagMicros() / 1000.0, "ms", "at worst; it counts as latency");
+    }
+
+    private void addFaults(Stretch steady, double steadyP99) {
+        List<Stretch> faults = recording.stretches(Kind.FAULTS);
+        if (!faults.isEmpty()) {
+            lines.add("steady, for comparison:");
+            lines.addAll(Waits.lines(recording, steady));
+        }
+        for (Stretch stretch : faults) {
+            describe(stretch, steadyP99);
+            lines.addAll(Waits.lines(recording, stretch));
+        }
     }
 
     private void describe(Stretch stretch, double steadyP99) {
@@ -138,7 +151,7 @@ public final class Figures {
                     stretch.kind() == Kind.HOLD ? "held" : "draining",
                     cost.eventsPerSecond(),
                     "events/s",
-                    format("p99 %.1f ms", p99));
+                    format("%s, p99 %.1f ms", stretch.name(), p99));
         } else if (stretch.kind() == Kind.HOLD) {
             add("held", perCpuSecond(cost), "events per worker CPU-second", format("%s, p99 %.1f ms", rate, p99));
             addCost(cost, (double) cost.events());

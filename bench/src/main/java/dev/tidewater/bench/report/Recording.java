@@ -27,22 +27,29 @@ import org.HdrHistogram.Histogram;
 public record Recording(
         String title, List<Stretch> stretches, List<Second> seconds, Answers answers, List<String> notes) {
 
-    /** The events scheduled in one second of the wall clock. Latencies are in microseconds. */
+    /**
+     * The events scheduled in one second of the wall clock. Latencies are in microseconds.
+     *
+     * @param longestMillis by input partition
+     */
     public record Second(
             long epochSecond,
             long senderLagMicros,
 
             @JsonSerialize(using = Packer.class) @JsonDeserialize(using = Unpacker.class)
-            Histogram latencies) {
+            Histogram latencies,
+
+            Map<Integer, Integer> longestMillis) {
 
         public static Second of(List<Timeline> timelines, long epochSecond) {
             Histogram latencies = Timeline.newHistogram();
+            Map<Integer, Integer> longest = new TreeMap<>();
             long lagMicros = 0;
             for (Timeline timeline : timelines) {
-                timeline.addTo(latencies, epochSecond);
+                timeline.addTo(latencies, longest, epochSecond);
                 lagMicros = Math.max(lagMicros, timeline.senderLagMicros(epochSecond));
             }
-            return new Second(epochSecond, lagMicros, latencies);
+            return new Second(epochSecond, lagMicros, latencies, longest);
         }
 
         public double millisAt(double percentile) {
@@ -54,7 +61,9 @@ public record Recording(
             Histogram sum = Timeline.newHistogram();
             sum.add(latencies);
             sum.add(other.latencies);
-            return new Second(epochSecond, Math.max(senderLagMicros, other.senderLagMicros), sum);
+            Map<Integer, Integer> longest = new TreeMap<>(longestMillis);
+            other.longestMillis.forEach((partition, millis) -> longest.merge(partition, millis, Math::max));
+            return new Second(epochSecond, Math.max(senderLagMicros, other.senderLagMicros), sum, longest);
         }
     }
 
@@ -66,7 +75,13 @@ public record Recording(
         Map<Long, Second> merged = new TreeMap<>();
         Stream.concat(seconds.stream(), other.seconds.stream())
                 .forEach(second -> merged.merge(second.epochSecond(), second, Second::plus));
-        return new Recording(title, stretches, List.copyOf(merged.values()), answers.plus(other.answers), notes);
+        List<Stretch> joint = stretches.stream()
+                .map(stretch -> stretch.withMoreEvents(
+                        other.sum(List.of(stretch)).latencies().getTotalCount()))
+                .toList();
+        List<String> allNotes =
+                Stream.concat(notes.stream(), other.notes.stream()).toList();
+        return new Recording(title, joint, List.copyOf(merged.values()), answers.plus(other.answers), allNotes);
     }
 
     /** Whether events were answered in every second of these stretches. */
@@ -92,7 +107,9 @@ public record Recording(
 
     /** All the events of these stretches as one. */
     Second sum(List<Stretch> some) {
-        return some.stream().flatMap(this::secondsOf).reduce(new Second(0, 0, Timeline.newHistogram()), Second::plus);
+        return some.stream()
+                .flatMap(this::secondsOf)
+                .reduce(new Second(0, 0, Timeline.newHistogram(), Map.of()), Second::plus);
     }
 
     static final class Packer extends JsonSerializer<Histogram> {

@@ -11,7 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** A run's files: {@code report.json}, with the figures and the recording behind them, and {@code seconds.csv}. */
+/** A run's files: {@code report.json}, with the figures and the recording behind them, {@code seconds.csv} and a chart. */
 public final class ReportFiles {
     private static final String REPORT = "report.json";
     private static final ObjectMapper JSON =
@@ -30,9 +30,14 @@ public final class ReportFiles {
                             directory.resolve(REPORT).toFile(),
                             new Report(figures.numbers(), figures.lines(), recording));
             Files.write(directory.resolve("seconds.csv"), csv(recording));
+            Files.writeString(directory.resolve("latency.svg"), new LatencyChart(recording).svg());
         } catch (IOException e) {
             throw new BenchException("cannot write the report in " + directory + ": " + e, e);
         }
+    }
+
+    public static boolean areIn(Path directory) {
+        return Files.exists(directory.resolve(REPORT));
     }
 
     public static Recording read(Path directory) {

@@ -1,5 +1,6 @@
 package dev.tidewater.bench.report;
 
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -8,6 +9,7 @@ import java.util.Map;
  * @param secondsToCarry from the command or failure until every worker processed its share
  * @param secondsToFinish until the last byte had moved and released workers were gone
  * @param counters what the engine's counters gained
+ * @param touched the input partitions that each fault was to strike
  */
 public record Stretch(
         String name,
@@ -17,6 +19,7 @@ public record Stretch(
         double secondsToCarry,
         double secondsToFinish,
         Map<String, Long> counters,
+        Map<String, List<Integer>> touched,
         Cost cost) {
 
     public enum Kind {
@@ -25,6 +28,8 @@ public record Stretch(
         STEADY,
         RESCALE,
         FAILOVER,
+        /** A rescale with faults in it. It is judged by its waits, and counts toward no added p99. */
+        FAULTS,
         /** Judged like a rescale, though nothing happened. It shows how much of an added p99 is noise. */
         CONTROL,
         /** The engine works through a standing backlog, so latency means nothing. */
@@ -35,5 +40,12 @@ public record Stretch(
 
     public long seconds() {
         return untilSecond - fromSecond;
+    }
+
+    /** With those that another shard scheduled in it. */
+    Stretch withMoreEvents(long events) {
+        Cost more = cost.withEvents(cost.events() + events);
+        return new Stretch(
+                name, kind, fromSecond, untilSecond, secondsToCarry, secondsToFinish, counters, touched, more);
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidewater.bench.scenario;
 
+import dev.tidewater.bench.load.Cue;
 import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -28,7 +29,8 @@ final class BillingRun extends Scenario {
         }
     }
 
-    private void bill(Run run) {
-        run.load().sweep(Math.toIntExact(billsPerSecond * billing.toSeconds()), true, run.nextMicros(), billing);
+    private void bill(Run run) throws InterruptedException {
+        int bills = Math.toIntExact(billsPerSecond * billing.toSeconds());
+        run.load().give(new Cue.Sweep(bills, true, run.nextMicros(), billing.toMillis()));
     }
 }

@@ -1,6 +1,7 @@
 package dev.tidewater.bench.scenario;
 
 import dev.tidewater.bench.engine.BenchException;
+import dev.tidewater.bench.load.Cue;
 import dev.tidewater.bench.load.WallClock;
 import dev.tidewater.bench.report.Stretch;
 import dev.tidewater.bench.report.Words;
@@ -38,7 +39,7 @@ final class Busy extends Scenario {
                 throw new BenchException("the workers' CPU time cannot be read from here; leave out --url");
             }
             rate *= Math.clamp(coresPerWorker * options.workers / cores, 1 / LARGEST_STEP, LARGEST_STEP);
-            run.load().sendLive(WallClock.micros(), rate);
+            run.load().give(new Cue.Live(WallClock.micros(), rate));
         }
         double steadyCores = run.steady(rate).cost().workerCores();
         run.note(Words.format(

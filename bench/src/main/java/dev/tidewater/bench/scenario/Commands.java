@@ -33,7 +33,8 @@ public final class Commands {
                         new BillingRun(),
                         new DoubleRescale(),
                         new Busy(),
-                        new LoadOnly())
+                        new Faults(),
+                        new Ladder())
                 .forEach(scenario -> bench.addSubcommand(command(scenario)));
         bench.addSubcommand(new Merge());
         bench.addSubcommand(new Compare());

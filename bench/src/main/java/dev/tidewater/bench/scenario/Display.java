@@ -19,6 +19,9 @@ final class Display {
     private static final int BAR_WIDTH = 20;
     private static final int MOST_DOTS = 12;
 
+    /** At a time. A sick broker gives a large fleet hundreds, all alike. */
+    private static final int MOST_PROBLEMS = 3;
+
     private final Load load;
     private final long intervalSeconds;
     private final long startSecond = WallClock.second();
@@ -27,7 +30,6 @@ final class Display {
     private long printedAnswered;
     private long printedMicros = WallClock.micros();
     private long historyEvents;
-    private long firstLiveSecond = Long.MAX_VALUE;
 
     Display(Load load, Duration interval) {
         this.load = load;
@@ -43,16 +45,12 @@ final class Display {
         historyEvents = events;
     }
 
-    void liveFrom(long epochSecond) {
-        firstLiveSecond = epochSecond;
-    }
-
     void update(Progress progress) {
         load.findings().examples().forEach(finding -> sayOnce("WRONG: " + finding));
         if (WallClock.second() < printedSecond + intervalSeconds) {
             return;
         }
-        progress.problems().forEach(problem -> sayOnce("problem: " + problem));
+        progress.problems().stream().limit(MOST_PROBLEMS).forEach(problem -> sayOnce("problem: " + problem));
         long answered = load.answered();
         long nowMicros = WallClock.micros();
         double rate = (answered - printedAnswered) * 1e6 / (nowMicros - printedMicros);
@@ -71,7 +69,7 @@ final class Display {
 
     /** Of the worst second since the last line. The second that has just ended is left to be answered first. */
     private String latency() {
-        return LongStream.range(Math.max(firstLiveSecond, printedSecond - 1), WallClock.second() - 1)
+        return LongStream.range(Math.max(load.firstLiveSecond(), printedSecond - 1), WallClock.second() - 1)
                 .mapToObj(second -> Recording.Second.of(load.timelines(), second))
                 .filter(second -> second.latencies().getTotalCount() > 0)
                 .max(Comparator.comparingDouble(second -> second.millisAt(99)))

@@ -1,9 +1,15 @@
 package dev.tidewater.bench.scenario;
 
 import dev.tidewater.bench.engine.BenchException;
+import dev.tidewater.bench.report.Figures;
+import dev.tidewater.bench.report.Machines;
 import dev.tidewater.bench.report.Recording;
 import dev.tidewater.bench.report.ReportFiles;
+import dev.tidewater.bench.report.Samples;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -13,10 +19,13 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "merge", description = "Joins the reports of a run's shards, and prints the figures of the whole.")
 final class Merge implements Callable<Integer> {
-    @Parameters(arity = "1..*", paramLabel = "DIR", description = "Each shard's --out.")
-    List<Path> shards;
+    @Parameters(
+            arity = "1..*",
+            paramLabel = "DIR",
+            description = "Each shard's --out, and any with a machine's samples.")
+    List<Path> directories;
 
-    @Option(names = "--out", description = "For the joint report.json and seconds.csv.")
+    @Option(names = "--out", description = "For the joint report, its chart and summary.txt.")
     @Nullable
     Path out;
 
@@ -27,17 +36,30 @@ final class Merge implements Callable<Integer> {
     boolean help;
 
     @Override
-    public Integer call() {
+    public Integer call() throws IOException {
+        List<Path> shards = directories.stream().filter(ReportFiles::areIn).toList();
+        if (shards.isEmpty()) {
+            throw new BenchException("none of these directories has a report; a shard writes one when its run ends");
+        }
         List<Recording> recordings = shards.stream().map(ReportFiles::read).toList();
         Recording whole = recordings.stream().reduce(Recording::plus).orElseThrow();
         for (int i = 0; i < shards.size(); i++) {
             if (!recordings.get(i).hasTrafficThroughout(whole.stretches())) {
                 throw new BenchException("the shard in " + shards.get(i) + " sent nothing in part of the run, so the"
-                        + " figures would be of a lighter load; check its --start-at and --duration");
+                        + " figures would be of a lighter load; see its log");
             }
         }
+        List<Samples> machines = directories.stream()
+                .flatMap(directory -> Samples.read(directory).stream())
+                .toList();
+        List<String> lines =
+                new ArrayList<>(machines.isEmpty() ? List.of() : Machines.lines(machines, whole.stretches()));
+        lines.add("shards merged: " + shards.size());
+        lines.forEach(System.out::println);
         if (out != null) {
             ReportFiles.write(out, whole);
+            lines.addAll(new Figures(whole).lines());
+            Files.write(out.resolve("summary.txt"), lines);
         }
         return Scenario.print(whole);
     }

@@ -20,6 +20,11 @@ final class Observer {
     private static final long BUSY_POLL_MICROS = 50_000;
     private static final long IDLE_POLL_MICROS = 250_000;
 
+    /** A large fleet's status is slow to make, and asking for it must not become the controller's main work. */
+    private static final int REST_PER_LOOK = 4;
+
+    private static final long LONGEST_REST_MICROS = 500_000;
+
     private final Engine engine;
     private final Load load;
     private final Display display;
@@ -28,15 +33,19 @@ final class Observer {
     /** The last reading of each process, which outlives it. */
     private final Map<ProcessHandle, Duration> cpu = new HashMap<>();
 
+    private final boolean polls;
     private Progress progress;
+    private long nextPollMicros;
 
-    Observer(Engine engine, Load load, Display display, Duration patience) throws InterruptedException {
+    /** @param polls whether to follow the engine, which one shard does for all */
+    Observer(Engine engine, Load load, Display display, Duration patience, boolean polls) throws InterruptedException {
+        this.polls = polls;
         this.engine = engine;
         this.load = load;
         this.display = display;
         this.patience = patience;
         this.brokers = engine.brokerProcesses();
-        this.progress = engine.progress();
+        this.progress = polls ? engine.progress() : Progress.UNKNOWN;
     }
 
     Progress progress() {
@@ -56,7 +65,9 @@ final class Observer {
     /** Returns on time, by not looking at the engine just before. */
     void pauseUntil(long micros) throws InterruptedException {
         while (micros - WallClock.micros() > IDLE_POLL_MICROS) {
-            look();
+            if (WallClock.micros() >= nextPollMicros) {
+                look();
+            }
             TimeUnit.MICROSECONDS.sleep(Math.min(IDLE_POLL_MICROS, micros - WallClock.micros()));
         }
         while (WallClock.micros() < micros) {
@@ -77,14 +88,19 @@ final class Observer {
                         "waited %d s in vain for %s; the engine's problems: %s",
                         patience.toSeconds(), what, progress.problems()));
             }
-            TimeUnit.MICROSECONDS.sleep(
-                    progress.carrying() && !progress.finished() ? IDLE_POLL_MICROS : BUSY_POLL_MICROS);
+            long pauseMicros = progress.carrying() && !progress.finished() ? IDLE_POLL_MICROS : BUSY_POLL_MICROS;
+            TimeUnit.MICROSECONDS.sleep(Math.max(pauseMicros, nextPollMicros - WallClock.micros()));
         }
     }
 
     void look() throws InterruptedException {
         load.requireHealthy();
-        progress = engine.progress();
+        if (polls) {
+            long startMicros = WallClock.micros();
+            progress = engine.progress();
+            long now = WallClock.micros();
+            nextPollMicros = now + Math.min(LONGEST_REST_MICROS, REST_PER_LOOK * (now - startMicros));
+        }
         engine.workerProcesses().forEach(this::readCpu);
         display.update(progress);
     }

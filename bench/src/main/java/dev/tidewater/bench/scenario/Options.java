@@ -56,6 +56,12 @@ final class Options {
     @Option(names = "--warm-up", defaultValue = "15s", description = "Live traffic before anything is measured.")
     Duration warmUp;
 
+    @Option(
+            names = "--settle",
+            defaultValue = "0s",
+            description = "Warm up for up to this much longer until p99 is under 500 ms; failing that, lower the rate.")
+    Duration settle;
+
     @Option(names = "--steady", defaultValue = "60s", description = "The steady stretch before the first rescale.")
     Duration steady;
 
@@ -153,20 +159,13 @@ final class Options {
             names = "--shard",
             paramLabel = "I/N",
             defaultValue = "0/1",
-            description = "This process's part of the partitions; see 'bench load'.")
+            description = "This process's part of the partitions. Shard 0 runs the scenario, and the others follow it.")
     Shard shard;
-
-    @Option(
-            names = "--start-at",
-            paramLabel = "EPOCH_SECOND",
-            description = "When live traffic starts. Default: once the history is in.")
-    @Nullable
-    Long startAt;
 
     @Option(names = "--progress", paramLabel = "TIME", defaultValue = "5s", description = "Between lines of progress.")
     Duration progressInterval;
 
-    @Option(names = "--out", description = "For report.json, seconds.csv and logs. Default: under .run/bench.")
+    @Option(names = "--out", description = "For the report, its chart and logs. Default: under .run/bench.")
     @Nullable
     Path out;
 
@@ -186,7 +185,7 @@ final class Options {
         require(rate > 0 && (lanes == null || lanes > 0), "--rate and --lanes must be positive");
         require(workers > 0 && peak > 0, "--workers and --peak must be positive");
         require(steady.toSeconds() > 0 && window.toSeconds() > 0, "--steady and --window must be at least 1s");
-        require(shard.count() == 1 || (url != null && startAt != null), "--shard needs --url and --start-at");
+        require(shard.count() == 1 || url != null, "--shard needs --url");
     }
 
     LoadSpec load() {

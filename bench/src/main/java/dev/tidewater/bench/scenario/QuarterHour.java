@@ -1,5 +1,6 @@
 package dev.tidewater.bench.scenario;
 
+import dev.tidewater.bench.load.Cue;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
@@ -23,9 +24,9 @@ final class QuarterHour extends Scenario {
         run.control();
     }
 
-    private void prepare(Run run) {
+    private void prepare(Run run) throws InterruptedException {
         long micros = run.nextMicros() + TimeUnit.MICROSECONDS.convert(options.quarterHourAt);
-        run.load().clock().beginQuarterHourAt(micros);
-        run.load().sweep(options.meters, false, micros, burst);
+        run.load().give(new Cue.QuarterHour(micros));
+        run.load().give(new Cue.Sweep(options.meters, false, micros, burst.toMillis()));
     }
 }

@@ -4,10 +4,10 @@ import static dev.tidewater.bench.check.Timeline.MICROS_PER_SECOND;
 import static dev.tidewater.bench.report.Words.format;
 
 import dev.tidewater.bench.check.Answers;
-import dev.tidewater.bench.engine.BenchException;
 import dev.tidewater.bench.engine.Engine;
 import dev.tidewater.bench.engine.Processes;
 import dev.tidewater.bench.engine.Progress;
+import dev.tidewater.bench.load.Cue;
 import dev.tidewater.bench.load.Load;
 import dev.tidewater.bench.load.WallClock;
 import dev.tidewater.bench.report.Cost;
@@ -35,7 +35,7 @@ final class Run {
     private final Observer observer;
     private final List<Stretch> stretches = new ArrayList<>();
     private final List<String> notes = new ArrayList<>();
-    private long firstLiveSecond = Long.MAX_VALUE;
+    private Map<String, List<Integer>> touched = Map.of();
     private long nextSecond;
 
     /** What is done to the engine at the start of a stretch. */
@@ -48,7 +48,7 @@ final class Run {
         this.engine = engine;
         this.load = new Load(options.load(), engine.bootstrap(), engine.keys());
         this.display = new Display(load, options.progressInterval);
-        this.observer = new Observer(engine, load, display, options.patience);
+        this.observer = new Observer(engine, load, display, options.patience, options.shard.leads());
     }
 
     Engine engine() {
@@ -85,31 +85,43 @@ final class Run {
         if (options.pin) {
             Processes.pinEach(engine.workerProcesses());
         }
-        nextSecond = options.startAt != null ? options.startAt : WallClock.second() + 1;
-        if (nextSecond <= WallClock.second()) {
-            throw new BenchException(
-                    "the history was not in until " + WallClock.second() + "; give a later --start-at");
-        }
-        firstLiveSecond = nextSecond;
-        display.liveFrom(firstLiveSecond);
-        load.clock().startAt(nextMicros());
+        load.give(new Cue.Ready(options.shard.index()));
+    }
+
+    /** Waits until every shard's history is in. */
+    void lead() throws InterruptedException {
+        observer.await("the other shards' histories", () -> load.unreadyShards() == 0, load::unreadyShards);
+        nextSecond = soon();
+        load.give(new Cue.StartClock(nextMicros()));
+    }
+
+    /** Takes the first shard's cues until its scenario is over. */
+    void follow() throws InterruptedException {
+        announce("Following shard 0");
+        observer.await("shard 0 to end the run", load::hasEnded, load::answered);
     }
 
     /** Starts live traffic, with the meters' clock set for a first command or failure after this long. */
-    void goLive(Duration calm) {
+    void goLive(Duration calm) throws InterruptedException {
+        expectFirstCommandAfter(calm);
+        load.give(new Cue.Live(nextMicros(), options.rate));
+    }
+
+    void expectFirstCommandAfter(Duration calm) throws InterruptedException {
         if (!options.avoidQuarterHour) {
-            load.clock()
-                    .beginQuarterHourAt(nextMicros() + TimeUnit.MICROSECONDS.convert(calm.plus(options.quarterHourAt)));
+            load.give(new Cue.QuarterHour(
+                    nextMicros() + TimeUnit.MICROSECONDS.convert(calm.plus(options.quarterHourAt))));
         }
-        load.sendLive(nextMicros(), options.rate);
+    }
+
+    /** Names the partitions that faults will strike in the next stretch. */
+    void expectToTouch(Map<String, List<Integer>> partitionsByFault) {
+        touched = partitionsByFault;
     }
 
     /** The usual opening: live traffic, a warm-up and the steady stretch. */
     void settleIn() throws InterruptedException {
-        goLive(options.warmUp.plus(options.steady));
-        announce(format("Warming up at %,d events/s", options.rate));
-        watch("warm-up", Kind.WARM_UP, options.warmUp);
-        steady(options.rate);
+        steady(Opening.warmUp(this, options));
     }
 
     Stretch steady(double rate) throws InterruptedException {
@@ -127,6 +139,17 @@ final class Run {
 
     void rescale(int from, int to) throws InterruptedException {
         disturb(format("%s %d → %d", to > from ? "grow" : "shrink", from, to), Kind.RESCALE, () -> engine.rescale(to));
+        if (progress().workers() != to) {
+            note(format("caveat: %d workers were at work, not %d", progress().workers(), to));
+        }
+    }
+
+    /** Rescales outside any stretch, and waits until that is done. */
+    void resizeQuietly(int workers) throws InterruptedException {
+        engine.rescale(workers);
+        observer.await(
+                "the move to end", () -> progress().finished(), () -> progress().bytesLeft());
+        nextSecond = soon();
     }
 
     /** Lets the load run for a time. */
@@ -162,11 +185,11 @@ final class Run {
         observer.look();
     }
 
-    /** Stops live traffic and waits for all its answers. The next stretch begins on the next second. */
+    /** Stops live traffic and waits for all its answers. The next stretch begins soon after. */
     void drain() throws InterruptedException {
-        load.stopLive();
-        observer.await("the last answers", load::idle, load::answered);
-        nextSecond = WallClock.second() + 1;
+        load.give(new Cue.Stop());
+        awaitAnswers();
+        nextSecond = soon();
     }
 
     /** The p99 of a stretch, over those of its events that have been answered. */
@@ -178,11 +201,12 @@ final class Run {
     }
 
     void billAndDrain() throws InterruptedException {
-        drain();
+        load.give(new Cue.End());
+        awaitAnswers();
         int billed = options.billAll ? options.meters : Math.min(options.billed, options.meters);
         announce(format("Billing %,d meters, to see that their whole history is still there", billed));
         load.bill(billed);
-        drain();
+        awaitAnswers();
         // A doubled output would come after the last one that was due.
         pause(Duration.ofSeconds(1));
         observer.await("the ends of the output topics", load.outputsChecked(), () -> 0);
@@ -190,10 +214,26 @@ final class Run {
 
     /** A run that broke off has answers and timings, but its stretches would give figures that flatter it. */
     Recording finish(String title, boolean completed) throws InterruptedException {
+        if (!load.hasEnded()) {
+            load.give(new Cue.End());
+        }
+        long rejoins = progress().counters().getOrDefault(Progress.REJOINS, 0L);
+        if (options.url != null && options.shard.leads()) {
+            note("workers that were fenced or restarted, and joined again: " + rejoins);
+        }
         Answers answers = load.finish();
         List<Recording.Second> seconds =
-                seconds(firstLiveSecond, WallClock.second()).toList();
+                seconds(load.firstLiveSecond(), WallClock.second()).toList();
         return new Recording(title, completed ? stretches : List.of(), seconds, answers, notes);
+    }
+
+    private void awaitAnswers() throws InterruptedException {
+        observer.await("the last answers", load::idle, load::answered);
+    }
+
+    /** The first second that every shard can hear of in time. */
+    private long soon() {
+        return WallClock.second() + (options.shard.count() == 1 ? 1 : 2);
     }
 
     private Stretch close(
@@ -216,8 +256,10 @@ final class Run {
                 secondsToCarry,
                 secondsToFinish,
                 gains,
+                touched,
                 observer.cost().since(before));
         stretches.add(stretch);
+        touched = Map.of();
         nextSecond = untilSecond;
         return stretch;
     }

@@ -54,7 +54,11 @@ abstract class Scenario implements Callable<Integer> {
             if (options.url == null) {
                 System.out.println("Starting " + startingWorkers() + " workers and " + spares + " spares ...");
             }
-            site.engine().start(startingWorkers(), spares);
+            if (options.shard.leads()) {
+                site.engine().start(startingWorkers(), spares);
+            } else {
+                site.engine().attach();
+            }
             site.engine().keys().ifPresent(keys -> System.out.println("Try: curl " + keys + "m00000000"));
             Run run = new Run(options, site.engine());
             completed = perform(run);
@@ -78,7 +82,12 @@ abstract class Scenario implements Callable<Integer> {
     private boolean perform(Run run) throws InterruptedException {
         try {
             run.loadHistory();
-            play(run);
+            if (options.shard.leads()) {
+                run.lead();
+                play(run);
+            } else {
+                run.follow();
+            }
             run.billAndDrain();
             return true;
         } catch (BenchException e) {

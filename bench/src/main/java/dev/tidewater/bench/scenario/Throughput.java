@@ -1,5 +1,6 @@
 package dev.tidewater.bench.scenario;
 
+import dev.tidewater.bench.load.Cue;
 import dev.tidewater.bench.report.Figures;
 import dev.tidewater.bench.report.Stretch;
 import dev.tidewater.bench.report.Words;
@@ -46,11 +47,11 @@ final class Throughput extends Scenario {
     @Override
     void play(Run run) throws InterruptedException {
         run.announce("Draining a backlog that is topped up as it shrinks");
-        run.load().keepBacklog(backlog);
+        run.load().give(new Cue.Backlog(backlog));
         run.watch("warm-up", Stretch.Kind.WARM_UP, options.warmUp);
         double drainRate =
                 run.watch("backlog", Stretch.Kind.BACKLOG, drain).cost().eventsPerSecond();
-        if (run.load().sent() - run.load().answered() < backlog / 2) {
+        if (run.load().sent() - run.load().answered() < backlog / options.shard.count() / 2) {
             run.note("caveat: the sender could not keep up a backlog, so the engine can do more; add --lanes");
         }
         run.drain();
@@ -63,7 +64,7 @@ final class Throughput extends Scenario {
     private boolean holds(Run run, double rate) throws InterruptedException {
         String name = Words.format("%.0f events/s", rate);
         run.announce("Holding " + name);
-        run.load().sendLive(run.nextMicros(), rate);
+        run.load().give(new Cue.Live(run.nextMicros(), rate));
         Stretch stretch = run.watch(name, Stretch.Kind.HOLD, hold);
         run.drain();
         return run.p99Millis(stretch) < Figures.PROMISE_MILLIS;

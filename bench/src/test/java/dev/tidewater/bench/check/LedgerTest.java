@@ -7,6 +7,7 @@ import dev.tidewater.bench.oracle.Event;
 import dev.tidewater.bench.oracle.History;
 import dev.tidewater.bench.oracle.Meter;
 import dev.tidewater.bench.oracle.Usage;
+import java.util.HashMap;
 import java.util.List;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
@@ -57,7 +58,7 @@ class LedgerTest {
         notices("voltage");
 
         Histogram latencies = Timeline.newHistogram();
-        ledger.timeline().addTo(latencies, 0);
+        ledger.timeline().addTo(latencies, new HashMap<>(), 0);
         assertThat(latencies.getCountBetweenValues(9_990, 10_010)).isEqualTo(2);
         assertThat(latencies.getCountBetweenValues(899_000, 901_000)).isEqualTo(1);
         assertThat(ledger.timeline().answeredThrough(0)).isTrue();

@@ -36,7 +36,8 @@ class TableTest {
     }
 
     private static Outcome run(double steadyP99, boolean wrong) {
-        Stretch steady = new Stretch("steady", Stretch.Kind.STEADY, 0, 1, 0, 0, Map.of(), new Cost(1, 10, 1, 1, 1, 1));
+        Stretch steady =
+                new Stretch("steady", Stretch.Kind.STEADY, 0, 1, 0, 0, Map.of(), Map.of(), new Cost(1, 10, 1, 1, 1, 1));
         return new Outcome(
                 "flink",
                 Compare.RESCALE,

@@ -7,6 +7,7 @@ import dev.tidewater.bench.check.Answers;
 import dev.tidewater.bench.check.Timeline;
 import dev.tidewater.bench.report.Stretch.Kind;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -69,6 +70,29 @@ class FiguresTest {
     }
 
     @Test
+    void aStretchsThroughputCountsEveryShard() {
+        Stretch drain = new Stretch(
+                "8 workers", Kind.BACKLOG, 0, 10, 0, 0, Map.of(), Map.of(), new Cost(10, 10_000, 0, 0, 1, 1));
+        Answers answers = recording(0).answers();
+        Recording first = new Recording("first", List.of(drain), seconds, answers, List.of());
+        Recording other = new Recording("other", List.of(), calmSeconds(), answers, List.of());
+        assertThat(new Figures(first.plus(other).plus(other)).numbers()).containsEntry("draining_events_s", 3000.0);
+    }
+
+    @Test
+    void partitionsThatAFaultTouchedAreReportedApartFromTheRest() {
+        seconds.get(71).longestMillis().putAll(Map.of(1, 2400, 2, 90));
+        Stretch faults = new Stretch(
+                "grow", Kind.FAULTS, 70, 100, 1, 8, Map.of(), Map.of("kill", List.of(1)), new Cost(30, 1, 1, 1, 1, 1));
+        Recording recording = new Recording(
+                "test", List.of(STRETCHES.get(1), faults), seconds, recording(0).answers(), List.of());
+        assertThat(new Figures(recording).lines())
+                .anyMatch(line -> line.startsWith("  touched by kill: 1 partitions; longest wait 2400 ms"))
+                .anyMatch(line -> line.startsWith("  untouched: 2 partitions; longest wait 90 ms"))
+                .noneMatch(line -> line.startsWith("added p99"));
+    }
+
+    @Test
     void noticesAShardThatStoppedEarly() {
         assertThat(recording(0).hasTrafficThroughout(STRETCHES)).isTrue();
         seconds.getLast().latencies().reset();
@@ -88,12 +112,13 @@ class FiguresTest {
                 .mapToObj(second -> {
                     Histogram latencies = Timeline.newHistogram();
                     latencies.recordValueWithCount(20_000, 1000);
-                    return new Recording.Second(second, 0, latencies);
+                    return new Recording.Second(second, 0, latencies, new HashMap<>(Map.of(0, 20, 1, 20, 2, 20)));
                 })
                 .toList();
     }
 
     private static Stretch stretch(Kind kind, long from, long until) {
-        return new Stretch(kind.name(), kind, from, until, 0.5, 8, Map.of(), new Cost(until - from, 1, 1, 1, 1, 1));
+        return new Stretch(
+                kind.name(), kind, from, until, 0.5, 8, Map.of(), Map.of(), new Cost(until - from, 1, 1, 1, 1, 1));
     }
 }

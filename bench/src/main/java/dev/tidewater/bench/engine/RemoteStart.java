@@ -1,0 +1,50 @@
+package dev.tidewater.bench.engine;
+
+import dev.tidewater.bench.engine.TidewaterApi.Status;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.function.Predicate;
+
+/** Starts a job whose nodes somebody else is starting, in whatever order they come up. */
+final class RemoteStart {
+    private static final Duration PAUSE = Duration.ofSeconds(1);
+    private static final Duration PATIENCE = Duration.ofMinutes(5);
+
+    private RemoteStart() {}
+
+    /** Gives the first rescale, unless the job has had one, and returns once the job runs. */
+    static void run(TidewaterApi api, int workers) throws IOException, InterruptedException {
+        Status joined = await(
+                api,
+                workers + " workers to join",
+                status -> status.wantedWorkers() > 0 || status.everyone().size() >= workers);
+        if (joined.wantedWorkers() == 0) {
+            api.rescale(workers);
+        }
+        await(api, "the job to run", status -> status.running() && status.plan().finished());
+    }
+
+    static Status await(TidewaterApi api, String what, Predicate<Status> condition) throws InterruptedException {
+        long startNanos = System.nanoTime();
+        String said = "";
+        while (System.nanoTime() - startNanos < PATIENCE.toNanos()) {
+            String seen;
+            try {
+                Status status = api.status();
+                if (condition.test(status)) {
+                    return status;
+                }
+                seen = status.everyone().size() + " workers have joined";
+            } catch (IOException e) {
+                seen = e.toString();
+            }
+            if (!seen.equals(said)) {
+                said = seen;
+                System.out.printf(
+                        "%4d s  Waiting for %s: %s%n", (System.nanoTime() - startNanos) / 1_000_000_000, what, seen);
+            }
+            Thread.sleep(PAUSE);
+        }
+        throw new BenchException("waited " + PATIENCE.toMinutes() + " minutes in vain for " + what + ": " + said);
+    }
+}
