@@ -2,54 +2,91 @@ package dev.tidewater.adapters.kafka;
 
 import dev.tidewater.engine.wire.ByteReader;
 import java.nio.ByteBuffer;
-import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 
-/** Builds the record batches that we write. */
+/** Builds the record batches that we write, and compresses those that gain by it. */
 final class Batches {
+    private static final int HEADER_BYTES = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
+
     /** A record's attributes and its timestamp's distance from the batch's, both zero. */
     private static final int ZEROED_BYTES = 2;
+
+    private static final int MOST_VARINT_BYTES = 5;
+    private static final int NO_KEY = -1;
+
+    /** Below this there is too little to save. */
+    private static final int LEAST_COMPRESSED_BYTES = 1024;
+
+    private static final String EXPERIMENT = System.getProperty("experiment.compress", "journal,outputs");
 
     private Batches() {}
 
     static MemoryRecords ofOne(byte[] value, long timestamp) {
-        return MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(timestamp, value));
+        int size = ByteUtils.sizeOfVarint(NO_KEY) + ByteUtils.sizeOfVarint(value.length) + value.length + 1;
+        ByteBuffer batch = open(size, 1);
+        startRecord(0, size, batch);
+        ByteUtils.writeVarint(NO_KEY, batch);
+        ByteUtils.writeVarint(value.length, batch);
+        batch.put(value).put(/* headers */ (byte) 0);
+        return close(batch, RecordBatch.NO_PRODUCER_ID, RecordBatch.NO_SEQUENCE, 1, timestamp);
     }
 
     /** Copies records from the layout of {@code OutputRecords}, putting Kafka's prefix before each. */
     static MemoryRecords ofOutputs(long producerId, int firstSequence, int count, byte[] records, long timestamp) {
-        // Kafka's length takes at most one byte more than ours.
-        int mostAdded = 1 + ZEROED_BYTES + ByteUtils.sizeOfVarint(count);
-        ByteBuffer batch =
-                ByteBuffer.allocate(DefaultRecordBatch.RECORD_BATCH_OVERHEAD + records.length + count * mostAdded);
-        batch.position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
+        ByteBuffer batch = open(records.length, count);
         ByteReader in = new ByteReader(records);
         for (int index = 0; index < count; index++) {
             int size = in.readVarInt();
-            ByteUtils.writeVarint(ZEROED_BYTES + ByteUtils.sizeOfVarint(index) + size, batch);
-            batch.putShort((short) 0);
-            ByteUtils.writeVarint(index, batch);
+            startRecord(index, size, batch);
             batch.put(records, in.skip(size), size);
         }
-        batch.flip();
+        return close(batch, producerId, firstSequence, count, timestamp);
+    }
+
+    private static ByteBuffer open(int bytes, int count) {
+        int mostPrefixBytes = MOST_VARINT_BYTES + ZEROED_BYTES + ByteUtils.sizeOfVarint(count);
+        return ByteBuffer.allocate(HEADER_BYTES + bytes + count * mostPrefixBytes)
+                .position(HEADER_BYTES);
+    }
+
+    /** @param size that of the key, value and headers that follow */
+    private static void startRecord(int index, int size, ByteBuffer batch) {
+        ByteUtils.writeVarint(ZEROED_BYTES + ByteUtils.sizeOfVarint(index) + size, batch);
+        batch.putShort((short) 0);
+        ByteUtils.writeVarint(index, batch);
+    }
+
+    private static MemoryRecords close(
+            ByteBuffer plain, long producerId, int firstSequence, int count, long timestamp) {
+        ByteBuffer batch = plain.flip();
+        CompressionType compression = CompressionType.NONE;
+        int bytes = plain.limit() - HEADER_BYTES;
+        if (bytes >= LEAST_COMPRESSED_BYTES && EXPERIMENT.contains(producerId < 0 ? "journal" : "outputs")) {
+            ByteBuffer packed = ByteBuffer.allocate(HEADER_BYTES + Lz4Frames.mostBytes(bytes));
+            Lz4Frames.write(plain.array(), HEADER_BYTES, bytes, packed.position(HEADER_BYTES));
+            // The broker and every reader must unpack it, which a small saving would not pay for.
+            if (packed.position() < plain.limit() - bytes / 8) {
+                batch = packed.flip();
+                compression = CompressionType.LZ4;
+            }
+        }
         DefaultRecordBatch.writeHeader(
                 batch.duplicate(),
                 /* baseOffset= */ 0,
                 /* lastOffsetDelta= */ count - 1,
                 batch.limit(),
                 RecordBatch.MAGIC_VALUE_V2,
-                CompressionType.NONE,
+                compression,
                 TimestampType.CREATE_TIME,
                 timestamp,
                 timestamp,
                 producerId,
-                /* epoch= */ (short) 0,
+                producerId == RecordBatch.NO_PRODUCER_ID ? RecordBatch.NO_PRODUCER_EPOCH : 0,
                 firstSequence,
                 /* isTransactional= */ false,
                 /* isControlBatch= */ false,
