@@ -46,8 +46,15 @@ public final class CellReader {
 
     /** Moves on to the next cell whose name is not before this one, if there is any. */
     public boolean seek(byte[] target) {
+        // What a name shares with the one before need not be compared again, which leaves a byte or two for each cell.
+        int matched = 0;
         while (next()) {
-            if (compareTo(target) >= 0) {
+            int most = Math.min(nameLength, target.length);
+            matched = Math.min(matched, shared);
+            while (matched < most && name[matched] == target[matched]) {
+                matched++;
+            }
+            if (matched == target.length || (matched < most && (name[matched] & 0xFF) > (target[matched] & 0xFF))) {
                 return true;
             }
         }
@@ -55,11 +62,22 @@ public final class CellReader {
     }
 
     public int compareTo(byte[] other) {
-        return Arrays.compareUnsigned(name, 0, nameLength, other, 0, other.length);
+        return compare(other, other.length);
     }
 
     public int compareTo(CellReader other) {
-        return Arrays.compareUnsigned(name, 0, nameLength, other.name, 0, other.nameLength);
+        return compare(other.name, other.nameLength);
+    }
+
+    /** Names are short and have just been written, and for such bytes a plain loop beats the JDK's vector code. */
+    private int compare(byte[] other, int otherLength) {
+        int most = Math.min(nameLength, otherLength);
+        for (int i = 0; i < most; i++) {
+            if (name[i] != other[i]) {
+                return (name[i] & 0xFF) - (other[i] & 0xFF);
+            }
+        }
+        return nameLength - otherLength;
     }
 
     /** A buffer that starts with the name, valid until the cursor moves. */

@@ -45,11 +45,8 @@ public final class OutputBuffer {
 
     /** Overwrites a record of this commit, if it has the same key and a value of the same length. */
     public boolean replace(int position, byte[] key, byte[] value) {
-        int end = records.size();
-        OutputRecords.write(records, key, value);
-        boolean alike = records.overwrite(position, end, value.length + 1);
-        records.truncate(end);
-        return alike;
+        return OutputRecords.replaceValue(
+                new ByteReader(records.array(), position, records.size() - position), key, value);
     }
 
     /** Empties the buffer into batches that Kafka will accept. */

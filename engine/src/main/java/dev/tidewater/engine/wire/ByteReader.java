@@ -62,6 +62,9 @@ public final class ByteReader {
 
     /** A number from 0 to {@link Integer#MAX_VALUE}. */
     public int readVarInt() {
+        if (position < limit && bytes[position] >= 0) {
+            return bytes[position++];
+        }
         long value = readVarLong();
         if (value < 0 || value > Integer.MAX_VALUE) {
             throw new MalformedException(value + " is not a size");

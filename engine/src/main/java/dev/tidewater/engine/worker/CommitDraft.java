@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The commit that has not been sealed yet: its number, its size, and the outputs of all ranges. */
@@ -65,16 +66,20 @@ final class CommitDraft {
         for (int i = 0; i < emitted.size(); i++) {
             JobCall.Emitted record = emitted.get(i);
             Topic topic = topicOfOutput.get(record.output());
+            boolean upserts = job.outputs().get(record.output()).upserts();
+            if (upserts && upsert >= 0 && replace(topic, upsert, record)) {
+                continue;
+            }
             int partition =
                     Keys.partition(Partitioner.MURMUR2, record.key(), 0, record.key().length, topic.buffers().length);
             OutputBuffer buffer = buffer(topic, partition);
             long place = ((long) partition * topics.size() + topic.id()) << Integer.SIZE;
-            boolean upserts = job.outputs().get(record.output()).upserts();
-            boolean samePlace = upsert >>> Integer.SIZE == place >>> Integer.SIZE;
-            if (!(upserts && samePlace && buffer.replace((int) upsert, record.key(), record.value()))) {
-                int position = buffer.add(record.key(), record.value());
-                bytes += buffer.size() - position;
-                upsert = upserts ? place | position : samePlace ? -1 : upsert;
+            int position = buffer.add(record.key(), record.value());
+            bytes += buffer.size() - position;
+            if (upserts) {
+                upsert = place | position;
+            } else if (upsert >>> Integer.SIZE == place >>> Integer.SIZE) {
+                upsert = -1;
             }
         }
         return upsert;
@@ -110,6 +115,13 @@ final class CommitDraft {
         number++;
         bytes = 0;
         return batches;
+    }
+
+    private boolean replace(Topic topic, long upsert, JobCall.Emitted record) {
+        int place = (int) (upsert >>> Integer.SIZE);
+        return place % topics.size() == topic.id()
+                && Objects.requireNonNull(topic.buffers()[place / topics.size()])
+                        .replace((int) upsert, record.key(), record.value());
     }
 
     private Topic topic(String name) {

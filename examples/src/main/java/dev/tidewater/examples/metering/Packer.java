@@ -16,12 +16,14 @@ final class Packer {
 
     /** Seven bits a byte, so that small numbers are short. */
     Packer varint(long value) {
+        int at = size;
         long rest = value;
         while ((rest >>> 7) != 0) {
-            bytes[size++] = (byte) (rest | 0x80);
+            bytes[at++] = (byte) (rest | 0x80);
             rest >>>= 7;
         }
-        bytes[size++] = (byte) rest;
+        bytes[at] = (byte) rest;
+        size = at + 1;
         return this;
     }
 

@@ -10,18 +10,28 @@ import java.util.List;
  */
 final class Results {
     private static final HexFormat HEX = HexFormat.of();
+    private static final JsonObject.Name EVENTS = JsonObject.Name.of("events");
+    private static final JsonObject.Name TOTAL_WH = JsonObject.Name.of("total_wh");
+    private static final JsonObject.Name DAY_WH = JsonObject.Name.of("day_wh");
+    private static final JsonObject.Name MONTH_WH = JsonObject.Name.of("month_wh");
+    private static final JsonObject.Name LATE = JsonObject.Name.of("late");
+    private static final JsonObject.Name VOLTAGE = JsonObject.Name.of("voltage");
+    private static final JsonObject.Name SPIKE = JsonObject.Name.of("spike");
+    private static final JsonObject.Name DIGEST = JsonObject.Name.of("digest");
 
     private Results() {}
 
     static byte[] usage(Meter meter) {
-        return Codecs.STRING.encode("{\"events\":" + meter.events
-                + ",\"total_wh\":" + meter.totalWh
-                + ",\"day_wh\":" + meter.dayWh
-                + ",\"month_wh\":" + meter.monthWh
-                + ",\"late\":" + meter.late
-                + ",\"voltage\":" + meter.voltage
-                + ",\"spike\":" + meter.spike
-                + ",\"digest\":\"" + HEX.toHexDigits(meter.digest) + "\"}");
+        return new JsonObject()
+                .number(EVENTS, meter.events)
+                .number(TOTAL_WH, meter.totalWh)
+                .number(DAY_WH, meter.dayWh)
+                .number(MONTH_WH, meter.monthWh)
+                .number(LATE, meter.late)
+                .number(VOLTAGE, meter.voltage)
+                .number(SPIKE, meter.spike)
+                .hex(DIGEST, meter.digest)
+                .finish();
     }
 
     static byte[] anomaly(String kind, Meter meter) {
