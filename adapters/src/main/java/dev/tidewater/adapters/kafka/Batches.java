@@ -22,8 +22,6 @@ final class Batches {
     /** Below this there is too little to save. */
     private static final int LEAST_COMPRESSED_BYTES = 1024;
 
-    private static final String EXPERIMENT = System.getProperty("experiment.compress", "journal,outputs");
-
     private Batches() {}
 
     static MemoryRecords ofOne(byte[] value, long timestamp) {
@@ -66,7 +64,7 @@ final class Batches {
         ByteBuffer batch = plain.flip();
         CompressionType compression = CompressionType.NONE;
         int bytes = plain.limit() - HEADER_BYTES;
-        if (bytes >= LEAST_COMPRESSED_BYTES && EXPERIMENT.contains(producerId < 0 ? "journal" : "outputs")) {
+        if (bytes >= LEAST_COMPRESSED_BYTES) {
             ByteBuffer packed = ByteBuffer.allocate(HEADER_BYTES + Lz4Frames.mostBytes(bytes));
             Lz4Frames.write(plain.array(), HEADER_BYTES, bytes, packed.position(HEADER_BYTES));
             // The broker and every reader must unpack it, which a small saving would not pay for.

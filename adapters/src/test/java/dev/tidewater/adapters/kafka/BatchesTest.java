@@ -1,0 +1,71 @@
+package dev.tidewater.adapters.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.engine.port.OutputRecords;
+import dev.tidewater.engine.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What we build by hand is read back by Kafka's own classes. */
+class BatchesTest {
+    @ParameterizedTest
+    @CsvSource({
+        "0, 0, NONE",
+        "500, 0, NONE",
+        "5000, 0, LZ4",
+        "65536, 0, LZ4",
+        "300000, 150000, LZ4",
+        "300000, 300000, NONE"
+    })
+    void aJournalRecordIsCompressedOnlyIfThatPays(int length, int randomBytes, CompressionType expected) {
+        byte[] noise = new byte[randomBytes];
+        new Random(1).nextBytes(noise);
+        byte[] value = Arrays.copyOf(noise, length);
+
+        RecordBatch batch = onlyBatch(Batches.ofOne(value, 7));
+
+        assertThat(batch.compressionType()).isEqualTo(expected);
+        assertThat(batch.hasProducerId()).isFalse();
+        assertThat(batch).singleElement().satisfies(record -> {
+            assertThat(record.hasKey()).isFalse();
+            assertThat(record.timestamp()).isEqualTo(7);
+            assertThat(Utils.toArray(record.value())).isEqualTo(value);
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, NONE", "20000, LZ4"})
+    void outputsKeepTheirOrderAndSequences(int count, CompressionType expected) {
+        ByteWriter records = new ByteWriter(256);
+        List<String> written = new ArrayList<>();
+        for (int i = 0; i < count; i++) {
+            OutputRecords.write(records, ("key " + i).getBytes(UTF_8), ("value " + i).getBytes(UTF_8));
+            written.add((40 + i) + ": key " + i + " = value " + i);
+        }
+
+        RecordBatch batch = onlyBatch(Batches.ofOutputs(9, 40, count, records.toArray(), 7));
+
+        assertThat(batch.compressionType()).isEqualTo(expected);
+        assertThat(batch.producerId()).isEqualTo(9);
+        assertThat(batch)
+                .map(record -> record.sequence() + ": " + Utils.utf8(record.key()) + " = " + Utils.utf8(record.value()))
+                .isEqualTo(written);
+    }
+
+    private static RecordBatch onlyBatch(MemoryRecords records) {
+        assertThat(records.batches()).hasSize(1);
+        RecordBatch batch = records.batches().iterator().next();
+        batch.ensureValid();
+        return batch;
+    }
+}
