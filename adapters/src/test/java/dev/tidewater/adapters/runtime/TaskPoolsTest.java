@@ -69,10 +69,11 @@ class TaskPoolsTest {
 
     @Test
     @EnabledOnOs(OS.LINUX)
-    void onlyMergesRunAtLowPriority() throws Exception {
+    void backgroundWorkRunsAtLowPriorityAndLocalReadsDoNot() throws Exception {
         int normal = niceness();
         assertThat(answer(Kind.MERGE, TaskPoolsTest::niceness)).isIn(Result.ok(10), Result.ok(Math.max(10, normal)));
-        assertThat(answer(Kind.UPKEEP, TaskPoolsTest::niceness)).isEqualTo(Result.ok(normal));
+        assertThat(answer(Kind.UPKEEP, TaskPoolsTest::niceness)).isIn(Result.ok(10), Result.ok(Math.max(10, normal)));
+        assertThat(answer(Kind.LOCAL_READ, TaskPoolsTest::niceness)).isEqualTo(Result.ok(normal));
     }
 
     private static int niceness() throws IOException {

@@ -4,10 +4,7 @@ import dev.tidewater.api.Codecs;
 import java.util.HexFormat;
 import java.util.List;
 
-/**
- * The JSON that the job writes. Nothing in it needs escaping, and plain concatenation proved faster than both a library
- * and a byte-level writer: see {@code journal/metering-json.md}.
- */
+/** The JSON that the job writes. Only usage is written often enough to need more than concatenation. */
 final class Results {
     private static final HexFormat HEX = HexFormat.of();
     private static final JsonObject.Name EVENTS = JsonObject.Name.of("events");
