@@ -19,6 +19,12 @@ import org.slf4j.LoggerFactory;
 final class Admissions {
     private static final Logger LOG = LoggerFactory.getLogger(Admissions.class);
 
+    /**
+     * Kafka is asked for one producer id after another. A longer queue for them would time out as a whole, along with the
+     * questions that fencing has to ask.
+     */
+    private static final int MOST_UNDER_WAY = 64;
+
     private final Council council;
     private final Log log;
 
@@ -49,7 +55,7 @@ final class Admissions {
         }
         if (holder.isPresent()) {
             waiting.put(id, council.nanos());
-        } else if (!underWay.containsKey(id)) {
+        } else if (!underWay.containsKey(id) && underWay.size() < MOST_UNDER_WAY) {
             waiting.remove(id);
             admit(join, freeJournal());
         }

@@ -29,6 +29,7 @@ final class Leader implements Exchange.Handler {
     private final Assignments assignments;
     private final FailureDetector detector;
     private final Plans plans;
+    private final Orders orders;
     private final Collector collector;
     private final Overview overview;
 
@@ -41,6 +42,7 @@ final class Leader implements Exchange.Handler {
         this.assignments = new Assignments(council, roster);
         this.detector = new FailureDetector(council, roster, admissions, this::fence);
         this.plans = new Plans(council, roster, admissions);
+        this.orders = new Orders(plans, new Introductions(council, roster));
         this.collector = new Collector(council, roster);
         this.overview = new Overview(council, roster, admissions);
     }
@@ -74,11 +76,10 @@ final class Leader implements Exchange.Handler {
                 Response status = new Response.Status(overview.status());
                 decisions.whenDurable(() -> reply.accept(status));
             }
-            case Request.Order order -> {
-                Response verdict = new Response.Decided(plans.carryOut(order));
-                decisions.whenDurable(() -> reply.accept(verdict));
-            }
-            case Request.OfSource _, Request.Read _ -> Exchange.Handler.super.onRequest(request, reply);
+            case Request.Order order ->
+                orders.take(order, verdict -> decisions.whenDurable(() -> reply.accept(new Response.Decided(verdict))));
+            case Request.OfSource _, Request.BeforeMove _, Request.Read _ ->
+                Exchange.Handler.super.onRequest(request, reply);
         }
     }
 

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +36,10 @@ final class Plans {
     private final Holdings holdings;
     private final LinkedHashMap<Long, Verdict> verdicts = new LinkedHashMap<>();
     private long lastOrder;
+    private @Nullable Forecast forecast;
+
+    /** A layout that new owners have prepared for. Planned again a moment later, it could come out quite differently. */
+    private record Forecast(long afterPlan, List<Term> workers, List<Placement> layout) {}
 
     Plans(Council council, Roster roster, Admissions admissions) {
         this.council = council;
@@ -44,6 +49,18 @@ final class Plans {
         this.holdings = new Holdings(state, roster);
         this.lastOrder = state.plan().order();
         verdicts.put(lastOrder, new Verdict.Planned(state.plan().number(), 0, 0));
+    }
+
+    boolean hasCarriedOut(Request.Order order) {
+        return verdicts.containsKey(order.nonce());
+    }
+
+    /** The layout that a rescale will have, unless the workers or the plan change first. */
+    List<Placement> foreseeRescale(int wanted) {
+        List<Term> workers = staffFor(Math.max(0, wanted));
+        List<Placement> layout = layoutFor(workers);
+        forecast = new Forecast(state.plan().number(), workers, layout);
+        return layout;
     }
 
     Verdict carryOut(Request.Order order) {
@@ -99,9 +116,12 @@ final class Plans {
         if (wanted < 1) {
             return new Verdict.Refused("a job needs at least one worker");
         }
-        // Workers that are still leaving come first, because they have the state.
-        List<Term> workers = fill(active(), wanted, List.of(Role.LEAVING, Role.SPARE));
-        return balance("rescale to " + wanted, wanted, workers);
+        return balance("rescale to " + wanted, wanted, staffFor(wanted));
+    }
+
+    /** Workers that are still leaving come first, because they have the state. */
+    private List<Term> staffFor(int wanted) {
+        return fill(active(), wanted, List.of(Role.LEAVING, Role.SPARE));
     }
 
     private Verdict drain(String id) {
@@ -156,12 +176,16 @@ final class Plans {
     }
 
     private Verdict balance(String reason, int wanted, List<Term> workers) {
-        return plan(
-                reason,
-                wanted,
-                workers,
-                List.of(),
-                workers.isEmpty() ? List.of() : Planner.balance(holdings.current(), workers));
+        return plan(reason, wanted, workers, List.of(), layoutFor(workers));
+    }
+
+    private List<Placement> layoutFor(List<Term> workers) {
+        if (forecast != null
+                && forecast.afterPlan() == state.plan().number()
+                && forecast.workers().equals(workers)) {
+            return forecast.layout();
+        }
+        return workers.isEmpty() ? List.of() : Planner.balance(holdings.current(), workers);
     }
 
     /** @param workers those who are to be active; any other that is active now is released */

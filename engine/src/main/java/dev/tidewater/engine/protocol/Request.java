@@ -3,7 +3,9 @@ package dev.tidewater.engine.protocol;
 import dev.tidewater.engine.cell.PageQuery;
 import dev.tidewater.engine.checkpoint.Span;
 import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.run.Layer;
 import java.util.List;
 
@@ -26,6 +28,15 @@ public sealed interface Request {
 
     /** A piece of a run's file. Answered with {@link Response.Bytes}. */
     record ReadRun(Layer layer, long position, int length) implements OfSource {}
+
+    /** Requests that only open paths, ahead of a plan. Answered with {@link Response.Ready}. */
+    sealed interface BeforeMove extends Request {}
+
+    /** Controller to worker: it is likely to be given these ranges, which those workers hold now. */
+    record Prepare(List<Range> ranges, List<Address> sources) implements BeforeMove {}
+
+    /** Likely new owner to its source. */
+    record Greet(Address newOwner) implements BeforeMove {}
 
     /** Of a key's owner. Answered with {@link Response.Value}. */
     record Read(byte[] key, boolean allowStale) implements Request {}

@@ -19,6 +19,8 @@ public sealed interface Response {
 
     record Bytes(byte[] bytes) implements Response {}
 
+    record Ready() implements Response {}
+
     record Value(ReadAnswer answer) implements Response {}
 
     record Owners(String instance, Partitioner partitioner, int partitions, List<Grant.Source> owners)

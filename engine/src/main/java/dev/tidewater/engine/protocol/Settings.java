@@ -48,6 +48,11 @@ public record Settings(
         return failureTimeout.dividedBy(30);
     }
 
+    /** How long a rescale waits for its new owners to reach their sources. A client waits longer for its verdict. */
+    public Duration introductionTimeout() {
+        return Duration.ofMillis(Math.min(2 * failureTimeout.toMillis(), 3000));
+    }
+
     public Duration heartbeatInterval() {
         return failureTimeout.dividedBy(6);
     }

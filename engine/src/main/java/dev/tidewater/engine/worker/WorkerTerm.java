@@ -51,6 +51,7 @@ final class WorkerTerm implements Exchange.Handler {
     private final Snapshots snapshots;
     private final Departures departures;
     private final Reads reads;
+    private final Greetings greetings;
     private final ControllerLink link;
 
     /** A handover can outrun the assignment that asks for it, but never begins an epoch by itself. */
@@ -95,6 +96,7 @@ final class WorkerTerm implements Exchange.Handler {
         this.snapshots = new Snapshots(facilities, ranges.values());
         this.departures = new Departures(
                 facilities, epoch -> Optional.ofNullable(ranges.get(epoch)).flatMap(HeldRange::frozenCopy));
+        this.greetings = new Greetings(facilities, job.inputTopic(), layout);
         this.reads = new Reads(workshop, ranges.values());
     }
 
@@ -149,6 +151,7 @@ final class WorkerTerm implements Exchange.Handler {
     public void onRequest(Request request, Consumer<Response> reply) {
         switch (request) {
             case Request.OfSource ofSource -> departures.serve(ofSource, reply);
+            case Request.BeforeMove beforeMove -> greetings.serve(beforeMove, reply);
             case Request.Read read -> reads.serve(read, reply);
             case Request.OfController _ -> Exchange.Handler.super.onRequest(request, reply);
         }
