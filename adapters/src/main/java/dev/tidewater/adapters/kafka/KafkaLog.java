@@ -22,6 +22,7 @@ public final class KafkaLog implements Log, AutoCloseable {
     private final Connections connections;
     private final Routes routes;
     private final Offsets offsets;
+    private final Trims trims;
     private final Reads reads;
     private final Writes appends;
     private final Writes publishes;
@@ -35,6 +36,7 @@ public final class KafkaLog implements Log, AutoCloseable {
         Brokers brokers = new Brokers(bootstrap, connections);
         routes = new Routes(brokers, connections, timers);
         offsets = new Offsets(routes, connections);
+        trims = new Trims(routes, offsets, connections);
         reads = new Reads(routes, offsets, connections, timers);
         appends = new Writes(Lane.APPEND, routes, connections, timers);
         publishes = new Writes(Lane.PUBLISH, routes, connections, timers);
@@ -76,7 +78,7 @@ public final class KafkaLog implements Log, AutoCloseable {
 
     @Override
     public void trim(Partition partition, long offset, Consumer<Result<Result.Done>> then) {
-        io.submit(() -> offsets.trim(partition, offset, io.onLoop(then)));
+        io.submit(() -> trims.add(partition, offset, io.onLoop(then)));
     }
 
     @Override
@@ -129,6 +131,7 @@ public final class KafkaLog implements Log, AutoCloseable {
         appends.dispatch();
         publishes.dispatch();
         reads.dispatch();
+        trims.dispatch();
         routes.dispatch();
     }
 

@@ -6,20 +6,15 @@ import dev.tidewater.engine.port.Result;
 import java.util.List;
 import java.util.function.Consumer;
 import org.apache.kafka.common.IsolationLevel;
-import org.apache.kafka.common.message.DeleteRecordsRequestData;
-import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
-import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsTopic;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.DeleteRecordsRequest;
-import org.apache.kafka.common.requests.DeleteRecordsResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
 
 /**
- * Finds and moves the ends of partitions.
+ * Finds the ends of partitions.
  *
  * <p>A new leader's high watermark trails its predecessor's until its followers have fetched. A Fetch response reports
  * it all the same, but ListOffsets fails until it has caught up, so every decision about an end is made here.
@@ -63,38 +58,6 @@ final class Offsets {
         });
         // The broker that said so may be a deposed leader that does not know it yet.
         routes.findAfresh(partition, Answers.onOk(explain, leader -> extentAt(leader, explain)));
-    }
-
-    void trim(Partition partition, long offset, Consumer<Result<Result.Done>> then) {
-        // Kafka would take -1 to mean everything.
-        long before = Math.max(0, offset);
-        routes.find(partition, Answers.onOk(then, leader -> trimAt(leader, before, routes.watching(then))));
-    }
-
-    private void trimAt(Leader leader, long offset, Consumer<Result<Result.Done>> then) {
-        Partition partition = leader.partition();
-        DeleteRecordsPartition target = new DeleteRecordsPartition()
-                .setPartitionIndex(partition.index())
-                .setOffset(offset);
-        DeleteRecordsRequest.Builder request = new DeleteRecordsRequest.Builder(new DeleteRecordsRequestData()
-                .setTimeoutMs(Connections.BROKER_TIMEOUT_MILLIS)
-                .setTopics(List.of(
-                        new DeleteRecordsTopic().setName(partition.topic()).setPartitions(List.of(target)))));
-        Consumer<Result<DeleteRecordsResponse>> answer = Answers.onOk(then, response -> {
-            Errors error = Errors.forCode(response.data()
-                    .topics()
-                    .find(partition.topic())
-                    .partitions()
-                    .find(partition.index())
-                    .errorCode());
-            switch (error) {
-                case NONE -> then.accept(Answers.DONE);
-                case OFFSET_OUT_OF_RANGE -> explainOutOfRange(partition, offset, then);
-                default -> then.accept(Answers.failure("trim " + partition, error));
-            }
-        });
-        connections.send(
-                leader.broker(), Lane.ADMIN, request, Connections.TIMEOUT_MILLIS, DeleteRecordsResponse.class, answer);
     }
 
     /** Asks for the start first, so that it cannot have overtaken the end. */

@@ -25,6 +25,10 @@ final class Routes {
 
     private static final int METADATA_TIMEOUT_MILLIS = 1000;
     private static final long LEAST_INTERVAL_MILLIS = 100;
+
+    /** An answer lists every partition, and a whole fleet asks at once when a broker fails, so large ones are rarer. */
+    private static final int PARTITIONS_PER_MILLI = 10;
+
     private static final long WATCH_INTERVAL_MILLIS = 250;
     private static final long MAX_AGE_MILLIS = 30_000;
 
@@ -78,11 +82,12 @@ final class Routes {
             return;
         }
         long now = timers.nowMillis();
-        if (now < askedMillis + LEAST_INTERVAL_MILLIS) {
-            timers.wakeBy(askedMillis + LEAST_INTERVAL_MILLIS);
+        long dueMillis = askedMillis + Math.max(LEAST_INTERVAL_MILLIS, leaders.size() / PARTITIONS_PER_MILLI);
+        if (now < dueMillis) {
+            timers.wakeBy(dueMillis);
             return;
         }
-        if (now - askedMillis < 2 * WATCH_INTERVAL_MILLIS) {
+        if (now - dueMillis < 2 * WATCH_INTERVAL_MILLIS) {
             brokers.rotate();
         }
         asking = true;

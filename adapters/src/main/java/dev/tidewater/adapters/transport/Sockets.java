@@ -51,7 +51,8 @@ final class Sockets implements AutoCloseable {
     /** Left to itself, TCP would back off for minutes, long after the network had healed. */
     private static final int SILENCE_MILLIS = 4_000;
 
-    private static final int KEEPALIVE_IDLE_SECONDS = 30;
+    /** Often enough that a network which forgets idle paths after half a minute keeps this one. */
+    private static final int KEEPALIVE_IDLE_SECONDS = 15;
 
     private final EventLoopGroup io = new MultiThreadIoEventLoopGroup(
             1,
@@ -162,7 +163,9 @@ final class Sockets implements AutoCloseable {
         if (EPOLL) {
             config.setOption(EpollChannelOption.TCP_USER_TIMEOUT, SILENCE_MILLIS);
             config.setOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
-            config.setOption(EpollChannelOption.TCP_KEEPINTVL, 1);
+            // With a user timeout, Linux gives up when the second probe falls due, so this is all the time that the
+            // first has.
+            config.setOption(EpollChannelOption.TCP_KEEPINTVL, SILENCE_MILLIS / 1000);
         }
     }
 

@@ -41,6 +41,7 @@ public final class Inputs {
     private int roundReadsLeft;
     private boolean roundScheduled;
     private boolean sampling;
+    private int sampled = -1;
 
     /** @param roundNanos the time between reads at the end of the log */
     public Inputs(
@@ -121,7 +122,9 @@ public final class Inputs {
     public void sample() {
         if (!sampling) {
             sampling = true;
-            Partition partition = new Partition(topic, ports.random().nextInt(partitions));
+            // Always the same one, or a spare would end up with connections to every broker.
+            sampled = sampled >= 0 ? sampled : ports.random().nextInt(partitions);
+            Partition partition = new Partition(topic, sampled);
             ports.log().extent(partition, extent -> sample(partition, extent.map(Log.Extent::end), SAMPLE_READS));
         }
     }
