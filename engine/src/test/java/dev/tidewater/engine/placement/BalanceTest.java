@@ -8,6 +8,9 @@ import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.keyspace.Term;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -16,6 +19,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -61,6 +65,7 @@ class BalanceTest {
              640, 200, 320, any,    6, 1.5
             1600, 200, 320, newest, 6, 1.5
             1600, 200, 320, any,    6, 1.5
+             960, 600, 960, newest, 6, 1.5
              320, 600, 960, newest, 9, 1.5
              320, 600, 960, any,    6, 1.5
              640, 600, 960, newest, 6, 1.5
@@ -75,6 +80,22 @@ class BalanceTest {
         assertRescaledWell(fleet.rescale(many), partitions, 6, 1.5);
         Fleet shrunk = whoLeaves.equals("newest") ? fleet.rescaleFromTheEnd(few) : fleet.rescale(few);
         assertRescaledWell(shrunk, partitions, mostSources, mostTimesRead);
+    }
+
+    /** In this thread's processor time, which other work on the machine does not stretch much. */
+    @Test
+    void aPlanForAThousandWorkersTakesUnder200Milliseconds() {
+        Fleet fleet = new Fleet(3200, 625 * RATE_PER_WORKER, 1).withNoise().rescale(625);
+        List<Holding> holdings = fleet.holdings();
+        List<Term> workers = LongStream.range(0, 1000).mapToObj(Term::new).toList();
+        ThreadMXBean clock = ManagementFactory.getThreadMXBean();
+        long quickestNanos = Long.MAX_VALUE;
+        for (int attempt = 0; attempt < 3; attempt++) {
+            long startNanos = clock.getCurrentThreadCpuTime();
+            assertThat(Planner.balance(holdings, workers)).hasSizeGreaterThanOrEqualTo(3200);
+            quickestNanos = Math.min(quickestNanos, clock.getCurrentThreadCpuTime() - startNanos);
+        }
+        assertThat(Duration.ofNanos(quickestNanos)).isLessThan(Duration.ofMillis(200));
     }
 
     private static void assertRescaledWell(Fleet fleet, int partitions, int mostSources, double mostTimesRead) {

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +35,7 @@ final class Cluster {
     private final List<Machine> controllers = new ArrayList<>();
     private final List<Machine> workers = new ArrayList<>();
     private BiConsumer<Machine, Rare> witness = (_, _) -> {};
+    private BiFunction<Machine, Ports, Ports> tap = (_, ports) -> ports;
     private int breakages;
 
     Cluster(World world, Scenario scenario) {
@@ -79,7 +81,7 @@ final class Cluster {
         }
         LOG.info("starting {}", machine);
         Network endpoint = machine.boot(world, network);
-        Ports ports = ports(machine, endpoint);
+        Ports ports = tap.apply(machine, ports(machine, endpoint));
         String id = machine.workerId();
         machine.loop().runAfter(world.dice().nanos(0, 30 * Timeline.MILLIS), () -> {
             machine.client(
@@ -134,6 +136,11 @@ final class Cluster {
     /** Sets who is told, from inside the engine's own step, that a machine is on a rare path. */
     void witness(BiConsumer<Machine, Rare> witness) {
         this.witness = witness;
+    }
+
+    /** Sets what stands between each process that starts from now on and its ports. */
+    void tap(BiFunction<Machine, Ports, Ports> tap) {
+        this.tap = tap;
     }
 
     /** Returns what mends it. */

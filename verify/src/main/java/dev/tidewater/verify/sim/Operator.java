@@ -46,6 +46,11 @@ final class Operator {
         startJob();
     }
 
+    /** Instead of {@link #start}: only follows the status. */
+    void watch() {
+        poll();
+    }
+
     /** Gives no more orders, but goes on watching. */
     void stop() {
         stopped = true;

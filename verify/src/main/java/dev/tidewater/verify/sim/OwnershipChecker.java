@@ -179,6 +179,13 @@ final class OwnershipChecker {
         }
     }
 
+    /** Where so many workers were taken away, and there was no other fault. */
+    void requireFailovers(int lost) {
+        if (failedOver.size() != lost) {
+            throw new Violation("P5", lost + " workers were lost, yet these terms were fenced: " + failedOver);
+        }
+    }
+
     /** All of a key's events before this offset are in commits that count. */
     long committedOffset(History key) {
         int hash = Keys.hash(Codecs.STRING.encode(key.key()));

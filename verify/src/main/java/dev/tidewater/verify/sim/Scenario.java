@@ -62,6 +62,32 @@ record Scenario(
                 dice.spread(100 * MILLIS, 1500 * MILLIS));
     }
 
+    /** The shipped settings, a partition for each worker at the peak, and no fault or order of its own. */
+    static Scenario ofFleet(int peak) {
+        int usual = Math.ceilDiv(5 * peak, 8);
+        int machines = peak + Math.ceilDiv(peak, 24);
+        return new Scenario(
+                peak,
+                peak,
+                usual,
+                machines - usual,
+                2,
+                Settings.DEFAULTS,
+                2500 * MILLIS,
+                Partitioner.MURMUR2,
+                OnFailure.DEAD_LETTER,
+                8 * peak,
+                1,
+                16,
+                peak,
+                List.of(Event.Kind.COUNT),
+                SECONDS,
+                List.of(),
+                SECONDS,
+                List.of(),
+                SECONDS);
+    }
+
     /** Small enough that eviction, snapshots, merges and collection happen all the time. */
     private static Settings drawSettings(Dice dice) {
         return new Settings(

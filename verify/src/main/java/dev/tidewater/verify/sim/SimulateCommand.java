@@ -37,6 +37,12 @@ public final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--trace", description = "With --seed: prints what every node logs, in simulated time.")
     private boolean trace;
 
+    @Option(
+            names = "--fleet",
+            paramLabel = "PEAK",
+            description = "Instead, grows one large fleet to this many workers and back, and counts what that costs.")
+    private @Nullable Integer fleet;
+
     @Override
     public Integer call() {
         if (trace && seed == null) {
@@ -45,11 +51,29 @@ public final class SimulateCommand implements Callable<Integer> {
         if (seeds < 1 || threads < 1) {
             throw new ParameterException(spec.commandLine(), "--seeds and --threads must be at least 1");
         }
+        if (fleet != null && (fleet < 2 || trace)) {
+            throw new ParameterException(spec.commandLine(), "--fleet needs at least 2 workers, and has no --trace");
+        }
         Trace.silence();
         PrintWriter out = spec.commandLine().getOut();
+        if (fleet != null) {
+            return runFleet(fleet, out) ? 0 : 1;
+        }
         boolean passed = seed == null ? runMany(out) : runOne(seed, out);
         out.flush();
         return passed ? 0 : 1;
+    }
+
+    private boolean runFleet(int peak, PrintWriter out) {
+        out.println(FleetStage.HEADER);
+        try {
+            new FleetSimulation(peak, seed != null ? seed : from, stage -> out.println(stage.row())).run();
+        } catch (Violation e) {
+            out.println("FAILED: " + e.getMessage());
+            return false;
+        }
+        out.println("Every promise was kept, and no healthy worker was fenced.");
+        return true;
     }
 
     private boolean runOne(long only, PrintWriter out) {

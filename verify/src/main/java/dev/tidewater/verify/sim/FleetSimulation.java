@@ -1,0 +1,170 @@
+package dev.tidewater.verify.sim;
+
+import static dev.tidewater.verify.sim.Timeline.MILLIS;
+import static dev.tidewater.verify.sim.Timeline.SECONDS;
+
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.engine.protocol.ReadAnswer;
+import dev.tidewater.engine.protocol.Verdict;
+import dev.tidewater.verify.sim.Oracle.History;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * An evening and a night of a large fleet, under the same checkers as any seed: all its workers join at once, it grows by
+ * 60%, loses one worker in a hundred, and shrinks. Computing takes no simulated time, so this shows what grows with the
+ * fleet in messages and requests, and not in processor time.
+ */
+final class FleetSimulation {
+    private static final long STEADY_NANOS = 10 * SECONDS;
+    private static final long READING_INTERVAL_NANOS = 2 * SECONDS;
+
+    private final int peak;
+    private final Scenario scenario;
+    private final World world;
+    private final Cluster cluster;
+    private final Oracle oracle = new Oracle();
+    private final Census census = new Census();
+    private final Workload workload;
+    private final Operator operator;
+    private final Readers readers;
+    private final OwnershipChecker ownership;
+    private final ExactlyOnceChecker exactlyOnce;
+    private final ProgressChecker progress;
+    private final Consumer<FleetStage> onStage;
+    private boolean sending = true;
+
+    FleetSimulation(int peak, long seed, Consumer<FleetStage> onStage) {
+        this.peak = peak;
+        this.onStage = onStage;
+        scenario = Scenario.ofFleet(peak);
+        world = World.create(new Dice(seed).fork());
+        cluster = new Cluster(world, scenario);
+        cluster.tap(census::watch);
+        workload = new Workload(world, scenario, cluster.kafka(), oracle);
+        operator = new Operator(world, scenario, cluster, Optional::empty);
+        ownership = new OwnershipChecker(world.coverage(), _ -> {});
+        exactlyOnce = new ExactlyOnceChecker(oracle);
+        progress = new ProgressChecker(world, scenario, cluster, operator);
+        ReadChecker reads = new ReadChecker(oracle, ownership::committedOffset);
+        readers = new Readers(world, cluster, workload, reads);
+        OrderChecker order = new OrderChecker(scenario.outputPartitions());
+        cluster.kafka().observe(new Chronicle(world.coverage(), ownership));
+        cluster.kafka()
+                .observe((partition, _, entry) -> Published.decode(partition, entry)
+                        .ifPresent(result -> {
+                            exactlyOnce.check(result);
+                            order.check(partition, result);
+                            reads.check(result);
+                        }));
+    }
+
+    /** Throws a {@link Violation} if a promise is broken, or if a healthy worker is fenced. */
+    void run() {
+        int usual = scenario.workers();
+        int machines = usual + scenario.spares();
+        stage(machines + " join", () -> {
+            cluster.start();
+            operator.watch();
+            awaitStatus("all to join", job -> job.workers().size() == machines);
+        });
+        stage("start on " + usual, () -> rescale(usual));
+        startLoad();
+        stage("steady on " + usual, () -> world.timeline().runFor(STEADY_NANOS));
+        stage(usual + " → " + peak, () -> rescale(peak));
+        stage("steady on " + peak, () -> world.timeline().runFor(STEADY_NANOS));
+        ownership.requireNoFailover();
+        int lost = Math.ceilDiv(peak, 100);
+        stage("lose " + lost, () -> lose(lost));
+        stage(peak + " → " + usual, () -> rescale(usual));
+        ownership.requireFailovers(lost);
+        audit();
+    }
+
+    private void stage(String name, Runnable action) {
+        census.take();
+        long startNanos = world.timeline().now();
+        action.run();
+        onStage.accept(FleetStage.of(name, (double) (world.timeline().now() - startNanos) / SECONDS, census.take()));
+    }
+
+    private void startLoad() {
+        workload.start();
+        readers.start();
+        new TwinChecker(world.timeline(), cluster, ownership).start();
+        sendReadings();
+    }
+
+    /** The workload's own bursts would leave most of a large fleet idle. */
+    private void sendReadings() {
+        if (sending) {
+            workload.touchEveryKey();
+            world.timeline().after(READING_INTERVAL_NANOS, this::sendReadings);
+        }
+    }
+
+    private void rescale(int workers) {
+        List<Result<Verdict>> verdicts = new ArrayList<>();
+        operator.client().command(new Command.Rescale(workers), verdicts::add);
+        world.timeline().runUntil(() -> !verdicts.isEmpty(), 10 * SECONDS);
+        if (!(verdicts.getFirst() instanceof Result.Ok<Verdict>(Verdict.Planned planned))) {
+            throw new Violation("P5", "the rescale to " + workers + " was answered with " + verdicts.getFirst());
+        }
+        awaitStatus(
+                "the rescale to " + workers,
+                job -> job.plan().number() >= planned.plan() && job.plan().finished());
+    }
+
+    private void lose(int count) {
+        JobStatus before = operator.status().orElseThrow();
+        Set<String> victims = new HashSet<>();
+        before.workers().stream()
+                .filter(worker -> worker.role() == JobStatus.Role.ACTIVE)
+                .limit(count)
+                .forEach(worker -> victims.add(worker.info().id()));
+        cluster.workers().stream()
+                .filter(machine -> victims.contains(machine.workerId()))
+                .forEach(Machine::retire);
+        awaitStatus(
+                "the failover",
+                job -> job.workers().size() == before.workers().size() - count
+                        && job.plan().finished());
+    }
+
+    private void awaitStatus(String goal, Predicate<JobStatus> reached) {
+        progress.await(
+                goal,
+                () -> operator.status().filter(reached).isPresent()
+                        ? Optional.empty()
+                        : Optional.of("the status does not show it"));
+    }
+
+    private void audit() {
+        sending = false;
+        workload.stop();
+        readers.stop();
+        progress.await("the job to catch up", () -> progress.unrest().or(exactlyOnce::missing));
+        Set<History> unread = new HashSet<>(oracle.histories());
+        oracle.histories().forEach(key -> audit(key, unread));
+        progress.await(
+                "the audit", () -> unread.isEmpty() ? Optional.empty() : Optional.of("some keys cannot be read"));
+    }
+
+    private void audit(History key, Set<History> unread) {
+        readers.read(operator.client(), key, false, result -> {
+            if (result instanceof Result.Ok<ReadAnswer>(ReadAnswer answer)) {
+                exactlyOnce.audit(key, answer.view());
+                unread.remove(key);
+            } else {
+                world.timeline().after(100 * MILLIS, () -> audit(key, unread));
+            }
+        });
+    }
+}
