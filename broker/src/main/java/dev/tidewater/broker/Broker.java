@@ -24,8 +24,8 @@ import picocli.CommandLine.Option;
 /**
  * One Kafka node, both broker and KRaft controller, in this process. Prints one line once it serves clients.
  *
- * <p>A node that lost its disk copies a partition back before it leads it. But it cannot tell that from a first start,
- * so it votes in Kafka's own quorum at once: start it only while the other voters are up and have a leader.
+ * <p>A node that lost its disk copies a partition back before it leads it, and the quorum's log before it votes: see
+ * {@link RollCall} and {@link Franchise}. So a new cluster starts only once all its voters have been started.
  */
 @Command(name = "tidewater broker", description = "Runs one Kafka node, alone or as one of a few.", sortOptions = false)
 public final class Broker implements Callable<Integer> {
@@ -72,26 +72,48 @@ public final class Broker implements Callable<Integer> {
     }
 
     @Override
-    public Integer call() throws IOException {
-        Properties settings = new BrokerSettings(directory, id, host, port, controllerPort, voters).toProperties();
+    public Integer call() throws IOException, InterruptedException {
+        BrokerSettings node = new BrokerSettings(
+                directory,
+                id,
+                host,
+                port,
+                controllerPort,
+                voters.stream().map(Voter::parse).toList());
+        Properties settings = node.toProperties();
         settings.putAll(overrides);
-        formatIfNew(settings);
+        Path file = Files.createDirectories(directory).resolve("server.properties");
+        try (Writer out = Files.newBufferedWriter(file)) {
+            settings.store(out, "Written at every start. Change a setting with --set.");
+        }
+        if (!Files.exists(node.diskLabel())) {
+            format(node, file);
+        }
         KafkaRaftServer server = new KafkaRaftServer(KafkaConfig.fromProps(settings, false), Time.SYSTEM);
         Runtime.getRuntime().addShutdownHook(new Thread(server::shutdown, "broker-shutdown"));
         server.startup();
+        if (node.isOneOfSeveralVoters()) {
+            Franchise.await(node.diskLabel(), host + ":" + port);
+        }
         System.out.println("Kafka is listening on " + host + ":" + port);
         server.awaitShutdown();
         return 0;
     }
 
-    private void formatIfNew(Properties settings) throws IOException {
-        Path file = Files.createDirectories(directory).resolve("server.properties");
-        try (Writer out = Files.newBufferedWriter(file)) {
-            settings.store(out, "Written at every start. Change a setting with --set.");
+    private void format(BrokerSettings node, Path settings) throws IOException, InterruptedException {
+        List<String> format = new ArrayList<>(
+                List.of("format", "--ignore-formatted", "--cluster-id", CLUSTER_ID, "--config", settings.toString()));
+        if (node.isOneOfSeveralVoters()) {
+            System.out.println(
+                    "This voter's disk is empty. It waits until another voter runs, or all say that theirs are too");
+            format.add(
+                    switch (RollCall.hold(node.self(), node.voters())) {
+                        case FOUND_A_QUORUM -> "--standalone";
+                        case JOIN_THE_QUORUM -> "--no-initial-controllers";
+                    });
         }
-        String[] format = {"format", "--ignore-formatted", "--cluster-id", CLUSTER_ID, "--config", file.toString()};
         PrintStream silence = new PrintStream(OutputStream.nullOutputStream(), false, StandardCharsets.UTF_8);
-        if (StorageTool.execute(format, silence) != 0) {
+        if (StorageTool.execute(format.toArray(String[]::new), silence) != 0) {
             throw new IOException("Kafka could not format " + directory + "; check that it is writable");
         }
     }

@@ -7,12 +7,26 @@ import java.util.Properties;
 /**
  * Where a node's settings differ from Kafka's defaults, and why.
  *
- * @param voters the quorum as {@code id@host:port}, or empty for a lone node
+ * @param voters the quorum, or empty for a lone node
  */
-record BrokerSettings(Path directory, int id, String host, int port, int controllerPort, List<String> voters) {
+record BrokerSettings(Path directory, int id, String host, int port, int controllerPort, List<Voter> voters) {
+    Voter self() {
+        return new Voter(id, host, controllerPort);
+    }
+
+    boolean isOneOfSeveralVoters() {
+        return voters.size() > 1 && votes();
+    }
+
+    /** Exists once Kafka has formatted the disk. */
+    Path diskLabel() {
+        return logDirectory().resolve("meta.properties");
+    }
+
     Properties toProperties() {
         Properties settings = new Properties();
         addIdentity(settings);
+        addQuorum(settings);
         addDurability(settings);
         addHousekeeping(settings);
         if (voters.size() > 1) {
@@ -21,20 +35,36 @@ record BrokerSettings(Path directory, int id, String host, int port, int control
         return settings;
     }
 
+    private boolean votes() {
+        return voters.isEmpty() || voters.stream().anyMatch(voter -> voter.id() == id);
+    }
+
+    private Path logDirectory() {
+        return directory.resolve("log").toAbsolutePath();
+    }
+
     private void addIdentity(Properties settings) {
         String clients = "PLAINTEXT://" + host + ":" + port;
-        String controller = host + ":" + controllerPort;
-        List<String> quorum = voters.isEmpty() ? List.of(id + "@" + controller) : voters;
-        boolean votes = quorum.stream().anyMatch(voter -> voter.startsWith(id + "@"));
+        String listeners = votes() ? clients + ",CONTROLLER://" + self().address() : clients;
         settings.setProperty("node.id", Integer.toString(id));
-        settings.setProperty("process.roles", votes ? "broker,controller" : "broker");
-        settings.setProperty("controller.quorum.voters", String.join(",", quorum));
-        settings.setProperty("listeners", votes ? clients + ",CONTROLLER://" + controller : clients);
-        settings.setProperty("advertised.listeners", clients);
+        settings.setProperty("process.roles", votes() ? "broker,controller" : "broker");
+        settings.setProperty("listeners", listeners);
+        settings.setProperty("advertised.listeners", listeners);
         settings.setProperty("controller.listener.names", "CONTROLLER");
         settings.setProperty("listener.security.protocol.map", "PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT");
-        settings.setProperty(
-                "log.dirs", directory.resolve("log").toAbsolutePath().toString());
+        settings.setProperty("log.dirs", logDirectory().toString());
+    }
+
+    /** A fixed list of voters knows them only by number, so it would count the vote of one that has lost its log. */
+    private void addQuorum(Properties settings) {
+        if (voters.size() > 1) {
+            List<String> addresses = voters.stream().map(Voter::address).toList();
+            settings.setProperty("controller.quorum.bootstrap.servers", String.join(",", addresses));
+            settings.setProperty("controller.quorum.auto.join.enable", Boolean.toString(votes()));
+        } else {
+            Voter only = voters.isEmpty() ? self() : voters.getFirst();
+            settings.setProperty("controller.quorum.voters", only.id() + "@" + only.address());
+        }
     }
 
     private void addDurability(Properties settings) {

@@ -88,6 +88,11 @@ final class BrokerProcess implements AutoCloseable {
                 .join();
     }
 
+    /** Everything that Kafka has stored of its quorum's log and its elections. */
+    Path quorumDirectory() {
+        return directory.resolve("log/__cluster_metadata-0");
+    }
+
     @Override
     public void close() {
         if (process != null) {
@@ -95,7 +100,7 @@ final class BrokerProcess implements AutoCloseable {
         }
     }
 
-    private void launch() throws IOException {
+    void launch() throws IOException {
         Path target = Path.of(System.getProperty("tidewater.home"), "broker", "target");
         String classpath = target.resolve("classes")
                 + File.pathSeparator
@@ -111,14 +116,16 @@ final class BrokerProcess implements AutoCloseable {
                 .start();
     }
 
-    private void awaitServing() {
-        await().atMost(Duration.ofSeconds(90)).until(() -> {
-            String printed = Files.readString(output());
-            if (!process.isAlive()) {
-                throw new IllegalStateException("The broker exited:\n" + printed);
-            }
-            return printed.contains("Kafka is listening");
-        });
+    void awaitServing() {
+        await().atMost(Duration.ofSeconds(90)).until(this::isServing);
+    }
+
+    boolean isServing() throws IOException {
+        String printed = Files.readString(output());
+        if (!process.isAlive()) {
+            throw new IllegalStateException("The broker exited:\n" + printed);
+        }
+        return printed.contains("Kafka is listening");
     }
 
     private Path output() {
