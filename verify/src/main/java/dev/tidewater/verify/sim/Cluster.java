@@ -49,6 +49,11 @@ final class Cluster {
         this.job = Ledger.job(scenario.partitioner(), scenario.onFailure(), () -> alwaysBroken || breakages > 0);
         kafka.grow(Ledger.INPUT, scenario.partitions());
         job.outputTopics().forEach(topic -> kafka.grow(topic, scenario.outputPartitions()));
+        if (scenario.outputClockLagMillis() > 0) {
+            job.outputTopics().stream()
+                    .flatMap(topic -> kafka.partitions(topic).stream())
+                    .forEach(partition -> partition.stampByOwnClock(scenario.outputClockLagMillis()));
+        }
         kafka.grow(TOPICS.control(), 1);
         kafka.grow(TOPICS.journal(), world.dice().between(1, 4));
         for (int i = 1; i <= scenario.controllers(); i++) {

@@ -173,9 +173,9 @@ final class OwnershipChecker {
     }
 
     /** With no faults, only a worker that has been dismissed may be fenced. */
-    void requireNoFailover() {
+    void requireNoFailover(String why) {
         if (!failedOver.isEmpty()) {
-            throw new Violation("P5", "there were no faults, yet these terms were fenced: " + failedOver);
+            throw new Violation("P5", why + ", yet these terms were fenced: " + failedOver);
         }
     }
 

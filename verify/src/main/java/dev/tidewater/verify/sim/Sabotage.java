@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 /** Carries out faults, and ends each after a while: some well within the failure timeout, some long after it. */
 final class Sabotage {
     private static final Logger LOG = LoggerFactory.getLogger(Sabotage.class);
-    private static final long MOST_SKEW_MILLIS = 3_600_000;
+    private static final long MOST_SKEW_MILLIS = 100 * 3_600_000;
 
     private final World world;
     private final Dice dice;

@@ -17,6 +17,10 @@ import java.util.List;
  * @param skew how unevenly events fall on keys; 1 is even
  * @param slots how many entries a key's map can have
  * @param stormNanos how long load, orders and faults go on
+ * @param quarterHours how many moves coincide with an event for every key, on cells that none has touched
+ * @param firstSequence where every producer id's sequences start
+ * @param outputClockLagMillis if not 0, the output topics stamp records themselves, by a clock that is this far behind
+ * @param longAbsence whether the last fault outlasts the brokers' memory of producer ids
  */
 record Scenario(
         int partitions,
@@ -37,9 +41,15 @@ record Scenario(
         List<Order> orders,
         long orderGapNanos,
         List<Fault> faults,
-        long faultGapNanos) {
+        long faultGapNanos,
+        int quarterHours,
+        int firstSequence,
+        long outputClockLagMillis,
+        boolean longAbsence) {
 
     static Scenario draw(Dice dice) {
+        // A forgotten id and a broker's wrong stamps are within the fault model, but not together.
+        int oddity = dice.below(10);
         return new Scenario(
                 dice.between(1, 5),
                 dice.between(1, 3),
@@ -59,7 +69,11 @@ record Scenario(
                 some(dice, Order.values(), dice.between(1, 8)),
                 dice.spread(300 * MILLIS, 3 * SECONDS),
                 dice.chance(0.08) ? List.of() : some(dice, Fault.values(), (int) dice.spread(1, 30)),
-                dice.spread(100 * MILLIS, 1500 * MILLIS));
+                dice.spread(100 * MILLIS, 1500 * MILLIS),
+                dice.chance(0.25) ? dice.between(1, 3) : 0,
+                dice.chance(0.5) ? Integer.MAX_VALUE - (int) dice.spread(1, 300) : 0,
+                oddity == 0 ? dice.spread(10, 2_000) : 0,
+                oddity >= 8);
     }
 
     /** The shipped settings, a partition for each worker at the peak, and no fault or order of its own. */

@@ -1,5 +1,8 @@
 package dev.tidewater.verify.sim;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.util.OptionalLong;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
@@ -14,11 +17,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A Kafka partition as its leader holds it: replicated batches, then a tail that a new leader may lack. What it knows of
- * producers it takes from its batches, the tail included, as a broker does.
+ * producers it takes from its batches, the tail included, and it forgets one by the stamp on its last, as a broker does.
  */
 final class SimPartition {
     static final long NO_PRODUCER = -1;
 
+    /** Kafka's day. The documented limit holds here too: no batch is on its way, or unreplicated, for nearly this long. */
+    static final long PRODUCER_EXPIRY_MILLIS = 45_000;
+
+    private static final long MOST_STAMP_LEAD_MILLIS = 3_600_000;
     private static final int REMEMBERED_BATCHES = 5;
     private static final long READ_WAIT_NANOS = 300 * Timeline.MILLIS;
 
@@ -40,6 +47,11 @@ final class SimPartition {
     private final Partition name;
     private final Observer observer;
     private final List<Batch> batches = new ArrayList<>();
+
+    /** By producer id, the offset before which its batches are forgotten. */
+    private final Map<Long, Long> forgottenBefore = new HashMap<>();
+
+    private OptionalLong ownClockLagMillis = OptionalLong.empty();
     private List<Waiter> writers = new ArrayList<>();
     private List<Runnable> readers = new ArrayList<>();
     private int replicatedBatches;
@@ -51,6 +63,11 @@ final class SimPartition {
         this.world = world;
         this.name = name;
         this.observer = observer;
+    }
+
+    /** As with {@code LogAppendTime}: it ignores senders' stamps, and uses a clock that is behind the other brokers'. */
+    void stampByOwnClock(long lagMillis) {
+        ownClockLagMillis = OptionalLong.of(lagMillis);
     }
 
     Log.Extent extent() {
@@ -70,7 +87,13 @@ final class SimPartition {
     }
 
     void write(long producerId, int firstSequence, List<Entry> entries, long millis, Consumer<Result<Long>> then) {
-        List<Batch> known = producerId == NO_PRODUCER ? List.of() : lastBatchesOf(producerId);
+        long stamp = ownClockLagMillis.isPresent() ? nowMillis() : millis;
+        if (stamp > nowMillis() + MOST_STAMP_LEAD_MILLIS) {
+            world.coverage().reached(Situation.STAMP_TOO_FAR_AHEAD);
+            then.accept(Result.failed(Result.Fault.REFUSED, name + " takes no record from so far in the future"));
+            return;
+        }
+        List<Batch> known = producerId == NO_PRODUCER ? List.of() : rememberedBatchesOf(producerId);
         for (Batch batch : known) {
             if (batch.firstSequence == firstSequence && batch.entries.size() == entries.size()) {
                 world.coverage().reached(Situation.DUPLICATE_BATCH_IGNORED);
@@ -84,20 +107,41 @@ final class SimPartition {
             return;
         }
         long base = endOf(batches.size());
-        Batch batch = new Batch(base, base + entries.size(), millis, producerId, firstSequence, entries);
+        Batch batch = new Batch(base, base + entries.size(), stamp, producerId, firstSequence, entries);
+        if (known.isEmpty() && forgottenBefore.containsKey(producerId)) {
+            world.coverage().reached(Situation.UNKNOWN_PRODUCER_BEGAN_MIDWAY);
+        }
+        if (batch.lastSequence() < firstSequence) {
+            world.coverage().reached(Situation.SEQUENCE_WRAPPED);
+        }
         batches.add(batch);
         acknowledge(batch, then);
         replicateSoon();
     }
 
-    private List<Batch> lastBatchesOf(long producerId) {
+    private long nowMillis() {
+        return world.timeline().wallMillis() - ownClockLagMillis.orElse(0);
+    }
+
+    /** Newest first. A broker looks for expired producers now and then; this one has always just done so. */
+    private List<Batch> rememberedBatchesOf(long producerId) {
         List<Batch> found = new ArrayList<>();
-        for (int i = batches.size() - 1; i >= 0 && found.size() < REMEMBERED_BATCHES; i--) {
+        int oldest = firstEndingAfter(forgottenBefore.getOrDefault(producerId, 0L));
+        for (int i = batches.size() - 1; i >= oldest && found.size() < REMEMBERED_BATCHES; i--) {
             if (batches.get(i).producerId == producerId) {
                 found.add(batches.get(i));
             }
         }
-        return found;
+        if (found.isEmpty() || !hasExpired(found.getFirst())) {
+            return found;
+        }
+        world.coverage().reached(Situation.PRODUCER_FORGOTTEN);
+        forgottenBefore.put(producerId, found.getFirst().end);
+        return List.of();
+    }
+
+    private boolean hasExpired(Batch batch) {
+        return nowMillis() - batch.millis >= PRODUCER_EXPIRY_MILLIS;
     }
 
     private void acknowledge(Batch batch, Consumer<Result<Long>> then) {
@@ -235,6 +279,9 @@ final class SimPartition {
             if (looking && batch.producerId == producerId) {
                 last = batch;
             }
+        }
+        if (last != null && hasExpired(last)) {
+            world.coverage().reached(Situation.FORGOTTEN_BATCH_FOUND);
         }
         return last == null ? OptionalInt.empty() : OptionalInt.of(last.lastSequence());
     }

@@ -52,7 +52,7 @@ final class Simulation {
         operator = new Operator(world, scenario, cluster, nemesis::lastMove);
         exactlyOnce = new ExactlyOnceChecker(oracle);
         order = new OrderChecker(scenario.outputPartitions());
-        ownership = new OwnershipChecker(world.coverage(), nemesis::onMove);
+        ownership = new OwnershipChecker(world.coverage(), this::onMove);
         chronicle = new Chronicle(world.coverage(), ownership);
         reads = new ReadChecker(oracle, ownership::committedOffset);
         progress = new ProgressChecker(world, scenario, cluster, operator);
@@ -82,6 +82,11 @@ final class Simulation {
         return new Outcome(seed, timeline().fingerprint(), timeline().now(), world.coverage(), failure);
     }
 
+    private void onMove(Move move) {
+        nemesis.onMove(move);
+        workload.onMove();
+    }
+
     private void checkOutput(Partition partition, Entry entry) {
         Published.decode(partition, entry).ifPresent(result -> {
             LOG.debug("{} has {}", partition, result);
@@ -106,11 +111,32 @@ final class Simulation {
         operator.stop();
         nemesis.stop();
         timeline().runFor(world.dice().nanos(0, Timeline.SECONDS));
+        LongAbsence absence = new LongAbsence(world, cluster);
+        if (scenario.longAbsence() && !scenario.faults().isEmpty()) {
+            absence.begin();
+        }
         workload.stop();
+        absence.sitOut();
         settleAndAudit();
         if (scenario.faults().isEmpty()) {
-            ownership.requireNoFailover();
+            ownership.requireNoFailover("there were no faults");
+            sickenABroker();
         }
+    }
+
+    /** The commits of healthy workers are stuck behind it, and fencing them would gain nothing. */
+    private void sickenABroker() {
+        // An order that was long delayed may yet begin a move, and a release that is stuck is a reason to fence.
+        timeline().runFor(World.LONGEST_DELAY_NANOS);
+        progress.await("the job to rest", progress::unrest);
+        LOG.info("a broker stops replicating");
+        world.coverage().reached(Situation.BROKER_SICK_UNDER_HEALTHY_WORKERS);
+        Runnable cure = cluster.kafka().broker(world.dice().below(SimKafka.BROKERS)).stallReplication();
+        workload.touchEveryKey();
+        timeline().runFor(8 * scenario.settings().failureTimeout().toNanos());
+        cure.run();
+        settleAndAudit();
+        ownership.requireNoFailover("only a broker was sick");
     }
 
     /** With the committed input gone too, all state has to come from the journals and the store. */

@@ -27,6 +27,8 @@ final class Workload {
     private final List<History> keys = new ArrayList<>();
     private int sent;
     private int hottest;
+    private int quarterHours;
+    private boolean quarterHourDue;
     private boolean stopped;
 
     Workload(World world, Scenario scenario, SimKafka kafka, Oracle oracle) {
@@ -85,6 +87,28 @@ final class Workload {
 
     void stop() {
         stopped = true;
+    }
+
+    /** Has a move or a failover meet a new quarter hour, if the scenario has one left. */
+    void onMove() {
+        if (quarterHourDue || quarterHours == scenario.quarterHours()) {
+            return;
+        }
+        quarterHourDue = true;
+        world.timeline().after(dice.spread(Timeline.MILLIS, 200 * Timeline.MILLIS), () -> {
+            quarterHourDue = false;
+            if (!stopped) {
+                beginQuarterHour();
+            }
+        });
+    }
+
+    /** Every key reads a slot that it has never had, and then fills it. */
+    private void beginQuarterHour() {
+        world.coverage().reached(Situation.QUARTER_HOUR_IN_A_MOVE);
+        int slot = scenario.slots() + 100 * ++quarterHours;
+        keys.forEach(key -> send(key, new Event(Event.Kind.GET, ++sent, slot, 0)));
+        keys.forEach(key -> send(key, new Event(Event.Kind.PUT, ++sent, slot, 8)));
     }
 
     History someKey() {
