@@ -25,7 +25,7 @@ import picocli.CommandLine.Option;
  * One Kafka node, both broker and KRaft controller, in this process. Prints one line once it serves clients.
  *
  * <p>A node that lost its disk copies a partition back before it leads it, and the quorum's log before it votes: see
- * {@link RollCall} and {@link Franchise}. So a new cluster starts only once all its voters have been started.
+ * {@link RollCall} and {@link Quorum}. So a new cluster starts only once all its voters have been started.
  */
 @Command(name = "tidewater broker", description = "Runs one Kafka node, alone or as one of a few.", sortOptions = false)
 public final class Broker implements Callable<Integer> {
@@ -93,7 +93,7 @@ public final class Broker implements Callable<Integer> {
         Runtime.getRuntime().addShutdownHook(new Thread(server::shutdown, "broker-shutdown"));
         server.startup();
         if (node.isOneOfSeveralVoters()) {
-            Franchise.await(node.diskLabel(), host + ":" + port);
+            Quorum.awaitVote(node.diskLabel(), node.voters());
         }
         System.out.println("Kafka is listening on " + host + ":" + port);
         server.awaitShutdown();
@@ -105,7 +105,7 @@ public final class Broker implements Callable<Integer> {
                 List.of("format", "--ignore-formatted", "--cluster-id", CLUSTER_ID, "--config", settings.toString()));
         if (node.isOneOfSeveralVoters()) {
             System.out.println(
-                    "This voter's disk is empty. It waits until another voter runs, or all say that theirs are too");
+                    "This voter's disk is empty. It waits until another leads, or all say that theirs are too");
             format.add(
                     switch (RollCall.hold(node.self(), node.voters())) {
                         case FOUND_A_QUORUM -> "--standalone";

@@ -11,6 +11,9 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.protocol.ApiKeys;
 
 /**
@@ -52,11 +55,12 @@ final class RollCall {
             listener.bind(new InetSocketAddress(self.host(), self.port()));
             answering.start();
             while (true) {
-                List<Answer> answers = others.stream().map(RollCall::ask).toList();
-                if (answers.contains(Answer.RUNS_KAFKA)) {
+                Map<Answer, List<Voter>> answers = others.stream().collect(Collectors.groupingBy(RollCall::ask));
+                List<Voter> running = answers.getOrDefault(Answer.RUNS_KAFKA, List.of());
+                if (!running.isEmpty() && Quorum.isLedByAnother(self, running)) {
                     return Verdict.JOIN_THE_QUORUM;
                 }
-                if (mayFound && !answers.contains(Answer.NONE)) {
+                if (mayFound && answers.keySet().equals(Set.of(Answer.EMPTY))) {
                     return Verdict.FOUND_A_QUORUM;
                 }
                 Thread.sleep(PAUSE);

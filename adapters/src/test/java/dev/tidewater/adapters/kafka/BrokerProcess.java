@@ -88,11 +88,6 @@ final class BrokerProcess implements AutoCloseable {
                 .join();
     }
 
-    /** Everything that Kafka has stored of its quorum's log and its elections. */
-    Path quorumDirectory() {
-        return directory.resolve("log/__cluster_metadata-0");
-    }
-
     @Override
     public void close() {
         if (process != null) {

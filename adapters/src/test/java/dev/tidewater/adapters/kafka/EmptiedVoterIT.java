@@ -3,7 +3,6 @@ package dev.tidewater.adapters.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -17,8 +16,8 @@ import org.junit.jupiter.api.io.TempDir;
 class EmptiedVoterIT {
     private static final Duration PATIENCE = Duration.ofSeconds(90);
 
-    /** Time for a dozen elections, of which an empty voter would grant the first. */
-    private static final Duration LEADERLESS = Duration.ofSeconds(15);
+    /** Time to start and for many elections, of which an empty voter would grant the first. */
+    private static final Duration LEADERLESS = Duration.ofSeconds(20);
 
     @Test
     void itDoesNotHelpAVoterThatIsBehindToLead(@TempDir Path directory) throws Exception {
@@ -35,7 +34,6 @@ class EmptiedVoterIT {
 
             emptied.launch();
             behind.launch();
-            await().atMost(PATIENCE).until(() -> Files.exists(emptied.quorumDirectory()));
             await("no leader while the only whole log is away")
                     .during(LEADERLESS)
                     .atMost(LEADERLESS.multipliedBy(2))
