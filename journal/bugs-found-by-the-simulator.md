@@ -62,6 +62,9 @@ found a bad block on reading it, fell back to the store, and copied it again fro
 runs it was never wholly local, so the source was never retired. Every answer was right. Fix: "Copy a run from the store once a
 copy of it has proved damaged". Regression test: `RunCopyTest`, which fails without the fix.
 
+**Outputs were published twice once brokers could forget a producer id.** 29 of 2,000 seeds, P1. See
+[forgotten producers](forgotten-producers.md).
+
 ## Where the checker was wrong
 - It expected journals to be trimmed to nothing. The last fence stays, by design, and so does a stranger's record in a
   partition that no term has used. So does whatever follows that fence; a review found nothing that bounded it, and
@@ -72,5 +75,5 @@ copy of it has proved damaged". Regression test: `RunCopyTest`, which fails with
   but the engine just before that fix also meets the strict one on 6,000 seeds: the simulator is poor at seeing slowness.
 
 ## What it cannot see
-A task runs in one step, so races inside one are left to the unit tests. Brokers never forget a producer id. No term lives
-long enough for its sequences to wrap, so `SequenceWrapTest` starts one just short of that.
+A task runs in one step, so races inside one are left to the unit tests. Half the seeds start Kafka's sequences just short of the
+wrap, but no term lives until the journal's own count passes 2^31, so `SequenceWrapTest` starts one there.

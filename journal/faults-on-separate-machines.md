@@ -46,7 +46,7 @@ In runs 1 to 3 the logs show no crash: only released workers exited.
 ## What we learnt
 - **A clock over an hour ahead stops a node.** Kafka 4 refuses such records. With every worker three hours ahead, the status said
   so, and the controller fenced them in turn, to no avail. With every controller two hours ahead, no command was answered.
-  Both ended as soon as the clocks were right. It is now a caveat in [the guarantees](../docs/guarantees.md).
+  Both ended as soon as the clocks were right. Nodes now [stamp by the brokers' clocks](forgotten-producers.md); these runs came before that.
 - **A wrong guess.** Kafka's `NetworkClient` times its redials by the time of day, so we expected a clock that was set back to keep a node
   from its brokers for as long. It did not. Our own deadline, on a steady clock, closes such a connection.
 

@@ -23,9 +23,9 @@ counterexample that appears when the named safeguard is removed.
 | A late answer from the old owner filled the gap left by evicting a newer write. | `dropLateAnswers` |
 | A batch stamped by a clock that was set back was never found, so its finisher was refused for ever. | `widenScan` |
 
-**A limit that remains.** If a batch is stamped before its commit's time *and* the broker has forgotten the producer id
-before the term is finished (a day, by default), the scan misses the batch and nothing refuses the second copy.
-`-DFORGET_DESPITE_SKEW=true` shows it. Scanning from an offset noted in the commit, not from a time, should remove it.
+**A hole that remained, and is now closed.** If a batch was stamped before its commit's time *and* the broker had forgotten the
+producer id, the scan missed the batch and nothing refused the second copy. The model also assumed away a broker that forgets
+while a zombie or a finisher lives. See [forgotten producers](forgotten-producers.md).
 
 **Wrong guesses.**
 - We expected a controller whose own claim has been trimmed to be dangerous if it carried on with an empty state. Removing

@@ -7,6 +7,9 @@ mtype = {
     scanBeforeFinishing,    // without it: exactlyOnceInOrder
     scanOnlyReplicated,     // without it: exactlyOnceInOrder
     rescanIfOutOfSequence,  // without it: exactlyOnceInOrder
+    scanAfterALongWait,     // without it: exactlyOnceInOrder
+    stampNotBeforeCommit,   // without it: exactlyOnceInOrder
+    stampByBrokersClock,    // without it: exactlyOnceInOrder
     widenScan               // without it: non-progress cycle
 }
 
@@ -26,12 +29,18 @@ byte forgotten;
 // A batch that timed out and may still arrive. A count of 0 means none.
 byte lateFirst, lateCount;
 
-bool finished, succeeded, skewed;
+bool finished, succeeded;
+
+// A sender's clock may be set back. So may a broker's, which matters if the topic puts its own stamps on records.
+bool senderSkewed, brokerSkewed;
+#define skewed (brokerSkewed || (senderSkewed && !has(stampNotBeforeCommit)))
 
 // Publisher 0 is the owner. Each has a next sequence, and may wait for some records to be replicated before it goes on.
 byte nextOf[3], awaits[3], thenNext[3];
 byte started = 1, dead;
+bool scanDue[3];
 #define next nextOf[id]
+#define mustScan scanDue[id]
 
 mtype:Answer = { Accepted, OutOfSequence }
 hidden byte i, answer, needs, lastKnown, found;
@@ -105,7 +114,7 @@ inline sendLate(count) {
 
 // Publishers cut their batches differently: one output, or all that are left.
 proctype publisher(byte id) {
-    bool mustScan = (id > 0 && has(scanBeforeFinishing)), refused, wide;
+    bool refused, wide;
 end:
     do
     :: d_step { maySend -> send(1) }
@@ -137,13 +146,15 @@ inline truncate() {
     succeeded = succeeded && length > OUTPUTS
 }
 
-// The fault model: a broker forgets an id only when no batch is on its way, and not after a clock has been set back.
-// -DFORGET_DESPITE_SKEW=true shows the duplicate that the two together can cause.
-#define mayForget (started == 1 && lateCount == 0 && replicated == length && nextOf[0] == length && length > forgotten \
-    && (stampedEarly == 0 || FORGET_DESPITE_SKEW))
-#ifndef FORGET_DESPITE_SKEW
-#define FORGET_DESPITE_SKEW false
-#endif
+// The fault model: no batch is on its way or unreplicated for a whole day, and a broker that forgets an id had a right clock.
+#define mayForget (lateCount == 0 && replicated == length && length > forgotten && !brokerSkewed)
+
+inline aDayPasses() {
+    for (i : 0 .. started - 1) {
+        scanDue[i] = scanDue[i] || has(scanAfterALongWait)
+    }
+    forgotten = length
+}
 
 active proctype broker() {
 end:
@@ -161,8 +172,10 @@ end:
     }
     :: d_step { lateCount > 0 -> produce(lateFirst, lateCount, false); lateFirst = 0; lateCount = 0 }
     :: d_step { faults > 0 && replicated < length -> faults--; truncate() }
-    :: d_step { faults > 0 && mayForget -> faults--; forgotten = length }
-    :: d_step { faults > 0 && !skewed -> faults--; skewed = true }
+    :: d_step { faults > 0 && mayForget -> faults--; aDayPasses() }
+    :: d_step { faults > 0 && mayForget && senderSkewed && !has(stampByBrokersClock) -> forgotten = length }
+    :: d_step { faults > 0 && !senderSkewed -> faults--; senderSkewed = true }
+    :: d_step { faults > 0 && !brokerSkewed && forgotten == 0 -> faults--; brokerSkewed = true }
     :: d_step { finished && !succeeded -> succeeded = true; write(NEXT_OWNERS, 1, true) }
     od
 }
@@ -171,6 +184,7 @@ end:
 inline startFinisher(noted) {
     faults--;
     nextOf[started] = noted;
+    scanDue[started] = has(scanBeforeFinishing);
     run publisher(started);
     started++
 }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.utils.Utils;
@@ -19,6 +20,7 @@ import org.apache.kafka.common.utils.Utils;
  * not change until its call is answered. Calls that are open when the log is closed get no answer.
  */
 public final class KafkaLog implements Log, AutoCloseable {
+    private final BrokerClock clock;
     private final Connections connections;
     private final Routes routes;
     private final Offsets offsets;
@@ -29,7 +31,8 @@ public final class KafkaLog implements Log, AutoCloseable {
     private final ClusterRequests cluster;
     private final IoThread io;
 
-    private KafkaLog(AdminClientConfig config, Executor loop) {
+    private KafkaLog(AdminClientConfig config, Executor loop, BrokerClock clock) {
+        this.clock = clock;
         List<Endpoint> bootstrap = bootstrapAddresses(config);
         Timers timers = new Timers();
         connections = new Connections(config, timers);
@@ -38,8 +41,8 @@ public final class KafkaLog implements Log, AutoCloseable {
         offsets = new Offsets(routes, connections);
         trims = new Trims(routes, offsets, connections);
         reads = new Reads(routes, offsets, connections, timers);
-        appends = new Writes(Lane.APPEND, routes, connections, timers);
-        publishes = new Writes(Lane.PUBLISH, routes, connections, timers);
+        appends = new Writes(Lane.APPEND, routes, connections, timers, clock);
+        publishes = new Writes(Lane.PUBLISH, routes, connections, timers, clock);
         cluster = new ClusterRequests(brokers, connections, timers);
         io = new IoThread(loop, timers, connections, this::dispatch);
     }
@@ -52,13 +55,22 @@ public final class KafkaLog implements Log, AutoCloseable {
      * @throws KafkaSetupException if the configuration is wrong
      */
     public static KafkaLog connect(Map<String, String> clientConfig, Executor loop) {
+        return connect(clientConfig, loop, System::currentTimeMillis);
+    }
+
+    static KafkaLog connect(Map<String, String> clientConfig, Executor loop, LongSupplier wallMillis) {
         try {
-            KafkaLog log = new KafkaLog(new AdminClientConfig(clientConfig), loop);
+            KafkaLog log = new KafkaLog(new AdminClientConfig(clientConfig), loop, new BrokerClock(wallMillis));
             log.io.start();
             return log;
         } catch (KafkaException | IllegalArgumentException e) {
             throw KafkaSetupException.badConfig(e);
         }
+    }
+
+    @Override
+    public long nowMillis() {
+        return clock.nowMillis();
     }
 
     @Override
@@ -103,12 +115,13 @@ public final class KafkaLog implements Log, AutoCloseable {
             int firstSequence,
             int count,
             byte[] records,
+            long notBeforeMillis,
             Consumer<Result<Result.Done>> then) {
         Consumer<Result<Result.Done>> answer = io.onLoop(then);
         io.submitAfterStep(() -> publishes.add(
                 partition,
                 records.length,
-                now -> Batches.ofOutputs(producerId, firstSequence, count, records, now),
+                now -> Batches.ofOutputs(producerId, firstSequence, count, records, Math.max(now, notBeforeMillis)),
                 Answers.onOk(answer, offset -> answer.accept(Answers.DONE))));
     }
 

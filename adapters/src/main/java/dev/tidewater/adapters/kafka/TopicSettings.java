@@ -9,6 +9,7 @@ import java.util.Map;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.record.TimestampType;
 
 /** The settings that we give to new topics, and those that a job's own topics cannot do without. */
 final class TopicSettings {
@@ -38,6 +39,8 @@ final class TopicSettings {
         settings.put(TopicConfig.RETENTION_BYTES_CONFIG, FOR_EVER);
         settings.put(TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG, "false");
         settings.put(TopicConfig.SEGMENT_BYTES_CONFIG, Integer.toString(SEGMENT_BYTES));
+        // So that a node's clock cannot get its records refused, and the answers tell it the brokers' time.
+        settings.put(TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG, TimestampType.LOG_APPEND_TIME.name);
         return settings;
     }
 

@@ -17,6 +17,7 @@ import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceRespo
 import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.ProduceResponse;
 
@@ -39,13 +40,15 @@ final class Writes {
     private final Routes routes;
     private final Connections connections;
     private final Timers timers;
+    private final BrokerClock clock;
     private final Map<Endpoint, Deque<Write>> waiting = new HashMap<>();
 
-    Writes(Lane lane, Routes routes, Connections connections, Timers timers) {
+    Writes(Lane lane, Routes routes, Connections connections, Timers timers, BrokerClock clock) {
         this.lane = lane;
         this.routes = routes;
         this.connections = connections;
         this.timers = timers;
+        this.clock = clock;
     }
 
     /**
@@ -98,7 +101,8 @@ final class Writes {
         ProduceRequestData data =
                 new ProduceRequestData().setAcks(ALL_IN_SYNC_REPLICAS).setTimeoutMs(Connections.BROKER_TIMEOUT_MILLIS);
         Map<String, TopicProduceData> topics = new HashMap<>();
-        long now = System.currentTimeMillis();
+        long now = clock.nowMillis();
+        long sentMillis = timers.nowMillis();
         long bytes = 0;
         for (Write write : writes.values()) {
             Leader leader = write.leader();
@@ -120,12 +124,14 @@ final class Writes {
                 ProduceResponse.class,
                 result -> {
                     for (Write write : writes.values()) {
-                        write.then().accept(Answers.derive(result, response -> outcome(write.leader(), response)));
+                        write.then()
+                                .accept(Answers.derive(
+                                        result, response -> outcome(write.leader(), response, sentMillis)));
                     }
                 });
     }
 
-    private static Result<Long> outcome(Leader leader, ProduceResponse response) {
+    private Result<Long> outcome(Leader leader, ProduceResponse response, long sentMillis) {
         for (TopicProduceResponse topic : response.data().responses()) {
             if (!leader.leadsTopic(topic.name(), topic.topicId())) {
                 continue;
@@ -133,6 +139,10 @@ final class Writes {
             for (PartitionProduceResponse partition : topic.partitionResponses()) {
                 if (partition.index() == leader.partition().index()) {
                     Errors error = Errors.forCode(partition.errorCode());
+                    // Not from an output: the answer to a repeated batch has the stamp of the first copy.
+                    if (lane == Lane.APPEND && partition.logAppendTimeMs() != RecordBatch.NO_TIMESTAMP) {
+                        clock.onStamp(partition.logAppendTimeMs(), timers.nowMillis() - sentMillis);
+                    }
                     return error == Errors.NONE || error == Errors.DUPLICATE_SEQUENCE_NUMBER
                             ? Result.ok(partition.baseOffset())
                             : Answers.failure("write to " + leader.partition(), error);

@@ -59,6 +59,11 @@ public final class MemoryLog implements Log {
     }
 
     @Override
+    public long nowMillis() {
+        return loop.wallMillis();
+    }
+
+    @Override
     public void append(Partition partition, byte[] record, Consumer<Result<Long>> then) {
         answer(then, add(partition, null, record));
     }
@@ -119,6 +124,7 @@ public final class MemoryLog implements Log {
             int firstSequence,
             int count,
             byte[] records,
+            long notBeforeMillis,
             Consumer<Result<Result.Done>> then) {
         shelf(partition).lastSequences.put(producerId, (firstSequence + count - 1) & Integer.MAX_VALUE);
         answer(then, Result.Done.DONE);

@@ -117,6 +117,7 @@ class KafkaFailoverIT {
                     acknowledged,
                     1,
                     out.toArray(),
+                    0,
                     repeating(this::publish, done -> acknowledged++));
         }
 

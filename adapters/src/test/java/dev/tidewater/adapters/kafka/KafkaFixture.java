@@ -5,6 +5,7 @@ import dev.tidewater.engine.port.Result;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /** A Kafka cluster, a {@link KafkaLog} on it, and Kafka's own clients to compare with. */
@@ -24,6 +26,7 @@ final class KafkaFixture implements AutoCloseable {
     final EventLoop loop = new EventLoop("loop", Throwable::printStackTrace);
     final KafkaLog log;
     final Admin admin;
+    private final List<KafkaLog> otherLogs = new ArrayList<>();
     private int topics;
 
     KafkaFixture(Path directory, int size, String... settings) throws IOException {
@@ -35,14 +38,22 @@ final class KafkaFixture implements AutoCloseable {
         admin = Admin.create(new HashMap<String, Object>(config));
     }
 
+    /** As roomy as a journal, but it keeps its senders' stamps, as outputs do. */
     String createTopic(int partitions) {
-        return createTopic(partitions, TopicSettings.forInternalTopic(brokers.size()));
+        Map<String, String> settings = new HashMap<>(TopicSettings.forInternalTopic(brokers.size()));
+        settings.remove(TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG);
+        return createTopic(partitions, settings);
     }
 
     String createTopic(int partitions, Map<String, String> settings) {
         NewTopic topic = new NewTopic("topic-" + topics++, partitions, (short) brokers.size()).configs(settings);
         await(admin.createTopics(List.of(topic)).all().toCompletionStage().toCompletableFuture());
         return topic.name();
+    }
+
+    KafkaLog logWithClockOffBy(Duration skew) {
+        otherLogs.add(KafkaLog.connect(config, loop, () -> System.currentTimeMillis() + skew.toMillis()));
+        return otherLogs.getLast();
     }
 
     KafkaProducer<String, String> producer(Map<String, String> settings) {
@@ -65,6 +76,7 @@ final class KafkaFixture implements AutoCloseable {
     public void close() {
         admin.close(Duration.ZERO);
         log.close();
+        otherLogs.forEach(KafkaLog::close);
         loop.close();
         brokers.forEach(BrokerProcess::close);
     }

@@ -45,7 +45,8 @@ class KafkaLogIT extends LogContract {
 
     @BeforeAll
     static void startKafka(@TempDir Path directory) throws IOException {
-        kafka = new KafkaFixture(directory, 1, "log.cleaner.backoff.ms=100");
+        kafka = new KafkaFixture(
+                directory, 1, "log.cleaner.backoff.ms=100", "producer.id.expiration.check.interval.ms=100");
     }
 
     @AfterAll
@@ -153,7 +154,7 @@ class KafkaLogIT extends LogContract {
                 out,
                 new OutputRecords.Entry(
                         null, "v".getBytes(UTF_8), List.of(new OutputRecords.Header("reason", "späť"))));
-        valueOf(this.<Result.Done>settle(then -> log().publish(partition, producerId, 0, 1, out.toArray(), then)));
+        valueOf(this.<Result.Done>settle(then -> log().publish(partition, producerId, 0, 1, out.toArray(), 0, then)));
 
         Map<String, Object> config = new HashMap<>(kafka.config);
         config.putAll(Map.of("isolation.level", "read_committed", "auto.offset.reset", "earliest"));
@@ -221,6 +222,16 @@ class KafkaLogIT extends LogContract {
     @Override
     protected String createTopic(int partitions) {
         return kafka.createTopic(partitions);
+    }
+
+    @Override
+    protected String createJournal() {
+        return kafka.createTopic(1, TopicSettings.forInternalTopic(1));
+    }
+
+    @Override
+    protected Log logWithClockOffBy(Duration skew) {
+        return kafka.logWithClockOffBy(skew);
     }
 
     @Override

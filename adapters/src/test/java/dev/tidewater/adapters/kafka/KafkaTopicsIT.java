@@ -70,6 +70,7 @@ class KafkaTopicsIT {
     @CsvSource({
         "cleanup.policy, compact, delete",
         "retention.ms, 604800000, -1",
+        "message.timestamp.type, CreateTime, LogAppendTime",
         "retention.bytes, 1000000000, -1",
         "max.message.bytes, 1048576, 17825792",
         "unclean.leader.election.enable, true, false"

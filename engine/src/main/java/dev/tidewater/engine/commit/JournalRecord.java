@@ -15,6 +15,7 @@ public sealed interface JournalRecord {
     /**
      * A checkpoint of every range of a term that advanced.
      *
+     * @param wallMillis by the brokers' clocks; no batch that holds its outputs is stamped earlier
      * @param publishedThrough the outputs of all commits up to this one are in their topics
      * @param restatement includes this commit's own sections
      */

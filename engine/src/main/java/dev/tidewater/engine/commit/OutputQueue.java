@@ -14,10 +14,15 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 
 /**
  * One term's unpublished records for one partition. Only one request is in flight, because a broker that does not know
  * the producer takes any sequence, and would let a second batch overtake the first and shut it out.
+ *
+ * <p>A broker that has forgotten the producer also takes a batch twice. So a batch leaves only on recent evidence that the
+ * partition lacks it: any copy is then too young to be forgotten. The evidence is a commit that counted, or a search. A
+ * search misses nothing, because no batch is stamped before the commits whose records it holds.
  */
 final class OutputQueue {
     /** Just under Kafka's default limit on a batch. */
@@ -28,6 +33,9 @@ final class OutputQueue {
 
     private static final long FIRST_SEARCH_MARGIN_MILLIS = 100;
     private static final long WIDEN_AFTER_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long EVIDENCE_KEEPS_NANOS = Duration.ofSeconds(10).toNanos();
+
+    private record Request(OutputBatch batch, long notBeforeMillis, long evidenceNanos) {}
 
     private record Entry(OutputBatch batch, long committedMillis, Runnable onPublished) {
         long endSequence() {
@@ -43,20 +51,26 @@ final class OutputQueue {
     private long nextSequence;
     private long searchMarginMillis = FIRST_SEARCH_MARGIN_MILLIS;
     private long widenedNanos;
-    private boolean mustSearch;
+    private OptionalLong evidenceNanos = OptionalLong.empty();
+    private long evidenceKeepsNanos = EVIDENCE_KEEPS_NANOS;
+    private boolean everAcknowledged;
     private boolean busy;
 
-    OutputQueue(Ports ports, Partition partition, long producerId, boolean mustSearch) {
+    OutputQueue(Ports ports, Partition partition, long producerId) {
         this.ports = ports;
         this.partition = partition;
         this.producerId = producerId;
-        this.mustSearch = mustSearch;
         this.widenedNanos = ports.loop().nanos();
         this.backoff = new Backoff(ports.loop());
     }
 
-    void add(OutputBatch batch, long committedMillis, Runnable onPublished) {
+    /** @param unfencedNanos when the term was last known to have no other publisher, if this is its own */
+    void add(OutputBatch batch, long committedMillis, OptionalLong unfencedNanos, Runnable onPublished) {
         entries.add(new Entry(batch, committedMillis, onPublished));
+        evidenceNanos = unfencedNanos;
+        if (busy && !everAcknowledged) {
+            ports.witness().saw(Rare.BATCH_WAITED_FOR_THE_FIRST);
+        }
         if (!busy) {
             busy = true;
             nextSequence = Math.max(nextSequence, batch.firstSequence());
@@ -75,18 +89,19 @@ final class OutputQueue {
         if (entries.isEmpty()) {
             busy = false;
             backoff.succeeded();
-        } else if (mustSearch) {
+        } else if (evidenceNanos.isEmpty()) {
             search();
         } else {
-            send(nextRequest());
+            send(nextRequest(evidenceNanos.getAsLong()));
         }
     }
 
     /** As many queued records as fit, from the next sequence on. */
-    private OutputBatch nextRequest() {
+    private Request nextRequest(long evidence) {
         OutputBatch first = entries.getFirst().batch();
+        long latestMillis = entries.getFirst().committedMillis();
         if (entries.size() == 1 && first.firstSequence() == nextSequence) {
-            return first;
+            return new Request(first, latestMillis, evidence);
         }
         ByteWriter records = new ByteWriter(first.records().length);
         int count = 0;
@@ -103,52 +118,70 @@ final class OutputQueue {
             }
             records.write(in.array(), in.position(), in.remaining());
             count = (int) (entry.endSequence() - nextSequence);
+            latestMillis = Math.max(latestMillis, entry.committedMillis());
         }
-        return new OutputBatch(partition, nextSequence, count, records.toArray());
+        return new Request(new OutputBatch(partition, nextSequence, count, records.toArray()), latestMillis, evidence);
     }
 
-    private void send(OutputBatch request) {
+    private void send(Request request) {
+        if (ports.loop().nanos() - request.evidenceNanos() > evidenceKeepsNanos) {
+            ports.witness().saw(Rare.OUTPUT_SOUGHT_AFTER_A_LONG_WAIT);
+            search();
+            return;
+        }
+        OutputBatch batch = request.batch();
         ports.log()
                 .publish(
                         partition,
                         producerId,
-                        wrapped(request.firstSequence()),
-                        request.count(),
-                        request.records(),
-                        result -> {
-                            switch (result) {
-                                case Result.Ok<Result.Done> _ -> {
-                                    backoff.succeeded();
-                                    searchMarginMillis = FIRST_SEARCH_MARGIN_MILLIS;
-                                    nextSequence += request.count();
-                                    proceed();
-                                }
-                                case Result.Failed<Result.Done> failed
-                                when failed.fault() == Result.Fault.OUT_OF_SEQUENCE -> {
-                                    ports.witness().saw(Rare.OUTPUT_OUT_OF_SEQUENCE);
-                                    backoff.retry(failed.detail(), this::search);
-                                }
-                                case Result.Failed<Result.Done> failed ->
-                                    backoff.retry(failed.detail(), () -> send(request));
-                            }
-                        });
+                        wrapped(ports.log().firstSequence() + batch.firstSequence()),
+                        batch.count(),
+                        batch.records(),
+                        request.notBeforeMillis(),
+                        result -> onAnswer(request, result));
+    }
+
+    private void onAnswer(Request request, Result<Result.Done> result) {
+        switch (result) {
+            case Result.Ok<Result.Done> _ -> {
+                backoff.succeeded();
+                everAcknowledged = true;
+                searchMarginMillis = FIRST_SEARCH_MARGIN_MILLIS;
+                evidenceKeepsNanos = EVIDENCE_KEEPS_NANOS;
+                nextSequence += request.batch().count();
+                proceed();
+            }
+            case Result.Failed<Result.Done> failed
+            when failed.fault() == Result.Fault.OUT_OF_SEQUENCE -> {
+                ports.witness().saw(Rare.OUTPUT_OUT_OF_SEQUENCE);
+                backoff.retry(failed.detail(), this::search);
+            }
+            case Result.Failed<Result.Done> failed -> backoff.retry(failed.detail(), () -> send(request));
+        }
     }
 
     /**
-     * Learns from the partition itself how far it has got. A search that starts too late, because a clock jumped, finds
-     * nothing; the broker then refuses the next request, and later searches start earlier. They do so slowly,
-     * since a batch that is not yet replicated has the same effect and a long search is dear.
+     * Learns from the partition itself how far it has got. If the topic puts its own stamps on records, by a clock that is
+     * behind, a search starts too late and finds nothing; the broker then refuses the next request, and later searches
+     * start earlier. They do so slowly, since a batch that is not yet replicated has the same effect and a long search is
+     * dear.
      */
     private void search() {
         long sinceMillis = Math.max(0, entries.getFirst().committedMillis() - searchMarginMillis);
+        long beganNanos = ports.loop().nanos();
         ports.log().lastSequence(partition, producerId, sinceMillis, result -> {
             switch (result) {
                 case Result.Ok<OptionalInt>(OptionalInt last) -> {
-                    mustSearch = false;
+                    long now = ports.loop().nanos();
+                    evidenceNanos = OptionalLong.of(beganNanos);
+                    if (now - beganNanos > evidenceKeepsNanos) {
+                        // Or a partition that takes this long to search would be searched for ever.
+                        evidenceKeepsNanos *= 2;
+                    }
                     if (last.isPresent()) {
                         skipThrough(last.getAsInt());
-                    } else if (sinceMillis > 0 && ports.loop().nanos() - widenedNanos > WIDEN_AFTER_NANOS) {
-                        widenedNanos = ports.loop().nanos();
+                    } else if (sinceMillis > 0 && now - widenedNanos > WIDEN_AFTER_NANOS) {
+                        widenedNanos = now;
                         searchMarginMillis *= 2;
                     }
                     proceed();
@@ -159,9 +192,10 @@ final class OutputQueue {
     }
 
     private void skipThrough(int lastPublished) {
-        int ahead = wrapped(lastPublished + 1L - nextSequence);
+        int next = wrapped(ports.log().firstSequence() + nextSequence);
+        int ahead = wrapped(lastPublished + 1L - next);
         if (ahead > 0 && ahead < Integer.MAX_VALUE / 2) {
-            ports.witness().saw(Rare.OUTPUT_FOUND_PUBLISHED);
+            ports.witness().saw(lastPublished < next ? Rare.OUTPUT_FOUND_ACROSS_THE_WRAP : Rare.OUTPUT_FOUND_PUBLISHED);
             nextSequence += ahead;
         }
     }

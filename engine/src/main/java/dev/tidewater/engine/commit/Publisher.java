@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * Publishes the outputs of one term's counted commits. Several may be at it for the same term, such as a zombie and its
@@ -30,28 +31,32 @@ public final class Publisher {
 
     private final Ports ports;
     private final long producerId;
-    private final boolean resuming;
     private final Runnable onProgress;
     private final Map<Partition, OutputQueue> queues = new LinkedHashMap<>();
     private final Deque<Unpublished> unpublished = new ArrayDeque<>();
+    private OptionalLong unfencedNanos = OptionalLong.empty();
     private long publishedThrough;
     private long backlogBytes;
 
-    private Publisher(Ports ports, long producerId, boolean resuming, Runnable onProgress) {
+    private Publisher(Ports ports, long producerId, Runnable onProgress) {
         this.ports = ports;
         this.producerId = producerId;
-        this.resuming = resuming;
         this.onProgress = onProgress;
     }
 
     /** For the term itself. */
     public static Publisher ofOwnTerm(Ports ports, long producerId, Runnable onProgress) {
-        return new Publisher(ports, producerId, false, onProgress);
+        return new Publisher(ports, producerId, onProgress);
     }
 
     /** For a fenced term, which may have published any prefix of the commits that it is given. */
     public static Publisher ofFencedTerm(Ports ports, long producerId) {
-        return new Publisher(ports, producerId, true, () -> {});
+        return new Publisher(ports, producerId, () -> {});
+    }
+
+    /** Says that nobody else had published for the term by a time, which spares the commits added next a search. */
+    public void wasUnfencedAt(long nanos) {
+        unfencedNanos = OptionalLong.of(nanos);
     }
 
     public void add(Commit commit) {
@@ -60,9 +65,8 @@ public final class Publisher {
         for (OutputBatch batch : commit.outputs()) {
             int bytes = batch.records().length;
             backlogBytes += bytes;
-            queues.computeIfAbsent(
-                            batch.partition(), partition -> new OutputQueue(ports, partition, producerId, resuming))
-                    .add(batch, commit.wallMillis(), () -> {
+            queues.computeIfAbsent(batch.partition(), partition -> new OutputQueue(ports, partition, producerId))
+                    .add(batch, commit.wallMillis(), unfencedNanos, () -> {
                         backlogBytes -= bytes;
                         entry.batchesLeft--;
                         advance();

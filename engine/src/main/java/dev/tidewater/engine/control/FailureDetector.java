@@ -78,6 +78,9 @@ final class FailureDetector {
             council.ports().witness().saw(Rare.STALLED_WORKER_FENCED);
             fence.accept(member, "it cannot commit or release, though its journal partition is well");
         } else if (!presence.probing) {
+            if (presence.wellSinceNanos < now - patienceNanos) {
+                council.ports().witness().saw(Rare.STALLED_WORKER_WAITED_ITS_TURN);
+            }
             probe(member, presence, now);
         }
     }

@@ -18,6 +18,8 @@ import java.util.function.Consumer;
 
 /** One epoch's state from the moment that it begins, before any of it has arrived. */
 public final class RangeState {
+    private static final int MANY_MISSES = 16;
+
     private final Facilities facilities;
     private final Lineage lineage;
     private final RangeCache cache;
@@ -144,9 +146,16 @@ public final class RangeState {
         Runnable again = () -> load(query, hash, first, then);
         Consumer<List<Page>> loaded = pages -> {
             readBackoff.succeeded();
+            if (!pages.isEmpty() && pages.getFirst().cells().length == 0) {
+                facilities.ports().witness().saw(Rare.ABSENCE_CACHED);
+            }
             then.accept(pages);
         };
         Optional<Grant.Source> source = local ? Optional.empty() : sourceFor(hash);
+        if (!local && cache.loadsInFlight() == MANY_MISSES) {
+            Rare mark = source.isPresent() ? Rare.MANY_MISSES_AT_THE_OLD_OWNER : Rare.MANY_MISSES_AT_THE_TWIN;
+            facilities.ports().witness().saw(mark);
+        }
         if (source.isPresent()) {
             if (frozen) {
                 facilities.ports().witness().saw(Rare.FETCH_FORWARDED);

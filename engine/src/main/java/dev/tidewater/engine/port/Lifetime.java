@@ -104,6 +104,16 @@ public final class Lifetime {
 
     private final class ScopedLog implements Log {
         @Override
+        public long nowMillis() {
+            return outer.log().nowMillis();
+        }
+
+        @Override
+        public int firstSequence() {
+            return outer.log().firstSequence();
+        }
+
+        @Override
         public void append(Partition partition, byte[] record, Consumer<Result<Long>> then) {
             outer.log().append(partition, record, whileAlive(then));
         }
@@ -145,8 +155,10 @@ public final class Lifetime {
                 int firstSequence,
                 int count,
                 byte[] records,
+                long notBeforeMillis,
                 Consumer<Result<Result.Done>> then) {
-            outer.log().publish(partition, producerId, firstSequence, count, records, whileAlive(then));
+            outer.log()
+                    .publish(partition, producerId, firstSequence, count, records, notBeforeMillis, whileAlive(then));
         }
 
         @Override

@@ -11,6 +11,12 @@ public interface Log {
     /** A partition's first offset, and the one after its last replicated record. */
     record Extent(long start, long end) {}
 
+    /**
+     * The time of day by the brokers' clocks, to within about a second either way. Until an append to a job's own topics
+     * has been acknowledged, it is only this machine's.
+     */
+    long nowMillis();
+
     /** Appends one record of up to 16 MiB, with no key, and answers with its offset. */
     void append(Partition partition, byte[] record, Consumer<Result<Long>> then);
 
@@ -34,11 +40,18 @@ public interface Log {
 
     void newProducerId(Consumer<Result<Long>> then);
 
+    /** Where every producer id's sequences start. Kafka's clients start at 0; a simulation starts near the wrap. */
+    default int firstSequence() {
+        return 0;
+    }
+
     /**
-     * Appends records as one batch under a producer id, stamped with the time of sending. Resending one of the id's last
-     * five batches unchanged succeeds without a second copy. Otherwise a broker that knows the id takes only the next
-     * sequence, and one that does not takes any. Sequences wrap from {@link Integer#MAX_VALUE} to 0.
+     * Appends records as one batch under a producer id. Resending one of the id's last five batches unchanged succeeds
+     * without a second copy. Otherwise a broker that knows the id takes only the next sequence, and one that does not
+     * takes any. It forgets an id when the stamp on its last batch is a day old. Sequences wrap from
+     * {@link Integer#MAX_VALUE} to 0.
      *
+     * @param notBeforeMillis the batch is stamped with the later of this and {@link #nowMillis} as it leaves
      * @param records {@code count} records in the layout of {@link OutputRecords}
      */
     void publish(
@@ -47,6 +60,7 @@ public interface Log {
             int firstSequence,
             int count,
             byte[] records,
+            long notBeforeMillis,
             Consumer<Result<Result.Done>> then);
 
     /**

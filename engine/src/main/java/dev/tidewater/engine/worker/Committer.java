@@ -40,7 +40,7 @@ final class Committer {
 
     private final Deque<Long> releasedNanos = new ArrayDeque<>();
     private List<Runnable> waiters = new ArrayList<>();
-    private boolean wanted;
+    private boolean wanted = true;
     private boolean urgent;
     private boolean mustRestate;
     private long timerNanos = Long.MAX_VALUE;
@@ -79,8 +79,10 @@ final class Committer {
         this.restatedNanos = loop.nanos();
     }
 
+    /** The first commit has no outputs: it is sealed before the log has learnt the brokers' time, and teaches it that. */
     boolean hasRoom() {
-        return draft.bytes() < settings.commitBytes()
+        return counted > 0
+                && draft.bytes() < settings.commitBytes()
                 && publisher.backlogBytes() < (long) MOST_UNPUBLISHED_COMMITS * settings.commitBytes();
     }
 
@@ -170,7 +172,7 @@ final class Committer {
         Commit commit = new Commit(
                 facilities.admission().term(),
                 here.commit(),
-                loop.wallMillis(),
+                facilities.ports().log().nowMillis(),
                 publisher.publishedThrough(),
                 restateIfDue(now),
                 sections,
@@ -189,6 +191,7 @@ final class Committer {
             cadence.onCounted(latencyNanos);
             facilities.pacer().onCommit(latencyNanos);
             pulse.waited(Pulse.Stage.COMMIT, latencyNanos);
+            publisher.wasUnfencedAt(now);
             onCounted(commit, here, released);
             waiting.forEach(Runnable::run);
             wake.run();

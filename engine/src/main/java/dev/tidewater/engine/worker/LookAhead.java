@@ -4,6 +4,7 @@ import dev.tidewater.engine.cell.PageQuery;
 import dev.tidewater.engine.input.InputBatch;
 import dev.tidewater.engine.input.InputQueue;
 import dev.tidewater.engine.port.Loop;
+import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.state.CachedKey;
 import dev.tidewater.engine.state.RangeCache;
 import java.util.List;
@@ -67,6 +68,8 @@ final class LookAhead {
                 instanceof JobCall.Outcome.Missed(PageQuery miss))) {
             if (!missesSoFar.isEmpty()) {
                 workshop.habits().learn(missesSoFar);
+            } else if (batch.records().offsets()[index] > input.position()) {
+                workshop.facilities().ports().witness().saw(Rare.READY_EVENT_WAITED_ITS_TURN);
             }
             return;
         }

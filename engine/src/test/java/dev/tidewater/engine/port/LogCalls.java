@@ -3,6 +3,7 @@ package dev.tidewater.engine.port;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.engine.wire.ByteWriter;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
@@ -23,6 +24,12 @@ public abstract class LogCalls {
 
     /** Creates a topic with a new name that takes the largest records and never expires any, and returns the name. */
     protected abstract String createTopic(int partitions);
+
+    /** Creates a topic of one partition with the settings of a job's own topics. */
+    protected abstract String createJournal();
+
+    /** A new client, on a machine whose clock is wrong. */
+    protected abstract Log logWithClockOffBy(Duration skew);
 
     /** Runs an action where the engine would run. */
     protected abstract void onLoop(Runnable action);
@@ -95,7 +102,13 @@ public abstract class LogCalls {
     }
 
     protected final Result<Result.Done> publish(Partition partition, long producerId, int sequence, String... values) {
-        return settle(then -> log().publish(partition, producerId, sequence, values.length, outputs(values), then));
+        return settle(then -> log().publish(partition, producerId, sequence, values.length, outputs(values), 0, then));
+    }
+
+    /** Publishes the first record of a producer id. */
+    protected final Result<Result.Done> publishFirst(
+            Log log, Partition partition, long producerId, long notBeforeMillis) {
+        return settle(then -> log.publish(partition, producerId, 0, 1, outputs("first"), notBeforeMillis, then));
     }
 
     protected final OptionalInt lastSequence(Partition partition, long producerId, long sinceMillis) {

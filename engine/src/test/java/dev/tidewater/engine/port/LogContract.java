@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.tidewater.engine.wire.ByteWriter;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -200,7 +201,7 @@ public abstract class LogContract extends LogCalls {
         OutputRecords.write(out, new byte[0], "w".repeat(300).getBytes(UTF_8));
 
         long before = nowMillis();
-        valueOf(this.<Result.Done>settle(then -> log().publish(partition, producer, 0, 3, out.toArray(), then)));
+        valueOf(this.<Result.Done>settle(then -> log().publish(partition, producer, 0, 3, out.toArray(), 0, then)));
 
         assertThat(readToEnd(partition, 0))
                 .allSatisfy(seen -> assertThat(seen.timestamp()).isBetween(before, nowMillis()))
@@ -288,6 +289,54 @@ public abstract class LogContract extends LogCalls {
         valueOf(publish(partition, inside, 2, "f"));
 
         assertThat(values(partition)).containsExactly("other", "a", "b", "c", "d", "e", "f");
+    }
+
+    @Test
+    void aProducerIsForgottenByTheStampOnItsLastBatchAndThenABatchIsTakenTwice() {
+        Partition partition = newPartition();
+        long punctual = newProducerId();
+        long backdated = newProducerId();
+        Log behind = logWithClockOffBy(Duration.ofDays(-2));
+        valueOf(publishFirst(log(), partition, punctual, 0));
+
+        // A broker looks for expired producers only now and then.
+        for (int sent = 0; sent < 10_000 && extent(partition).end() < 3; sent++) {
+            valueOf(publishFirst(behind, partition, backdated, 0));
+        }
+        assertThat(values(partition)).hasSize(3);
+
+        valueOf(publishFirst(log(), partition, punctual, 0));
+        assertThat(values(partition)).hasSize(3);
+    }
+
+    @Test
+    void aBatchIsStampedNoEarlierThanAskedButIsRefusedIfThatIsHoursAhead() {
+        Partition partition = newPartition();
+        long soon = nowMillis() + Duration.ofMinutes(10).toMillis();
+        long late = nowMillis() + Duration.ofHours(2).toMillis();
+
+        valueOf(publishFirst(log(), partition, newProducerId(), soon));
+
+        assertThat(faultOf(publishFirst(log(), partition, newProducerId(), late)))
+                .isEqualTo(REFUSED);
+        assertThat(readToEnd(partition, 0)).extracting(Seen::timestamp).containsExactly(soon);
+    }
+
+    @Test
+    void aWrongClockCanAppendAndThenStampsByTheBrokers() {
+        Partition journal = new Partition(createJournal(), 0);
+        extent(journal);
+        for (Duration skew : List.of(Duration.ofDays(2), Duration.ofDays(-2))) {
+            Partition partition = newPartition();
+            Log log = logWithClockOffBy(skew);
+            long before = nowMillis();
+
+            valueOf(this.<Long>settle(then -> log.append(journal, new byte[1], then)));
+            valueOf(publishFirst(log, partition, newProducerId(), 0));
+
+            assertThat(readToEnd(partition, 0).getFirst().timestamp()).isBetween(before - 10, nowMillis() + 10);
+            assertThat(log.nowMillis()).isBetween(before - 10, nowMillis() + 10);
+        }
     }
 
     @Test

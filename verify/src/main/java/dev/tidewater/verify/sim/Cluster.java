@@ -41,7 +41,7 @@ final class Cluster {
     Cluster(World world, Scenario scenario) {
         this.world = world;
         this.scenario = scenario;
-        this.kafka = new SimKafka(world);
+        this.kafka = new SimKafka(world, scenario.firstSequence());
         this.store = new SimStore(world);
         this.network = new SimNetwork(world);
         // What goes to the dead letters must not depend on when it ran, or there would be no one right answer.

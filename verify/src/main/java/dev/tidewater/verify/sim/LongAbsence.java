@@ -58,7 +58,7 @@ final class LongAbsence implements SimPartition.Observer {
         if (mustSetClocksBack && partition.topic().equals(Cluster.TOPICS.journal())) {
             // Between the sealing of a commit and the sending of its outputs.
             mustSetClocksBack = false;
-            long skewMillis = -dice.spread(100, 3_000);
+            long skewMillis = -dice.between(100, 1_200);
             cluster.workers().forEach(worker -> worker.loop().setWallSkewMillis(skewMillis));
         } else if (!mustSetClocksBack && Published.decode(partition, entry).isPresent()) {
             lyingInWait = false;
@@ -68,7 +68,8 @@ final class LongAbsence implements SimPartition.Observer {
     }
 
     private List<Runnable> strike() {
-        List<Machine> victims = cluster.workers().stream().filter(_ -> dice.chance(0.6)).toList();
+        List<Machine> victims =
+                cluster.workers().stream().filter(_ -> dice.chance(0.6)).toList();
         return switch (dice.below(3)) {
             case 0 -> victims.stream().map(LongAbsence::pause).toList();
             case 1 -> victims.stream().map(this::deafenToKafka).toList();

@@ -17,9 +17,11 @@ final class SimKafka {
     private final Map<String, List<SimPartition>> topics = new HashMap<>();
     private final List<Broker> brokers = new ArrayList<>();
     private final List<SimPartition.Observer> observers = new ArrayList<>();
+    private final int firstSequence;
     private long lastProducerId;
 
-    SimKafka(World world) {
+    SimKafka(World world, int firstSequence) {
+        this.firstSequence = firstSequence;
         this.world = world;
         for (int i = 0; i < BROKERS; i++) {
             brokers.add(new Broker());
@@ -53,6 +55,10 @@ final class SimKafka {
 
     long newProducerId() {
         return ++lastProducerId;
+    }
+
+    int firstSequence() {
+        return firstSequence;
     }
 
     Broker broker(int index) {

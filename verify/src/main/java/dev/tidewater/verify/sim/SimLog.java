@@ -18,11 +18,13 @@ import java.util.function.Consumer;
 /** One process's client of the simulated Kafka. A request travels on whatever becomes of its sender or its timeout. */
 final class SimLog implements Log {
     private static final int MAX_APPEND_BYTES = 16 << 20;
+    private static final long CLOCK_TOLERANCE_MILLIS = 1_000;
 
     private final World world;
     private final SimKafka kafka;
     private final SimLoop loop;
     private final long timeoutNanos;
+    private boolean knowsBrokersTime;
 
     SimLog(World world, SimKafka kafka, SimLoop loop, long timeoutNanos) {
         this.world = world;
@@ -32,14 +34,36 @@ final class SimLog implements Log {
     }
 
     @Override
+    public long nowMillis() {
+        long brokers = world.timeline().wallMillis();
+        if (!knowsBrokersTime || Math.abs(loop.wallMillis() - brokers) < CLOCK_TOLERANCE_MILLIS) {
+            return loop.wallMillis();
+        }
+        world.coverage().reached(Situation.WRONG_CLOCK_OVERRULED);
+        return brokers;
+    }
+
+    @Override
+    public int firstSequence() {
+        return kafka.firstSequence();
+    }
+
+    @Override
     public void append(Partition partition, byte[] record, Consumer<Result<Long>> then) {
         if (record.length > MAX_APPEND_BYTES) {
             throw new Violation("I6", loop.host() + " appended " + record.length + " bytes to " + partition);
         }
         world.timeline().observe(record);
         List<Entry> entries = List.of(new Entry(null, record, List.of()));
-        long millis = loop.wallMillis();
-        call(partition, then, (leader, answer) -> leader.write(SimPartition.NO_PRODUCER, 0, entries, millis, answer));
+        Consumer<Result<Long>> settingTheClock = result -> {
+            knowsBrokersTime |= result instanceof Result.Ok;
+            then.accept(result);
+        };
+        call(
+                partition,
+                settingTheClock,
+                (leader, answer) -> leader.write(
+                        SimPartition.NO_PRODUCER, 0, entries, world.timeline().wallMillis(), answer));
     }
 
     @Override
@@ -93,6 +117,7 @@ final class SimLog implements Log {
             int firstSequence,
             int count,
             byte[] records,
+            long notBeforeMillis,
             Consumer<Result<Done>> then) {
         world.timeline().observe(records);
         ByteReader in = new ByteReader(records);
@@ -100,7 +125,7 @@ final class SimLog implements Log {
         while (entries.size() < count) {
             entries.add(OutputRecords.read(in));
         }
-        long millis = loop.wallMillis();
+        long millis = Math.max(nowMillis(), notBeforeMillis);
         Consumer<Result<Long>> withoutOffset = result -> then.accept(
                 result instanceof Result.Failed<Long>(Result.Fault fault, String detail)
                         ? Result.failed(fault, detail)

@@ -1,8 +1,5 @@
 package dev.tidewater.verify.sim;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.util.OptionalLong;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
@@ -10,8 +7,11 @@ import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.verify.sim.Weather.Mishap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -89,7 +89,6 @@ final class SimPartition {
     void write(long producerId, int firstSequence, List<Entry> entries, long millis, Consumer<Result<Long>> then) {
         long stamp = ownClockLagMillis.isPresent() ? nowMillis() : millis;
         if (stamp > nowMillis() + MOST_STAMP_LEAD_MILLIS) {
-            world.coverage().reached(Situation.STAMP_TOO_FAR_AHEAD);
             then.accept(Result.failed(Result.Fault.REFUSED, name + " takes no record from so far in the future"));
             return;
         }

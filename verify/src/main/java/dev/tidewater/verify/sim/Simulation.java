@@ -131,7 +131,8 @@ final class Simulation {
         progress.await("the job to rest", progress::unrest);
         LOG.info("a broker stops replicating");
         world.coverage().reached(Situation.BROKER_SICK_UNDER_HEALTHY_WORKERS);
-        Runnable cure = cluster.kafka().broker(world.dice().below(SimKafka.BROKERS)).stallReplication();
+        Runnable cure =
+                cluster.kafka().broker(world.dice().below(SimKafka.BROKERS)).stallReplication();
         workload.touchEveryKey();
         timeline().runFor(8 * scenario.settings().failureTimeout().toNanos());
         cure.run();

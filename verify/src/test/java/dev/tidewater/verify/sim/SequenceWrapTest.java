@@ -18,7 +18,7 @@ import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** No simulated term lives for 2^31 outputs, so this starts one just short of them. */
+/** No simulated term lives for 2^31 outputs, so this starts the journal's own count just short of them. */
 class SequenceWrapTest {
     private static final Partition OUTPUT = new Partition("output", 0);
     private static final long FIRST_SEQUENCE = (1L << 31) - 20;
@@ -38,17 +38,19 @@ class SequenceWrapTest {
 
     private static List<Long> race(World world) {
         List<Long> published = new ArrayList<>();
-        SimKafka kafka = new SimKafka(world);
+        SimKafka kafka = new SimKafka(world, 0);
         kafka.grow(OUTPUT.topic(), 1);
         kafka.observe((_, _, entry) -> published.add(Codecs.LONG.decode(entry.value(), 0, Long.BYTES)));
         world.weather().raise(Mishap.REQUEST_LATE, 0.1);
         world.weather().raise(Mishap.ANSWER_LOST, 0.1);
 
-        Publisher zombie = Publisher.ofOwnTerm(ports(world, kafka), 1, () -> {});
+        Ports zombiePorts = ports(world, kafka);
+        Publisher zombie = Publisher.ofOwnTerm(zombiePorts, 1, () -> {});
         Publisher finisher = Publisher.ofFencedTerm(ports(world, kafka), 1);
         List<Commit> commits = new ArrayList<>();
         for (int number = 0; number < COMMITS; number++) {
             commits.add(commit(number, world.timeline().wallMillis()));
+            zombie.wasUnfencedAt(zombiePorts.loop().nanos());
             zombie.add(commits.getLast());
             world.timeline().runFor(10 * Timeline.MILLIS);
         }

@@ -4,12 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.LogContract;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** The simulated log passes the contract that real Kafka is held to. */
 class SimLogTest extends LogContract {
     private final World world = World.create(new Dice(1));
-    private final SimKafka kafka = new SimKafka(world);
+    private final SimKafka kafka = new SimKafka(world, 0);
     private final SimLoop loop = new SimLoop(world, "test");
     private final Log log = new SimLog(world, kafka, loop, 3 * Timeline.SECONDS);
     private int topics;
@@ -24,6 +25,18 @@ class SimLogTest extends LogContract {
         String topic = "topic-" + topics++;
         kafka.grow(topic, partitions);
         return topic;
+    }
+
+    @Override
+    protected String createJournal() {
+        return createTopic(1);
+    }
+
+    @Override
+    protected Log logWithClockOffBy(Duration skew) {
+        SimLoop skewed = new SimLoop(world, "skewed");
+        skewed.setWallSkewMillis(skew.toMillis());
+        return new SimLog(world, kafka, skewed, 3 * Timeline.SECONDS);
     }
 
     @Override

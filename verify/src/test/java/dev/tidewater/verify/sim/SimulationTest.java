@@ -3,8 +3,12 @@ package dev.tidewater.verify.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.verify.Main;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
@@ -17,13 +21,27 @@ class SimulationTest {
     }
 
     @Test
-    void twoThousandSeedsKeepEveryPromiseAndReachEveryRarePath() {
+    void twoThousandSeedsKeepEveryPromiseAndReachEveryRarePath() throws IOException {
         Campaign campaign = Campaign.run(1, 2_000, CORES, _ -> {});
 
         assertThat(campaign.failures())
                 .extracting(failed -> "seed " + failed.seed() + ": " + failed.failure())
                 .isEmpty();
         assertThat(campaign.coverage().missed()).isEmpty();
+        assertThat(Coverage.MARKS.stream().map(Enum::name)).containsAll(countersOfTheTraps());
+    }
+
+    /** So that a trap cannot lose its counter unnoticed. */
+    private static List<String> countersOfTheTraps() throws IOException {
+        List<String> counters = Files.readAllLines(Path.of("../docs/guarantees.md")).stream()
+                .dropWhile(line -> !line.equals("| trap | counters |"))
+                .skip(2)
+                .takeWhile(line -> line.startsWith("|"))
+                .flatMap(row -> Stream.of(row.split("\\|", -1)[2].split(",", -1)))
+                .map(counter -> counter.replace("`", "").strip())
+                .toList();
+        assertThat(counters).as("the table of traps").isNotEmpty();
+        return counters;
     }
 
     @Test
