@@ -6,6 +6,8 @@ one won. Figures here are as they were measured then; [docs/benchmarks.md](../do
 ## The protocol
 - [Commits are plain appends, not Kafka transactions](commit-without-transactions.md)
 - [Closing an epoch, and telling workers](closing-an-epoch.md)
+- [Forgotten producers and wrong clocks](forgotten-producers.md)
+- [A Kafka voter with an empty disk](an-emptied-voter.md)
 - [Placement](placement.md)
 
 ## State

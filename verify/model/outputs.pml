@@ -127,7 +127,10 @@ end:
         thenNext[id] = 0
     }
     // Replication is not put off for ever, so each scan that overtakes it is a fault.
-    :: d_step { mustScan && (replicated == length || faults > 0) -> faults = faults - (replicated < length); scan() }
+    :: d_step { mustScan && awaits[id] == 0 && (replicated == length || faults > 0) ->
+        faults = faults - (replicated < length);
+        scan()
+    }
     :: d_step { id > 0 && next == OUTPUTS && !finished -> finished = true }
     od
 }
