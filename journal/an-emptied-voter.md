@@ -16,6 +16,10 @@ and a lost disk look alike from the inside.
 follower that it was the leader, Kafka halted with "inconsistent with current leader". The fixed list had the same
 crash. An empty voter now stays out until somebody else leads.
 
+**And a hazard that it widened.** The founder serves for a few seconds before the others. A controller that started then would have
+made the job's topics with one replica, since it counted the brokers that were up. It now also heeds the cluster's
+`default.replication.factor`, and waits.
+
 **An old disk cannot be mended this way.** It has the right id, and neither it nor the leader keeps a record of how much it once
 had. Drawing a new id at every start would catch it, but only a leader can give an id a vote: after a power cut to two of three
 voters there would never be one again. So empty such a disk; the guarantees say so.

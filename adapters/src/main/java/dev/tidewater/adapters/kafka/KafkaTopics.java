@@ -3,6 +3,7 @@ package dev.tidewater.adapters.kafka;
 import dev.tidewater.engine.protocol.Topics;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -16,11 +17,14 @@ import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
@@ -57,8 +61,7 @@ public final class KafkaTopics implements AutoCloseable {
 
     /** Creates whichever topics do not exist, the job's with this many partitions, and then checks them all. */
     public void createMissing(Topics topics, List<String> jobTopics, int partitions) {
-        int brokers = await("list its brokers", admin.describeCluster().nodes()).size();
-        short replicas = (short) Math.min(MOST_REPLICAS, brokers);
+        short replicas = (short) Math.min(MOST_REPLICAS, brokersToExpect());
         Map<String, String> internal = TopicSettings.forInternalTopic(replicas);
         List<NewTopic> wanted = new ArrayList<>();
         wanted.add(new NewTopic(topics.control(), 1, replicas).configs(internal));
@@ -100,6 +103,28 @@ public final class KafkaTopics implements AutoCloseable {
     @Override
     public void close() {
         admin.close(Duration.ZERO);
+    }
+
+    /** A cluster that is still starting shows only some of its brokers, and topics made for those would stay short of copies. */
+    private int brokersToExpect() {
+        Collection<Node> up = await("list its brokers", admin.describeCluster().nodes());
+        if (up.isEmpty() || up.size() >= MOST_REPLICAS) {
+            return MOST_REPLICAS;
+        }
+        ConfigResource broker = new ConfigResource(
+                ConfigResource.Type.BROKER, up.iterator().next().idString());
+        try {
+            Config config = await(
+                    "describe a broker",
+                    admin.describeConfigs(List.of(broker)).all().thenApply(all -> all.get(broker)));
+            ConfigEntry usual = config.get("default.replication.factor");
+            return usual == null ? up.size() : Math.max(up.size(), Integer.parseInt(usual.value()));
+        } catch (KafkaSetupException e) {
+            if (e.getCause() instanceof AuthorizationException) {
+                return up.size();
+            }
+            throw e;
+        }
     }
 
     private TopicDescription describe(String name) {

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.InvalidReplicationFactorException;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -54,6 +55,16 @@ class KafkaTopicsIT {
                 .isInstanceOfSatisfying(
                         Result.Failed.class,
                         failed -> assertThat(failed.fault()).isEqualTo(Result.Fault.REFUSED));
+    }
+
+    @Test
+    void makesNoTopicShortOfCopiesWhileSomeBrokersHaveYetToStart(@TempDir Path directory) throws Exception {
+        try (KafkaFixture firstOfThree = new KafkaFixture(directory, 1, "default.replication.factor=3");
+                KafkaTopics early = KafkaTopics.connect(firstOfThree.config)) {
+            assertThatThrownBy(() -> early.createMissing(new Topics("early"), List.of("in"), 1))
+                    .hasCauseInstanceOf(InvalidReplicationFactorException.class);
+            assertThat(firstOfThree.admin.listTopics().names().get()).isEmpty();
+        }
     }
 
     @Test

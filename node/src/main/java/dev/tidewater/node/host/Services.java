@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import org.apache.kafka.common.errors.InvalidReplicationFactorException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -84,7 +85,7 @@ public final class Services {
             }
             return Optional.empty();
         } catch (KafkaSetupException e) {
-            if (e.getCause() instanceof TimeoutException) {
+            if (e.getCause() instanceof TimeoutException || e.getCause() instanceof InvalidReplicationFactorException) {
                 return Optional.ofNullable(e.getMessage());
             }
             throw new ProblemException(String.valueOf(e.getMessage()), e);
