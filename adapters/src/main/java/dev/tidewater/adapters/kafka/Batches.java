@@ -66,7 +66,7 @@ final class Batches {
         int bytes = plain.limit() - HEADER_BYTES;
         if (bytes >= LEAST_COMPRESSED_BYTES) {
             ByteBuffer packed = ByteBuffer.allocate(HEADER_BYTES + Lz4Frames.mostBytes(bytes));
-            Lz4Frames.write(plain.array(), HEADER_BYTES, bytes, packed.position(HEADER_BYTES));
+            Lz4Frames.write(plain.array(), plain.arrayOffset() + HEADER_BYTES, bytes, packed.position(HEADER_BYTES));
             // The broker and every reader must unpack it, which a small saving would not pay for.
             if (packed.position() < plain.limit() - bytes / 8) {
                 batch = packed.flip();

@@ -35,7 +35,8 @@ final class Lz4Frames {
 
     private static void writeBlock(byte[] source, int offset, int length, ByteBuffer out) {
         int start = out.position() + Integer.BYTES;
-        int packed = COMPRESSOR.compress(source, offset, length, out.array(), start, out.limit() - start);
+        int packed = COMPRESSOR.compress(
+                source, offset, length, out.array(), out.arrayOffset() + start, out.limit() - start);
         if (packed < length) {
             out.putInt(Integer.reverseBytes(packed)).position(start + packed);
         } else {
