@@ -80,7 +80,7 @@ final class FleetSimulation {
         stage("steady on " + usual, () -> world.timeline().runFor(STEADY_NANOS));
         stage(usual + " → " + peak, () -> rescale(peak));
         stage("steady on " + peak, () -> world.timeline().runFor(STEADY_NANOS));
-        ownership.requireNoFailover();
+        ownership.requireNoFailover("there were no faults");
         int lost = Math.ceilDiv(peak, 100);
         stage("lose " + lost, () -> lose(lost));
         stage(peak + " → " + usual, () -> rescale(usual));

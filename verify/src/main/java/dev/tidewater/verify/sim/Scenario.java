@@ -99,7 +99,11 @@ record Scenario(
                 List.of(),
                 SECONDS,
                 List.of(),
-                SECONDS);
+                SECONDS,
+                0,
+                0,
+                0,
+                false);
     }
 
     /** Small enough that eviction, snapshots, merges and collection happen all the time. */
