@@ -41,18 +41,20 @@ public final class Departures {
             case Request.Fetch fetch ->
                 with(fetch.epoch(), reply, state -> fetch(state.cache(), fetch.touches(), reply));
             case Request.ReadSpan read ->
-                pacer.whenAllowed(
+                pacer.answer(
                         Pacer.SPANS,
+                        pacer.usualBytes(),
                         () -> with(read.span().epoch(), reply, state -> reply.accept(sections(state, read))));
             case Request.ReadWorkingSet read ->
-                pacer.whenAllowed(
+                pacer.answer(
                         Pacer.WORKING_SET,
+                        pacer.usualBytes(),
                         () -> with(read.epoch(), reply, state -> reply.accept(workingSet(state, read))));
             case Request.ReadRun read
             when !canGive(read) ->
                 reply.accept(
                         new Response.Declined("no copy of " + read.layer().run().name()));
-            case Request.ReadRun read -> pacer.whenAllowed(Pacer.RUNS, read.length(), () -> readRun(read, reply));
+            case Request.ReadRun read -> pacer.answer(Pacer.RUNS, read.length(), () -> readRun(read, reply));
         }
     }
 

@@ -5,7 +5,6 @@ import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.protocol.Grant.Source;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -56,8 +55,7 @@ final class FirstTouch {
         List<Want> wants = batch.wants;
         Request.Fetch request = new Request.Fetch(
                 source.epoch(), wants.stream().map(Want::touch).toList());
-        Duration timeout = facilities.settings().failureTimeout().dividedBy(2);
-        sources.ask(source, request, Response.Pages.class, timeout, answer -> {
+        sources.askUrgently(source, request, Response.Pages.class, answer -> {
             if (answer.isPresent() && answer.get().keys().size() == wants.size()) {
                 for (int i = 0; i < wants.size(); i++) {
                     wants.get(i).then().accept(answer.get().keys().get(i).pages());

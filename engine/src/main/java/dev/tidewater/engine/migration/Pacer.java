@@ -12,6 +12,9 @@ import java.util.PriorityQueue;
  * quickly as usual, and falls when commits slow or input queues up, since a queue on the link, the disk or the processor
  * shows there first. It never falls below the rate that would end the move by its deadline.
  *
+ * <p>A rate that is too high builds a queue for as long as it takes to notice. So a node also limits what it has asked for
+ * and not received, and the queue that it can cause is never longer than that.
+ *
  * <p>"Usual" changes with the load, and a new worker has never seen any. So when backing off has not helped for a while,
  * the pacer pauses, and what it sees then is not of its making.
  */
@@ -28,17 +31,30 @@ public final class Pacer {
     private static final double FALL = 0.8;
     private static final long WINDOW_NANOS = Duration.ofMillis(100).toNanos();
     private static final long BURST_NANOS = Duration.ofMillis(2).toNanos();
-    private static final long TOLERATED_DELAY_NANOS = Duration.ofMillis(5).toNanos();
+    private static final long TOLERATED_DELAY_NANOS = Duration.ofMillis(8).toNanos();
     private static final int DELAYED_WINDOWS_BEFORE_PAUSE = 6;
     private static final int WINDOWS_PER_PAUSE = 3;
+    private static final double SECONDS_IN_FLIGHT = 0.02;
+    private static final int LEAST_PIECES_IN_FLIGHT = 2;
     private static final long UNKNOWN = Long.MAX_VALUE;
 
-    private record Turn(int rank, long serial, int bytes, Runnable action) {}
+    private record Turn(int rank, long serial, int bytes, Runnable action) {
+        static final Comparator<Turn> ORDER =
+                Comparator.comparingInt(Turn::rank).thenComparingLong(Turn::serial);
+    }
+
+    /** Asks a peer for a piece, and runs {@code ended} once, when no answer is on its way any more. */
+    interface Ask {
+        void send(Runnable ended);
+    }
 
     private final Loop loop;
     private final Settings settings;
-    private final PriorityQueue<Turn> turns =
-            new PriorityQueue<>(Comparator.comparingInt(Turn::rank).thenComparingLong(Turn::serial));
+    /** Apart from the asks, or two nodes that asked each other for all that they may would never answer. */
+    private final PriorityQueue<Turn> answers = new PriorityQueue<>(Turn.ORDER);
+
+    private final PriorityQueue<Turn> asks = new PriorityQueue<>(Turn.ORDER);
+    private long bytesInFlight;
     private long nextSerial;
     private boolean scheduled;
     private long freeAtNanos;
@@ -100,20 +116,31 @@ public final class Pacer {
         return recentBytesPerSecond;
     }
 
-    /** For a piece whose size is not known beforehand. */
-    void whenAllowed(int rank, Runnable action) {
-        whenAllowed(rank, settings.transferChunkBytes(), action);
+    /** The size to assume for a piece whose own is not known beforehand. */
+    int usualBytes() {
+        return settings.transferChunkBytes();
     }
 
-    void whenAllowed(int rank, int bytes, Runnable action) {
-        turns.add(new Turn(rank, nextSerial++, bytes, action));
+    void answer(int rank, int bytes, Runnable action) {
+        answers.add(new Turn(rank, nextSerial++, bytes, action));
+        scheduleTurn();
+    }
+
+    void ask(int rank, int bytes, Ask ask) {
+        asks.add(new Turn(rank, nextSerial++, bytes, () -> {
+            bytesInFlight += bytes;
+            ask.send(() -> {
+                bytesInFlight -= bytes;
+                scheduleTurn();
+            });
+        }));
         scheduleTurn();
     }
 
     private void endWindow(double usedBytesPerSecond) {
         if (settings.transferBytesPerSecond() > 0) {
             bytesPerSecond = (double) settings.transferBytesPerSecond();
-        } else if (moveBytes == 0 && usedBytesPerSecond == 0 && turns.isEmpty()) {
+        } else if (moveBytes == 0 && usedBytesPerSecond == 0 && answers.isEmpty() && asks.isEmpty()) {
             bytesPerSecond = FIRST_BYTES_PER_SECOND;
             pausedWindowsLeft = 0;
             learnUsual(8);
@@ -125,6 +152,7 @@ public final class Pacer {
             scheduleTurn();
         } else {
             steer(usedBytesPerSecond);
+            scheduleTurn();
         }
     }
 
@@ -143,10 +171,11 @@ public final class Pacer {
         boolean commitsAreSlow = quickestCommitNanos != UNKNOWN
                 && quickestCommitNanos > usualCommitNanos + usualCommitNanos / 3 + TOLERATED_DELAY_NANOS;
         delayedWindows = commitsAreSlow ? delayedWindows + 1 : Math.max(0, delayedWindows - 1);
-        if (commitsAreSlow || longestQueueingNanos > 4 * TOLERATED_DELAY_NANOS) {
+        if (commitsAreSlow || longestQueueingNanos > 3 * TOLERATED_DELAY_NANOS) {
             // What has been asked for may be well above what the link has been carrying.
             bytesPerSecond = FALL * Math.min(bytesPerSecond, Math.max(usedBytesPerSecond, bytesPerSecond / 2));
-        } else if (usedBytesPerSecond > 0.6 * bytesPerSecond) {
+        } else if (usedBytesPerSecond > (asks.isEmpty() ? 0.6 : 0.25) * bytesPerSecond) {
+            // Where answers take long, it is the bytes in flight that hold asks back, and they follow the rate.
             bytesPerSecond *= RISE;
         }
         // A third is added for the pauses.
@@ -159,18 +188,29 @@ public final class Pacer {
     }
 
     private void scheduleTurn() {
-        if (!scheduled && !turns.isEmpty() && pausedWindowsLeft == 0) {
+        if (!scheduled && pausedWindowsLeft == 0 && !nextQueue().isEmpty()) {
             scheduled = true;
             loop.schedule(Math.max(0, freeAtNanos - loop.nanos()), this::takeTurn);
         }
     }
 
+    private PriorityQueue<Turn> nextQueue() {
+        boolean mayAsk = !asks.isEmpty()
+                && bytesInFlight < Math.max(LEAST_PIECES_IN_FLIGHT * usualBytes(), bytesPerSecond * SECONDS_IN_FLIGHT);
+        return mayAsk && (answers.isEmpty() || Turn.ORDER.compare(asks.element(), answers.element()) < 0)
+                ? asks
+                : answers;
+    }
+
     private void takeTurn() {
-        Turn turn = turns.remove();
-        freeAtNanos = Math.max(freeAtNanos, loop.nanos() - BURST_NANOS) + (long) (turn.bytes() * 1e9 / bytesPerSecond);
-        windowBytes += turn.bytes();
+        Turn turn = nextQueue().poll();
+        if (turn != null) {
+            freeAtNanos =
+                    Math.max(freeAtNanos, loop.nanos() - BURST_NANOS) + (long) (turn.bytes() * 1e9 / bytesPerSecond);
+            windowBytes += turn.bytes();
+            turn.action().run();
+        }
         scheduled = false;
         scheduleTurn();
-        turn.action().run();
     }
 }

@@ -27,8 +27,7 @@ import org.jspecify.annotations.Nullable;
  * a local file that has turned out to be damaged.
  */
 final class RunCopy {
-    /** All that is in flight can end up in one queue, ahead of commits. */
-    private static final int PIECES_IN_FLIGHT = 4;
+    private static final int PIECES_IN_FLIGHT = 8;
 
     /** The store takes longer to answer than a worker does, and has no other ranges to be fair to. */
     private static final int PIECES_IN_FLIGHT_FROM_STORE = 16;
@@ -129,13 +128,18 @@ final class RunCopy {
         }
 
         private void attempt(Extent piece, Sequel sequel) {
-            facilities.pacer().whenAllowed(Pacer.rankOf(layer), piece.length(), () -> {
+            facilities.pacer().ask(Pacer.rankOf(layer), piece.length(), answered -> {
                 // A merge can replace a layer that was damaged while the merge was reading it.
                 if (ended || !lineage.layers().contains(layer)) {
+                    answered.run();
                     end();
                     return;
                 }
-                holder().ifPresentOrElse(source -> fromSource(source, piece, sequel), () -> fromStore(piece, sequel));
+                holder().ifPresentOrElse(source -> fromSource(source, piece, sequel, answered), () -> {
+                    // Most of a store's delay is its own, so its pieces say little about any queue.
+                    answered.run();
+                    fromStore(piece, sequel);
+                });
             });
         }
 
@@ -145,9 +149,9 @@ final class RunCopy {
                     .findFirst();
         }
 
-        private void fromSource(Source source, Extent piece, Sequel sequel) {
+        private void fromSource(Source source, Extent piece, Sequel sequel, Runnable answered) {
             Request.ReadRun request = new Request.ReadRun(layer, piece.position(), piece.length());
-            sources.askInBulk(source, request, Response.Bytes.class, answer -> {
+            sources.askInBulk(source, request, Response.Bytes.class, answered, answer -> {
                 if (answer.isPresent() && answer.get().bytes().length == piece.length()) {
                     write(piece, sequel, () -> answer.get().bytes(), () -> lacking.add(source));
                     return;

@@ -67,19 +67,42 @@ final class Sources {
         avoidedUntilNanos.put(source.epoch(), until);
     }
 
-    /** Asks for one piece of a background transfer, which may wait its turn at the source. */
+    /** Asks for one piece of a background transfer, whose size is not known, when the pacer allows. */
+    <T extends Response> void askPaced(
+            int rank, Source source, Request.OfSource request, Class<T> answer, Consumer<Optional<T>> then) {
+        Pacer pacer = facilities.pacer();
+        pacer.ask(rank, pacer.usualBytes(), ended -> askInBulk(source, request, answer, ended, then));
+    }
+
+    /**
+     * Asks for a piece that may wait its turn at the source.
+     *
+     * @param ended runs even if this epoch has been dropped meanwhile
+     */
     <T extends Response> void askInBulk(
-            Source source, Request.OfSource request, Class<T> answer, Consumer<Optional<T>> then) {
+            Source source, Request.OfSource request, Class<T> answer, Runnable ended, Consumer<Optional<T>> then) {
         if (usable().noneMatch(source::equals)) {
+            ended.run();
             then.accept(Optional.empty());
             return;
         }
-        ask(source, request, answer, facilities.settings().failureTimeout().multipliedBy(4), then);
+        ask(source, request, answer, facilities.settings().failureTimeout().multipliedBy(4), ended, then);
     }
 
-    <T extends Response> void ask(
-            Source source, Request.OfSource request, Class<T> answer, Duration timeout, Consumer<Optional<T>> then) {
+    <T extends Response> void askUrgently(
+            Source source, Request.OfSource request, Class<T> answer, Consumer<Optional<T>> then) {
+        ask(source, request, answer, facilities.settings().failureTimeout().dividedBy(2), () -> {}, then);
+    }
+
+    private <T extends Response> void ask(
+            Source source,
+            Request.OfSource request,
+            Class<T> answer,
+            Duration timeout,
+            Runnable ended,
+            Consumer<Optional<T>> then) {
         facilities.exchange().call(source.address(), facilities.instance(), request, answer, timeout, result -> {
+            ended.run();
             if (closed) {
                 return;
             }

@@ -52,22 +52,18 @@ final class SpanCopy {
 
     private void pull(Source source, Span span, long fromCommit, List<byte[]> sections, Consumer<List<byte[]>> arrive) {
         Request.ReadSpan request = new Request.ReadSpan(span, fromCommit);
-        facilities
-                .pacer()
-                .whenAllowed(
-                        Pacer.SPANS,
-                        () -> sources.askInBulk(source, request, Response.Sections.class, answer -> {
-                            if (answer.isEmpty()) {
-                                replay(span, arrive);
-                                return;
-                            }
-                            sections.addAll(answer.get().sections());
-                            if (answer.get().nextCommit() > span.lastCommit()) {
-                                arrive.accept(sections);
-                            } else {
-                                pull(source, span, answer.get().nextCommit(), sections, arrive);
-                            }
-                        }));
+        sources.askPaced(Pacer.SPANS, source, request, Response.Sections.class, answer -> {
+            if (answer.isEmpty()) {
+                replay(span, arrive);
+                return;
+            }
+            sections.addAll(answer.get().sections());
+            if (answer.get().nextCommit() > span.lastCommit()) {
+                arrive.accept(sections);
+            } else {
+                pull(source, span, answer.get().nextCommit(), sections, arrive);
+            }
+        });
     }
 
     /** Not paced: with no source, events are waiting for this. */

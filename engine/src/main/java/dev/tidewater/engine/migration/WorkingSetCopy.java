@@ -45,17 +45,10 @@ final class WorkingSetCopy {
             return;
         }
         Request.ReadWorkingSet request = new Request.ReadWorkingSet(source.epoch(), slice, position);
-        facilities
-                .pacer()
-                .whenAllowed(
-                        Pacer.WORKING_SET,
-                        () -> sources.askInBulk(source, request, Response.WorkingSet.class, answer -> {
-                            answer.ifPresent(piece -> piece.keys().forEach(this::take));
-                            pull(
-                                    source,
-                                    answer.map(Response.WorkingSet::nextPosition)
-                                            .orElse(-1));
-                        }));
+        sources.askPaced(Pacer.WORKING_SET, source, request, Response.WorkingSet.class, answer -> {
+            answer.ifPresent(piece -> piece.keys().forEach(this::take));
+            pull(source, answer.map(Response.WorkingSet::nextPosition).orElse(-1));
+        });
     }
 
     private void take(KeyPages key) {
