@@ -74,7 +74,7 @@ final class LookAhead {
             return;
         }
         workshop.facilities().tally().misses++;
-        List<PageQuery> followers = missesSoFar.isEmpty() ? workshop.habits().followersOf(miss) : List.of();
+        List<PageQuery> followers = workshop.habits().followersOf(miss);
         // An event that has had a guess is not watched: it may not need all that it got.
         List<PageQuery> misses = followers.isEmpty()
                 ? Stream.concat(missesSoFar.stream(), Stream.of(miss)).toList()

@@ -27,7 +27,7 @@ final class MissHabits {
 
     private final LinkedHashMap<ByteBuffer, Habit> habits = new LinkedHashMap<>(16, 0.75f, true);
 
-    /** What to load with a key's first miss. If nothing, the caller should watch the key and then {@link #learn}. */
+    /** What to load with a miss. If nothing, the caller should watch the key and then {@link #learn}. */
     List<PageQuery> followersOf(PageQuery miss) {
         Habit habit = habits.get(ByteBuffer.wrap(miss.from()));
         if (habit == null || ++habit.uses % WATCH_ONE_IN == 0) {
@@ -42,6 +42,12 @@ final class MissHabits {
 
     /** @param misses all that one event had, in order */
     void learn(List<PageQuery> misses) {
+        for (int first = 0; first < Math.min(misses.size(), MOST_FOLLOWERS); first++) {
+            learnFollowers(misses.subList(first, misses.size()));
+        }
+    }
+
+    private void learnFollowers(List<PageQuery> misses) {
         ByteBuffer first = ByteBuffer.wrap(misses.getFirst().from());
         if (misses.size() == 1 && !habits.containsKey(first)) {
             return;

@@ -34,6 +34,7 @@ final class Pulse {
     private final Facilities facilities;
     private final Loop loop;
     private final long[] longestNanos = new long[Stage.values().length];
+    private int missWaits;
     private long startNanos;
     private long eventsAtStart;
     private long missesAtStart;
@@ -45,6 +46,7 @@ final class Pulse {
     }
 
     void waited(Stage stage, long nanos) {
+        missWaits += stage == Stage.MISS ? 1 : 0;
         longestNanos[stage.ordinal()] = Math.max(longestNanos[stage.ordinal()], nanos);
     }
 
@@ -55,14 +57,16 @@ final class Pulse {
         Tally tally = facilities.tally();
         if (LOG.isDebugEnabled()) {
             LOG.debug(
-                    "{} events, {} misses, {} MiB cached, transfer at {} MiB/s; longest waits in ms: {}",
+                    "{} events, {} misses of which {} held a range up, {} MiB cached, transfer at {} MiB/s; longest waits in ms: {}",
                     tally.events - eventsAtStart,
                     tally.misses - missesAtStart,
+                    missWaits,
                     facilities.memory().usedBytes() >> 20,
                     facilities.pacer().recentBytesPerSecond() >> 20,
                     Arrays.stream(Stage.values()).map(this::describe).collect(Collectors.joining(", ")));
         }
         Arrays.fill(longestNanos, 0);
+        missWaits = 0;
         startNanos = loop.nanos();
         eventsAtStart = tally.events;
         missesAtStart = tally.misses;

@@ -68,9 +68,9 @@ final class Outlook {
 
     private List<Past> readFrom(long slot) {
         int count = 1 + Math.floorMod(Meter.mix(0, id.hashCode()) - slot, SLOTS);
-        long[] day = energies(slot - Slot.PER_DAY, count);
-        long[] week = energies(slot - Slot.PER_WEEK, count);
-        long[] month = energies(slot - Slot.PER_MONTH, count);
+        long[] day = energies(slot - Slot.PER_DAY);
+        long[] week = energies(slot - Slot.PER_WEEK);
+        long[] month = energies(slot - Slot.PER_MONTH);
         List<Past> ahead = new ArrayList<>(count);
         for (int i = 0; i < count; i++) {
             ahead.add(new Past(day[i], week[i], month[i]));
@@ -79,9 +79,10 @@ final class Outlook {
         return ahead;
     }
 
-    private long[] energies(long from, int count) {
-        long[] wh = new long[count];
-        for (Map.Entry<Long, Slot> entry : closed.in(from, from + count)) {
+    /** Every meter asks for the same stretch, however much it keeps, so the engine can learn to load all three at once. */
+    private long[] energies(long from) {
+        long[] wh = new long[SLOTS];
+        for (Map.Entry<Long, Slot> entry : closed.in(from, from + SLOTS)) {
             wh[(int) (entry.getKey() - from)] = entry.getValue().wh();
         }
         return wh;
