@@ -3,6 +3,7 @@ package dev.tidewater.node.host;
 import dev.tidewater.adapters.disk.LocalDisk;
 import dev.tidewater.adapters.runtime.EventLoop;
 import dev.tidewater.adapters.runtime.LowPriority;
+import dev.tidewater.adapters.runtime.ResidentCode;
 import dev.tidewater.adapters.runtime.TaskPools;
 import dev.tidewater.adapters.transport.TcpNetwork;
 import dev.tidewater.engine.client.Client;
@@ -75,6 +76,7 @@ public final class Nodes {
         Ports ports = ports(network, disk);
         WorkerInfo info = new WorkerInfo(
                 id, network.address(), api.url(), ProcessHandle.current().pid(), directory.toString());
+        ResidentCode.lock();
         LOG.info("Worker {} of {} listens at {}, with its API at {}", id, config.jobName(), info.address(), api.url());
         CompletableFuture<Boolean> granted = new CompletableFuture<>();
         var _ = granted.thenRunAsync(() -> {
