@@ -94,6 +94,7 @@ class ExternalServicesIT {
             await().atMost(Run.PATIENCE)
                     .until(() -> job.status().workers().getFirst().counters().snapshots() >= 2);
             assertThat(s3.holdsObjects()).isTrue();
+            assertThat(earlyWorker.output()).contains("The warm-up ended").doesNotContain("The warm-up failed");
         } finally {
             earlyWorker.close();
         }

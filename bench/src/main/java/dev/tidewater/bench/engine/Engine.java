@@ -16,6 +16,11 @@ public interface Engine {
         throw new BenchException("this engine cannot be shared by shards; leave out --shard");
     }
 
+    /** How many workers are still preparing for their first work, at a cost that is no part of running the job. */
+    default int warmingUp() {
+        return 0;
+    }
+
     String bootstrap();
 
     /** The URL under which a meter's key gives its usage, if the engine offers reads. It ends with a slash. */

@@ -70,6 +70,13 @@ final class Tidewater implements Engine {
     }
 
     @Override
+    public int warmingUp() {
+        return (int) status().spares().stream()
+                .filter(spare -> !api().isReady(spare))
+                .count();
+    }
+
+    @Override
     public String bootstrap() {
         return spec.bootstrap().orElseGet(() -> status().bootstrap());
     }

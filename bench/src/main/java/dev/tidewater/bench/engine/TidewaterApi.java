@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -49,7 +50,14 @@ final class TidewaterApi {
     record Plan(long number, boolean finished, long bytesLeft) {}
 
     record Worker(
-            String id, long pid, String dir, long term, String role, Map<String, Long> counters, List<Range> ranges) {
+            String id,
+            long pid,
+            String dir,
+            String http,
+            long term,
+            String role,
+            Map<String, Long> counters,
+            List<Range> ranges) {
         long bytes() {
             return ranges.stream().mapToLong(Range::bytes).sum();
         }
@@ -67,6 +75,17 @@ final class TidewaterApi {
 
     Status status() throws IOException, InterruptedException {
         return JSON.readValue(send(HttpRequest.newBuilder(base.resolve("/v1/status"))), Status.class);
+    }
+
+    /** A worker whose API cannot be reached from here is not waited for. */
+    boolean isReady(Worker worker) {
+        HttpRequest request = HttpRequest.newBuilder(URI.create(worker.http()).resolve("/v1/ready"))
+                .timeout(TIMEOUT)
+                .build();
+        return http.sendAsync(request, HttpResponse.BodyHandlers.discarding())
+                .thenApply(response -> response.statusCode() != HttpURLConnection.HTTP_UNAVAILABLE)
+                .exceptionally(unreachable -> true)
+                .join();
     }
 
     /** Returns the number of the plan. */

@@ -82,6 +82,10 @@ final class Run {
         display.expectHistory(profiles);
         announce(format("Loading the meters' history, as %,d profiles", profiles));
         observer.await("the history's results", load::idle, load::answered);
+        if (engine.warmingUp() > 0) {
+            announce("Waiting for the spares to warm up");
+            observer.await("the spares to warm up", () -> engine.warmingUp() == 0, () -> 0);
+        }
         if (options.pin) {
             Processes.pinEach(engine.workerProcesses());
         }

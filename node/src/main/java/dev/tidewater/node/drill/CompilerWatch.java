@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** Tells when the JVM has nearly run out of things to compile. */
 final class CompilerWatch {
     private static final Duration PERIOD = Duration.ofSeconds(3);
-    private static final int QUIET_PERCENT = 8;
+    private static final int QUIET_PERCENT = 15;
 
     private final @Nullable CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
     private long periodStartNanos = System.nanoTime();

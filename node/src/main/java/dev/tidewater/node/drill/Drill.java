@@ -70,6 +70,7 @@ public final class Drill {
 
     private final Job<?, ?> job;
     private final Path directory;
+    private final boolean storeIsS3;
     private final CompletableFuture<String> ended = new CompletableFuture<>();
     private final EventLoop loop = new EventLoop(NAME, ended::completeExceptionally);
     private final TaskPools tasks = new TaskPools(loop, NAME + "-");
@@ -79,9 +80,11 @@ public final class Drill {
     private final SampleFeed feed;
     private final CompilerWatch compiler = new CompilerWatch();
     private volatile long plans;
+    private volatile boolean storeIsWarm;
     private boolean lostAWorker;
 
-    private Drill(Job<?, ?> job, Path directory) {
+    private Drill(Job<?, ?> job, boolean storeIsS3, Path directory) {
+        this.storeIsS3 = storeIsS3;
         this.job = SampleFeed.drillable(job);
         this.directory = directory;
         this.feed = new SampleFeed(this.job, log, loop, WORKERS);
@@ -89,12 +92,13 @@ public final class Drill {
 
     /**
      * Starts a drill, and returns after the given time at most. It goes on in the background until the compiler has
-     * little left to do, which on one core takes a minute; or for twenty times as long; or until it is stopped.
+     * little left to do, which on one core takes half a minute; or for twenty times as long; or until it is stopped.
      *
+     * @param store the job's store, which is not touched: only its kind matters
      * @param directory is used and then deleted
      */
-    public static Drill begin(Job<?, ?> job, Path directory, Duration patience) {
-        Drill drill = new Drill(job, directory);
+    public static Drill begin(Job<?, ?> job, String store, Path directory, Duration patience) {
+        Drill drill = new Drill(job, store.startsWith("s3://"), directory);
         Thread thread = Thread.ofPlatform()
                 .name("warm-up")
                 .daemon()
@@ -120,9 +124,13 @@ public final class Drill {
         long startNanos = System.nanoTime();
         try (OpenStore store = Stores.open(emptied(directory).resolve("store").toString());
                 AutoCloseable _ = this::close) {
+            var _ = ended.completeOnTimeout("its time is up", longest.toMillis(), TimeUnit.MILLISECONDS);
             start(store);
-            String why = ended.completeOnTimeout("its time is up", longest.toMillis(), TimeUnit.MILLISECONDS)
-                    .join();
+            if (storeIsS3) {
+                StoreDrill.run(directory.resolve("uploads"), this::isRunning);
+            }
+            storeIsWarm = true;
+            String why = ended.join();
             LOG.info(
                     "The warm-up ended after {} s and {} plans: {}",
                     Duration.ofNanos(System.nanoTime() - startNanos).toSeconds(),
@@ -174,7 +182,7 @@ public final class Drill {
 
     private void act(Client client, long plan) {
         plans = plan;
-        if (lostAWorker && compiler.isQuiet()) {
+        if (lostAWorker && storeIsWarm && compiler.isQuiet()) {
             ended.complete("little is left to compile");
         } else if (plan >= PLANS_BEFORE_FAILOVER && !lostAWorker) {
             lostAWorker = true;

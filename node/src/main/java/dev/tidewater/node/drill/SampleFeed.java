@@ -1,6 +1,8 @@
 package dev.tidewater.node.drill;
 
 import dev.tidewater.adapters.memory.MemoryLog;
+import dev.tidewater.api.BadRecordException;
+import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.MapSpec;
@@ -14,19 +16,26 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.function.LongFunction;
 
 /** Puts a job's samples in its input a few at a time, as traffic comes, and no faster than they are processed. */
 final class SampleFeed {
     private static final Duration INTERVAL = Duration.ofMillis(1);
-    private static final int SAMPLES_PER_INTERVAL = 100;
+    private static final int SAMPLES_PER_INTERVAL = 20;
     private static final int MOST_UNPROCESSED = 20_000;
+
+    /** Compiled code leaves out the handlers of exceptions that it has never seen, and is thrown away at the first. */
+    private static final int SAMPLES_PER_SPOILT_ONE = 251;
 
     private final Job<?, ?> job;
     private final MemoryLog log;
     private final Loop loop;
     private final int partitions;
+    private final SplittableRandom random = new SplittableRandom(0);
     private long next;
+    private long added;
     private long limit;
     private byte[] lastKey = {1};
 
@@ -84,7 +93,7 @@ final class SampleFeed {
     }
 
     private void feed() {
-        for (int i = 0; i < SAMPLES_PER_INTERVAL && next < limit; i++) {
+        for (int i = 0; i < SAMPLES_PER_INTERVAL && added < limit; i++) {
             add(job, next++);
         }
         loop.schedule(INTERVAL, this::feed);
@@ -94,10 +103,33 @@ final class SampleFeed {
         LongFunction<Map.Entry<K, V>> samples = Objects.requireNonNull(typed.samples());
         Map.Entry<K, V> sample = samples.apply(number);
         lastKey = typed.keyCodec().encode(sample.getKey());
-        int partition = Keys.partition(typed.partitioner(), lastKey, 0, lastKey.length, partitions);
-        log.add(
-                new Partition(typed.inputTopic(), partition),
-                lastKey,
-                typed.valueCodec().encode(sample.getValue()));
+        byte[] value = typed.valueCodec().encode(sample.getValue());
+        add(lastKey, value);
+        if (number % SAMPLES_PER_SPOILT_ONE == 0) {
+            spoil(lastKey, typed.keyCodec()).ifPresent(badKey -> add(badKey, value));
+            spoil(value, typed.valueCodec()).ifPresent(badValue -> add(lastKey, badValue));
+        }
+    }
+
+    private void add(byte[] key, byte[] value) {
+        int partition = Keys.partition(job.partitioner(), key, 0, key.length, partitions);
+        log.add(new Partition(job.inputTopic(), partition), key, value);
+        added++;
+    }
+
+    /** Empty unless the codec rejects the result: the job's function is given nothing that its author did not make. */
+    private Optional<byte[]> spoil(byte[] bytes, Codec<?> codec) {
+        byte[] copy = Arrays.copyOf(bytes, bytes.length + random.nextInt(2));
+        if (copy.length > 0) {
+            copy[random.nextInt(copy.length)] = (byte) random.nextInt();
+        }
+        try {
+            var _ = codec.decode(copy, 0, copy.length);
+            return Optional.empty();
+        } catch (BadRecordException rejected) {
+            return Optional.of(copy);
+        } catch (RuntimeException wouldHoldTheRange) {
+            return Optional.empty();
+        }
     }
 }

@@ -10,6 +10,7 @@ import dev.tidewater.node.http.JobAccess;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Carries calls from HTTP threads to the engine's loop, and their answers back. */
@@ -19,10 +20,17 @@ final class LoopAccess implements JobAccess {
 
     private final Executor loop;
     private final Client client;
+    private final BooleanSupplier warm;
 
-    LoopAccess(Executor loop, Client client) {
+    LoopAccess(Executor loop, Client client, BooleanSupplier warm) {
         this.loop = loop;
         this.client = client;
+        this.warm = warm;
+    }
+
+    @Override
+    public boolean isWarm() {
+        return warm.getAsBoolean();
     }
 
     @Override

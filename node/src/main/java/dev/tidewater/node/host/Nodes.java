@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,7 +59,7 @@ public final class Nodes {
             Nodes node = new Nodes(config);
             Optional<Drill> drill = warmUp.isZero()
                     ? Optional.empty()
-                    : Optional.of(Drill.begin(config.job(), directory.resolve("warm-up"), warmUp));
+                    : Optional.of(Drill.begin(config.job(), config.store(), directory.resolve("warm-up"), warmUp));
             node.work(id, directory, new LocalDisk(directory.resolve("runs")), drill);
         }
     }
@@ -83,7 +84,7 @@ public final class Nodes {
             drill.ifPresent(Drill::stop);
             LowPriority.forOptimizingCompiler();
         });
-        run(() -> {
+        run(() -> drill.filter(Drill::isRunning).isEmpty(), () -> {
             Worker worker = Worker.start(
                     ports,
                     config.settings(),
@@ -114,14 +115,16 @@ public final class Nodes {
         Ports ports = ports(network, new NoDisk());
         LOG.info(
                 "A controller of {} listens at {}, with its API at {}", config.jobName(), network.address(), api.url());
-        run(() -> Controller.start(
-                        ports, config.settings(), config.jobName(), config.job(), config.controllerAddresses())
-                .client());
+        run(
+                () -> true,
+                () -> Controller.start(
+                                ports, config.settings(), config.jobName(), config.job(), config.controllerAddresses())
+                        .client());
     }
 
-    private void run(Supplier<Client> startEngine) {
+    private void run(BooleanSupplier warm, Supplier<Client> startEngine) {
         Logs.includeKafkaWarnings();
-        loop.execute(() -> api.serve(new LoopAccess(loop, startEngine.get()), Endpoint.join(config.bootstrap())));
+        loop.execute(() -> api.serve(new LoopAccess(loop, startEngine.get(), warm), Endpoint.join(config.bootstrap())));
         dismissed.join();
     }
 

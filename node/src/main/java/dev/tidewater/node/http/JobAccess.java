@@ -13,4 +13,7 @@ public interface JobAccess {
     Result<JobStatus> status();
 
     Result<Verdict> command(Command command);
+
+    /** Whether this node has finished compiling its code, or has given that up for real work. */
+    boolean isWarm();
 }

@@ -6,6 +6,7 @@ import static java.net.HttpURLConnection.HTTP_CONFLICT;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Command;
@@ -41,6 +42,7 @@ final class Routes {
             return switch (path.startsWith(KeyPath.PREFIX) ? KeyPath.PREFIX : path) {
                 case KeyPath.PREFIX -> only("GET", method, () -> read(KeyPath.keyIn(path), allowsStale(uri)));
                 case "/v1/status" -> only("GET", method, this::status);
+                case "/v1/ready" -> only("GET", method, this::readiness);
                 case "/v1/rescale" ->
                     only(
                             "POST",
@@ -88,6 +90,13 @@ final class Routes {
 
     private Response status() {
         return unlessFailed(job.status(), status -> Response.ok(Status.of(status, bootstrap, ownUrl)));
+    }
+
+    private Response readiness() {
+        return job.isWarm()
+                ? new Response(HTTP_OK, Map.of(), "{}".getBytes(UTF_8))
+                : Response.error(
+                        HTTP_UNAVAILABLE, "this worker is still warming up; a move to it now would be felt more");
     }
 
     private Response command(Command command) {

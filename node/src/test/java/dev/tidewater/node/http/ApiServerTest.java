@@ -38,6 +38,7 @@ class ApiServerTest {
     private final List<Object> asked = new CopyOnWriteArrayList<>();
     private volatile Result<ReadAnswer> readAnswer = found(Optional.of("{\"events\":7}".getBytes(UTF_8)));
     private volatile Verdict verdict = new Verdict.Planned(3, 2, 1L << 40);
+    private volatile boolean warm;
     private ApiServer server;
     private RemoteJob remote;
 
@@ -61,6 +62,15 @@ class ApiServerTest {
         assertThat(response.body()).isEqualTo("{\"events\":7}");
         assertThat(response.headers().firstValue("Tidewater-Epoch")).hasValue("5");
         assertThat(response.headers().firstValue("Tidewater-Offset")).hasValue("42");
+    }
+
+    @Test
+    void isNotReadyUntilItIsWarm() throws Exception {
+        assertThat(send("GET", "/v1/ready", "").statusCode()).isEqualTo(503);
+
+        warm = true;
+
+        assertThat(send("GET", "/v1/ready", "").statusCode()).isEqualTo(200);
     }
 
     @Test
@@ -170,6 +180,11 @@ class ApiServerTest {
     }
 
     private final class ScriptedJob implements JobAccess {
+        @Override
+        public boolean isWarm() {
+            return warm;
+        }
+
         @Override
         public Result<ReadAnswer> read(byte[] key, boolean allowStale) {
             asked.add(HexFormat.of().formatHex(key) + " stale=" + allowStale);
