@@ -9,6 +9,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -31,7 +32,8 @@ final class LoopbackBucket implements AutoCloseable {
     private final HttpServer server;
 
     LoopbackBucket() throws IOException {
-        server = HttpServer.create(new InetSocketAddress(HOST, 0), 0, "/" + bucket, this::handle);
+        server =
+                HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral(HOST), 0), 0, "/" + bucket, this::handle);
         server.start();
     }
 
