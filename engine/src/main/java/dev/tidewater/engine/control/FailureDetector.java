@@ -14,6 +14,7 @@ final class FailureDetector {
     private final Roster roster;
     private final Admissions admissions;
     private final BiConsumer<Member, String> fence;
+    private final Forbearance forbearance;
     private long lastTickNanos;
     private long nextStallFenceNanos;
 
@@ -22,6 +23,7 @@ final class FailureDetector {
         this.roster = roster;
         this.admissions = admissions;
         this.fence = fence;
+        this.forbearance = new Forbearance(council.failureTimeoutNanos());
         this.lastTickNanos = council.nanos();
         this.nextStallFenceNanos = council.nanos();
     }
@@ -61,13 +63,16 @@ final class FailureDetector {
 
     private void check(Member member, Roster.Presence presence, long now) {
         long patienceNanos = 2 * council.failureTimeoutNanos();
-        if (now >= presence.deadlineNanos) {
-            fence.accept(
-                    member,
-                    council.state().isDismissed(member)
-                            ? "it has left"
-                            : presence.disconnects > 0 ? "its connection closed" : "it has gone silent");
-        } else if (presence.behindSinceNanos < now - 2 * patienceNanos) {
+        long extraNanos = forbearance.extraNanos(council.state().members().size(), now);
+        if (now >= presence.deadlineNanos && council.state().isDismissed(member)) {
+            fence.accept(member, "it has left");
+        } else if (now >= presence.deadlineNanos && presence.disconnects > 0) {
+            fence.accept(member, "its connection closed");
+        } else if (now >= presence.deadlineNanos + extraNanos) {
+            forbearance.noteFence(now);
+            fence.accept(member, "it has gone silent");
+        } else if (presence.behindSinceNanos < now - 2 * patienceNanos - extraNanos) {
+            forbearance.noteFence(now);
             fence.accept(member, "it does not hear the controller");
         } else if (presence.report().map(Report::stalledMillis).orElse(0L)
                 < council.settings().failureTimeout().toMillis()) {

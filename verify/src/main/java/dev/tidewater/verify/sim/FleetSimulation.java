@@ -19,7 +19,7 @@ import java.util.function.Predicate;
 
 /**
  * An evening and a night of a large fleet, under the same checkers as any seed: all its workers join at once, it grows by
- * 60%, loses one worker in a hundred, and shrinks. Computing takes no simulated time, so this shows what grows with the
+ * 60%, loses one worker in a hundred, and shrinks; then half of it stalls. Computing takes no simulated time, so this shows what grows with the
  * fleet in messages and requests, and not in processor time.
  */
 final class FleetSimulation {
@@ -66,7 +66,7 @@ final class FleetSimulation {
                         }));
     }
 
-    /** Throws a {@link Violation} if a promise is broken, or if a healthy worker is fenced. */
+    /** Throws a {@link Violation} if a promise is broken, if a healthy worker is fenced, or if most of the stalled are. */
     void run() {
         int usual = scenario.workers();
         int machines = usual + scenario.spares();
@@ -84,7 +84,9 @@ final class FleetSimulation {
         int lost = Math.ceilDiv(peak, 100);
         stage("lose " + lost, () -> lose(lost));
         stage(peak + " → " + usual, () -> rescale(usual));
-        ownership.requireFailovers(lost);
+        requireAtMostFenced(lost);
+        stage("half stall", this::stallHalf);
+        requireAtMostFenced(lost + Math.max(16, machines / 20));
         audit();
     }
 
@@ -136,6 +138,28 @@ final class FleetSimulation {
                 "the failover",
                 job -> job.workers().size() == before.workers().size() - count
                         && job.plan().finished());
+    }
+
+    /** For longer than the failure timeout, but not twice as long. */
+    private void stallHalf() {
+        List<Machine> workers = cluster.workers();
+        List<Runnable> wakers = workers.stream()
+                .limit(workers.size() / 2)
+                .map(machine -> machine.loop().pause())
+                .toList();
+        long timeoutNanos = scenario.settings().failureTimeout().toNanos();
+        world.timeline().runFor(3 * timeoutNanos / 2);
+        wakers.forEach(Runnable::run);
+        world.timeline().runFor(timeoutNanos);
+        awaitStatus(
+                "the stalled to be back",
+                job -> job.workers().size() == workers.size() && job.plan().finished());
+    }
+
+    private void requireAtMostFenced(int most) {
+        if (ownership.failovers() > most) {
+            throw new Violation("P5", ownership.failovers() + " terms have been fenced, where " + most + " would do");
+        }
     }
 
     private void awaitStatus(String goal, Predicate<JobStatus> reached) {

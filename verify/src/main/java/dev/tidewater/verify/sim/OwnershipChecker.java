@@ -179,11 +179,9 @@ final class OwnershipChecker {
         }
     }
 
-    /** Where so many workers were taken away, and there was no other fault. */
-    void requireFailovers(int lost) {
-        if (failedOver.size() != lost) {
-            throw new Violation("P5", lost + " workers were lost, yet these terms were fenced: " + failedOver);
-        }
+    /** How many terms have been fenced without having been dismissed. */
+    int failovers() {
+        return failedOver.size();
     }
 
     /** All of a key's events before this offset are in commits that count. */
