@@ -14,9 +14,13 @@ import java.util.stream.Collectors;
 public final class Machines {
     private static final String ROW = "  %-11s %5s %9s %7s %11s %6s %13s %13s %11s %13s %11s %9s %9s";
 
+    private static final long PERIOD_SECONDS = 30;
+
+    private record Period(String name, long fromSecond, long untilSecond) {}
+
     private Machines() {}
 
-    public static List<String> lines(List<Samples> machines, List<Stretch> stretches) {
+    public static List<String> lines(List<Samples> machines, Recording recording) {
         List<String> lines = new ArrayList<>();
         lines.add("Machines with a running process. Pairs are the median machine's mean and the busiest machine's.");
         lines.add(format(
@@ -34,18 +38,36 @@ public final class Machines {
                 "connections",
                 "disk free",
                 "RAM free"));
-        for (Stretch stretch : stretches) {
-            if (stretch.kind() != Stretch.Kind.WARM_UP) {
-                lines.add(stretch.name());
-                byRole(machines, stretch).forEach((role, group) -> lines.add(row(role, group)));
-            }
+        for (Period period : periods(recording)) {
+            lines.add(period.name());
+            byRole(machines, period).forEach((role, group) -> lines.add(row(role, group)));
         }
         return lines;
     }
 
-    private static Map<String, List<Samples>> byRole(List<Samples> machines, Stretch stretch) {
+    /** A run that broke off has no stretches, and the most need of these figures. */
+    private static List<Period> periods(Recording recording) {
+        if (recording.seconds().isEmpty()) {
+            return List.of(new Period("the whole run, which never went live", 0, Long.MAX_VALUE));
+        }
+        long live = recording.seconds().getFirst().epochSecond();
+        List<Period> periods = new ArrayList<>();
+        periods.add(new Period("the end of the history", live - PERIOD_SECONDS, live));
+        recording.stretches().stream()
+                .filter(stretch -> stretch.kind() != Stretch.Kind.WARM_UP)
+                .forEach(stretch ->
+                        periods.add(new Period(stretch.name(), stretch.fromSecond(), stretch.untilSecond())));
+        if (recording.stretches().isEmpty()) {
+            for (long second = 0; second < recording.seconds().size(); second += PERIOD_SECONDS) {
+                periods.add(new Period("from second " + second, live + second, live + second + PERIOD_SECONDS));
+            }
+        }
+        return periods;
+    }
+
+    private static Map<String, List<Samples>> byRole(List<Samples> machines, Period period) {
         return machines.stream()
-                .map(machine -> machine.during(stretch))
+                .map(machine -> machine.during(period.fromSecond(), period.untilSecond()))
                 .filter(machine -> machine.mean(Column.PROCESS_PERCENT) > 0)
                 .collect(Collectors.groupingBy(Samples::role, TreeMap::new, Collectors.toList()));
     }

@@ -66,9 +66,9 @@ public record Samples(String host, String role, int cores, List<Row> rows) {
         return new Samples(title[1], title[2], Integer.parseInt(title[3]), rows);
     }
 
-    Samples during(Stretch stretch) {
+    Samples during(long fromSecond, long untilSecond) {
         List<Row> within = rows.stream()
-                .filter(row -> row.epochSecond() > stretch.fromSecond() && row.epochSecond() <= stretch.untilSecond())
+                .filter(row -> row.epochSecond() > fromSecond && row.epochSecond() <= untilSecond)
                 .toList();
         return new Samples(host, role, cores, within);
     }

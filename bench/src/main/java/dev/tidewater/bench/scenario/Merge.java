@@ -52,8 +52,7 @@ final class Merge implements Callable<Integer> {
         List<Samples> machines = directories.stream()
                 .flatMap(directory -> Samples.read(directory).stream())
                 .toList();
-        List<String> lines =
-                new ArrayList<>(machines.isEmpty() ? List.of() : Machines.lines(machines, whole.stretches()));
+        List<String> lines = new ArrayList<>(machines.isEmpty() ? List.of() : Machines.lines(machines, whole));
         lines.add("shards merged: " + shards.size());
         lines.forEach(System.out::println);
         if (out != null) {

@@ -86,7 +86,9 @@ final class Observer {
             } else if (WallClock.second() - lastSecond > patience.toSeconds()) {
                 throw new BenchException(Words.format(
                         "waited %d s in vain for %s; the engine's problems: %s",
-                        patience.toSeconds(), what, progress.problems()));
+                        patience.toSeconds(),
+                        what,
+                        progress.problems().stream().limit(5).toList()));
             }
             long pauseMicros = progress.carrying() && !progress.finished() ? IDLE_POLL_MICROS : BUSY_POLL_MICROS;
             TimeUnit.MICROSECONDS.sleep(Math.max(pauseMicros, nextPollMicros - WallClock.micros()));

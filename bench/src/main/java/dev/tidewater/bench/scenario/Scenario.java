@@ -66,6 +66,9 @@ abstract class Scenario implements Callable<Integer> {
         }
         ReportFiles.write(out, recording);
         System.out.println("Report and logs: " + out);
+        if (options.shard.count() > 1) {
+            System.out.println("What follows is of this shard's events alone; 'bench merge' gives the whole.");
+        }
         int verdict = print(recording);
         return completed ? verdict : Commands.FAILED;
     }
