@@ -1,7 +1,9 @@
 package dev.tidewater.bench.check;
 
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.HdrHistogram.Histogram;
 
@@ -13,6 +15,11 @@ public final class Timeline {
     private final int partitions;
     private final AtomicLong sent = new AtomicLong();
     private final AtomicLong answered = new AtomicLong();
+
+    /** How many had been answered when each second's first answer came. */
+    private final NavigableMap<Long, Long> answeredAtStart = new ConcurrentSkipListMap<>();
+
+    private long lastAnswerSecond = Long.MIN_VALUE;
 
     /** A histogram of latencies in microseconds, exact to 8 µs or 0.1%. */
     public static Histogram newHistogram() {
@@ -38,6 +45,13 @@ public final class Timeline {
         return seconds.entrySet().stream()
                 .allMatch(entry ->
                         entry.getKey() > epochSecond || entry.getValue().complete());
+    }
+
+    /** The answers that came in this second, whenever their events were scheduled. */
+    public long answeredIn(long epochSecond) {
+        Long before = answeredAtStart.get(epochSecond);
+        Map.Entry<Long, Long> next = answeredAtStart.higherEntry(epochSecond);
+        return before == null ? 0 : (next == null ? answered() : next.getValue()) - before;
     }
 
     public boolean hasSentIn(long epochSecond) {
@@ -69,6 +83,10 @@ public final class Timeline {
 
     void noteAnswered(int partition, long scheduledMicros, long nowMicros) {
         secondOf(scheduledMicros).add(partition, nowMicros - scheduledMicros);
+        if (nowMicros / MICROS_PER_SECOND != lastAnswerSecond) {
+            lastAnswerSecond = nowMicros / MICROS_PER_SECOND;
+            answeredAtStart.put(lastAnswerSecond, answered());
+        }
         answered.incrementAndGet();
     }
 

@@ -50,13 +50,12 @@ final class Tidewater implements Engine {
     @Override
     public void start(int workers, int spares) throws InterruptedException {
         wantedWorkers = workers;
+        if (spec.url().isPresent()) {
+            startRemote(workers);
+            return;
+        }
         try {
-            if (spec.url().isPresent()) {
-                attach();
-                RemoteStart.run(api(), workers);
-            } else {
-                api = new TidewaterApi(up(workers, spares));
-            }
+            api = new TidewaterApi(up(workers, spares));
             refresh();
         } catch (IOException e) {
             throw new BenchException("cannot get the job's status: " + e, e);
@@ -66,7 +65,7 @@ final class Tidewater implements Engine {
     @Override
     public void attach() throws InterruptedException {
         api = new TidewaterApi(spec.url().orElseThrow());
-        status = RemoteStart.await(api, "a controller to answer", _ -> true);
+        status = Awaiting.status(api, "a controller to answer", _ -> true);
     }
 
     @Override
@@ -186,6 +185,20 @@ final class Tidewater implements Engine {
         if (Files.exists(clusterFile())) {
             Processes.run(command("down"));
         }
+    }
+
+    /** Gives the first rescale, unless the job has had one, and returns once the job runs. */
+    private void startRemote(int workers) throws InterruptedException {
+        attach();
+        status = Awaiting.status(
+                api(),
+                workers + " workers to join",
+                now -> now.wantedWorkers() > 0 || now.everyone().size() >= workers);
+        if (status.wantedWorkers() == 0) {
+            rescale(workers);
+        }
+        status = Awaiting.status(
+                api(), "the job to run", now -> now.running() && now.plan().finished());
     }
 
     private URI up(int workers, int spares) throws IOException, InterruptedException {

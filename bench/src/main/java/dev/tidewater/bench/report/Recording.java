@@ -30,11 +30,13 @@ public record Recording(
     /**
      * The events scheduled in one second of the wall clock. Latencies are in microseconds.
      *
+     * @param answered the answers that came in this second, which under a backlog are those of other events
      * @param longestMillis by input partition
      */
     public record Second(
             long epochSecond,
             long senderLagMicros,
+            long answered,
 
             @JsonSerialize(using = Packer.class) @JsonDeserialize(using = Unpacker.class)
             Histogram latencies,
@@ -45,11 +47,13 @@ public record Recording(
             Histogram latencies = Timeline.newHistogram();
             Map<Integer, Integer> longest = new TreeMap<>();
             long lagMicros = 0;
+            long answered = 0;
             for (Timeline timeline : timelines) {
                 timeline.addTo(latencies, longest, epochSecond);
+                answered += timeline.answeredIn(epochSecond);
                 lagMicros = Math.max(lagMicros, timeline.senderLagMicros(epochSecond));
             }
-            return new Second(epochSecond, lagMicros, latencies, longest);
+            return new Second(epochSecond, lagMicros, answered, latencies, longest);
         }
 
         public double millisAt(double percentile) {
@@ -63,7 +67,12 @@ public record Recording(
             sum.add(other.latencies);
             Map<Integer, Integer> longest = new TreeMap<>(longestMillis);
             other.longestMillis.forEach((partition, millis) -> longest.merge(partition, millis, Math::max));
-            return new Second(epochSecond, Math.max(senderLagMicros, other.senderLagMicros), sum, longest);
+            return new Second(
+                    epochSecond,
+                    Math.max(senderLagMicros, other.senderLagMicros),
+                    answered + other.answered,
+                    sum,
+                    longest);
         }
     }
 
@@ -76,8 +85,8 @@ public record Recording(
         Stream.concat(seconds.stream(), other.seconds.stream())
                 .forEach(second -> merged.merge(second.epochSecond(), second, Second::plus));
         List<Stretch> joint = stretches.stream()
-                .map(stretch -> stretch.withMoreEvents(
-                        other.sum(List.of(stretch)).latencies().getTotalCount()))
+                .map(stretch ->
+                        stretch.withMoreEvents(other.sum(List.of(stretch)).answered()))
                 .toList();
         List<String> allNotes =
                 Stream.concat(notes.stream(), other.notes.stream()).toList();
@@ -109,7 +118,7 @@ public record Recording(
     Second sum(List<Stretch> some) {
         return some.stream()
                 .flatMap(this::secondsOf)
-                .reduce(new Second(0, 0, Timeline.newHistogram(), Map.of()), Second::plus);
+                .reduce(new Second(0, 0, 0, Timeline.newHistogram(), Map.of()), Second::plus);
     }
 
     static final class Packer extends JsonSerializer<Histogram> {

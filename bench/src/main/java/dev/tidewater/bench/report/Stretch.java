@@ -42,7 +42,7 @@ public record Stretch(
         return untilSecond - fromSecond;
     }
 
-    /** With those that another shard scheduled in it. */
+    /** With those that another shard saw answered in it. */
     Stretch withMoreEvents(long events) {
         Cost more = cost.withEvents(cost.events() + events);
         return new Stretch(

@@ -28,7 +28,7 @@ final class Ladder extends Scenario {
     @Option(names = "--lead-in", defaultValue = "5s", description = "Unmeasured, before each of those.")
     Duration leadIn;
 
-    @Option(names = "--backlog", defaultValue = "30000", description = "Events kept waiting for each worker.")
+    @Option(names = "--backlog", defaultValue = "100000", description = "Events kept waiting for each worker.")
     long backlogPerWorker;
 
     @Override

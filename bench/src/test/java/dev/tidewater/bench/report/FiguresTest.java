@@ -112,7 +112,7 @@ class FiguresTest {
                 .mapToObj(second -> {
                     Histogram latencies = Timeline.newHistogram();
                     latencies.recordValueWithCount(20_000, 1000);
-                    return new Recording.Second(second, 0, latencies, new HashMap<>(Map.of(0, 20, 1, 20, 2, 20)));
+                    return new Recording.Second(second, 0, 1000, latencies, new HashMap<>(Map.of(0, 20, 1, 20, 2, 20)));
                 })
                 .toList();
     }

@@ -5,26 +5,14 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.function.Predicate;
 
-/** Starts a job whose nodes somebody else is starting, in whatever order they come up. */
-final class RemoteStart {
+/** Waits for a job whose nodes somebody else is starting, in whatever order they come up. */
+final class Awaiting {
     private static final Duration PAUSE = Duration.ofSeconds(1);
     private static final Duration PATIENCE = Duration.ofMinutes(5);
 
-    private RemoteStart() {}
+    private Awaiting() {}
 
-    /** Gives the first rescale, unless the job has had one, and returns once the job runs. */
-    static void run(TidewaterApi api, int workers) throws IOException, InterruptedException {
-        Status joined = await(
-                api,
-                workers + " workers to join",
-                status -> status.wantedWorkers() > 0 || status.everyone().size() >= workers);
-        if (joined.wantedWorkers() == 0) {
-            api.rescale(workers);
-        }
-        await(api, "the job to run", status -> status.running() && status.plan().finished());
-    }
-
-    static Status await(TidewaterApi api, String what, Predicate<Status> condition) throws InterruptedException {
+    static Status status(TidewaterApi api, String what, Predicate<Status> condition) throws InterruptedException {
         long startNanos = System.nanoTime();
         String said = "";
         while (System.nanoTime() - startNanos < PATIENCE.toNanos()) {
