@@ -23,6 +23,7 @@ final class LongAbsence implements SimPartition.Observer {
     private final World world;
     private final Dice dice;
     private final Cluster cluster;
+    private final boolean setsClocksBack;
     private boolean mustSetClocksBack;
     private boolean lyingInWait;
     private List<Runnable> remedies = List.of();
@@ -31,11 +32,12 @@ final class LongAbsence implements SimPartition.Observer {
         this.world = world;
         this.dice = world.dice().fork();
         this.cluster = cluster;
+        this.setsClocksBack = dice.chance(0.4);
     }
 
     /** Returns when it has struck, or has found no batch to strike at. */
     void begin() {
-        mustSetClocksBack = dice.chance(0.5);
+        mustSetClocksBack = setsClocksBack;
         lyingInWait = true;
         cluster.kafka().observe(this);
         world.timeline().runUntil(() -> !lyingInWait, AMBUSH_NANOS);
@@ -58,7 +60,7 @@ final class LongAbsence implements SimPartition.Observer {
         if (mustSetClocksBack && partition.topic().equals(Cluster.TOPICS.journal())) {
             // Between the sealing of a commit and the sending of its outputs.
             mustSetClocksBack = false;
-            long skewMillis = -dice.between(100, 1_200);
+            long skewMillis = -dice.between(300, 999);
             cluster.workers().forEach(worker -> worker.loop().setWallSkewMillis(skewMillis));
         } else if (!mustSetClocksBack && Published.decode(partition, entry).isPresent()) {
             lyingInWait = false;
@@ -70,11 +72,13 @@ final class LongAbsence implements SimPartition.Observer {
     private List<Runnable> strike() {
         List<Machine> victims =
                 cluster.workers().stream().filter(_ -> dice.chance(0.6)).toList();
-        return switch (dice.below(3)) {
-            case 0 -> victims.stream().map(LongAbsence::pause).toList();
-            case 1 -> victims.stream().map(this::deafenToKafka).toList();
-            default -> cluster.machines().stream().map(this::switchOff).toList();
-        };
+        // A stamp that is too early matters only if nobody looks for the batch before it is forgotten.
+        if (setsClocksBack) {
+            return cluster.machines().stream().map(this::switchOff).toList();
+        }
+        return victims.stream()
+                .map(dice.chance(0.5) ? LongAbsence::pause : this::deafenToKafka)
+                .toList();
     }
 
     private static Runnable pause(Machine machine) {
