@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Drives Tidewater as an operator would: the launcher to start and stop it, and HTTP for the rest. */
@@ -35,6 +36,7 @@ final class Tidewater implements Engine {
     private final Map<Long, Map<String, Long>> countersByTerm = new HashMap<>();
 
     private final Map<String, ProcessHandle> processes = new LinkedHashMap<>();
+    private final Set<Long> readyTerms = new HashSet<>();
     private final Set<String> ids = new HashSet<>();
     private final Set<String> failed = new HashSet<>();
     private @Nullable TidewaterApi api;
@@ -70,9 +72,18 @@ final class Tidewater implements Engine {
 
     @Override
     public int warmingUp() {
-        return (int) status().spares().stream()
-                .filter(spare -> !api().isReady(spare))
-                .count();
+        // All at once, for there may be hundreds. One that has been ready stays so.
+        Map<Long, CompletableFuture<Boolean>> answers = new HashMap<>();
+        status().spares().stream()
+                .filter(spare -> !readyTerms.contains(spare.term()))
+                .forEach(spare -> answers.put(spare.term(), api().isReady(spare)));
+        answers.forEach((term, ready) -> {
+            if (ready.join()) {
+                readyTerms.add(term);
+            }
+        });
+        answers.keySet().removeAll(readyTerms);
+        return answers.size();
     }
 
     @Override

@@ -12,6 +12,7 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** The little of Tidewater's HTTP API that the bench uses. */
@@ -78,14 +79,13 @@ final class TidewaterApi {
     }
 
     /** A worker whose API cannot be reached from here is not waited for. */
-    boolean isReady(Worker worker) {
+    CompletableFuture<Boolean> isReady(Worker worker) {
         HttpRequest request = HttpRequest.newBuilder(URI.create(worker.http()).resolve("/v1/ready"))
                 .timeout(TIMEOUT)
                 .build();
         return http.sendAsync(request, HttpResponse.BodyHandlers.discarding())
                 .thenApply(response -> response.statusCode() != HttpURLConnection.HTTP_UNAVAILABLE)
-                .exceptionally(unreachable -> true)
-                .join();
+                .exceptionally(unreachable -> true);
     }
 
     /** Returns the number of the plan. */

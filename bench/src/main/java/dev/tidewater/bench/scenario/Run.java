@@ -82,19 +82,19 @@ final class Run {
         display.expectHistory(profiles);
         announce(format("Loading the meters' history, as %,d profiles", profiles));
         observer.await("the history's results", load::idle, load::answered);
-        if (engine.warmingUp() > 0) {
-            announce("Waiting for the spares to warm up");
-            observer.await("the spares to warm up", () -> engine.warmingUp() == 0, () -> 0);
-        }
         if (options.pin) {
             Processes.pinEach(engine.workerProcesses());
         }
         load.give(new Cue.Ready(options.shard.index()));
     }
 
-    /** Waits until every shard's history is in. */
+    /** Waits until every shard's history is in, and the spares are warm. */
     void lead() throws InterruptedException {
         observer.await("the other shards' histories", () -> load.unreadyShards() == 0, load::unreadyShards);
+        if (engine.warmingUp() > 0) {
+            announce("Waiting for the spares to warm up");
+            observer.await("the spares to warm up", () -> engine.warmingUp() == 0, () -> 0);
+        }
         nextSecond = soon();
         load.give(new Cue.StartClock(nextMicros()));
     }
