@@ -16,8 +16,9 @@ import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 
 /**
- * Who leads each partition. It asks again when a call fails, while one is stalled (a paused broker gives no other
- * sign), while one waits for a leader, and now and then regardless.
+ * Who leads each partition. It asks again when a call fails, while one waits for a leader, when the cluster's members have
+ * changed, and now and then regardless. While a call is stalled (a paused broker gives no other sign) it asks only for the
+ * members: brokers that are merely slow would never recover from a whole fleet asking them about every partition.
  */
 final class Routes {
     /** Also how long a new topic or partition has to reach the broker we ask before it counts as missing. */
@@ -40,7 +41,9 @@ final class Routes {
     private final Set<String> topics = new HashSet<>();
     private final Map<Partition, Leader> leaders = new HashMap<>();
     private final List<Waiter> waiters = new ArrayList<>();
+    private Map<Integer, Endpoint> members = Map.of();
     private boolean asking;
+    private boolean askingForMembers;
     private boolean doubted = true;
     private long askedMillis = -MAX_AGE_MILLIS;
 
@@ -99,15 +102,32 @@ final class Routes {
     }
 
     private void watch() {
-        doubted |= connections.isAnyStalled() || timers.nowMillis() - askedMillis > MAX_AGE_MILLIS;
+        doubted |= timers.nowMillis() - askedMillis > MAX_AGE_MILLIS;
+        if (connections.isAnyStalled() && !asking && !askingForMembers) {
+            askForMembers();
+        }
         timers.after(WATCH_INTERVAL_MILLIS, this::watch);
+    }
+
+    private void askForMembers() {
+        askingForMembers = true;
+        brokers.rotate();
+        MetadataRequest.Builder request = MetadataRequest.Builder.forTopicNames(List.of(), false);
+        connections.send(
+                brokers.any(), Lane.QUERY, request, METADATA_TIMEOUT_MILLIS, MetadataResponse.class, result -> {
+                    askingForMembers = false;
+                    if (result instanceof Result.Ok<MetadataResponse>(MetadataResponse response)) {
+                        boolean changed = !brokers.update(response.data()).equals(members);
+                        doubted |= changed;
+                    }
+                });
     }
 
     private void learn(Result<MetadataResponse> result) {
         asking = false;
         if (result instanceof Result.Ok<MetadataResponse>(MetadataResponse response)) {
-            Map<Integer, Endpoint> members = brokers.update(response.data());
-            response.data().topics().forEach(topic -> learnTopic(topic, members));
+            members = brokers.update(response.data());
+            response.data().topics().forEach(this::learnTopic);
         }
         List<Waiter> waiting = List.copyOf(waiters);
         waiters.clear();
@@ -123,7 +143,7 @@ final class Routes {
         }
     }
 
-    private void learnTopic(MetadataResponseTopic topic, Map<Integer, Endpoint> members) {
+    private void learnTopic(MetadataResponseTopic topic) {
         if (topic.errorCode() != Errors.NONE.code()) {
             leaders.keySet().removeIf(partition -> partition.topic().equals(topic.name()));
         }
