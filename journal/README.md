@@ -13,7 +13,7 @@ one won. Figures here are as they were measured then; [docs/benchmarks.md](../do
 ## State
 - [State in memory](state-in-memory.md)
 - [Run files](run-files.md), and [runs or RocksDB](runs-or-rocksdb.md)
-- [What a miss costs](misses.md)
+- [What a miss costs](misses.md), and [the quarter hour](quarter-hour.md)
 - [Big merges](big-merges.md)
 
 ## Speed
