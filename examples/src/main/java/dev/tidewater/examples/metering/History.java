@@ -46,6 +46,10 @@ final class History {
         }
     }
 
+    void lookAhead(long ts) {
+        outlook.renewIfDue(ts);
+    }
+
     /** The energy of the slot a week before this one. */
     long weekBefore(long slot) {
         if (slot != meter.newest) {

@@ -68,6 +68,7 @@ public final class Metering implements JobProvider {
         long before = history.add(slot, reading.wh());
         long spikeWh = SPIKE_FACTOR * history.weekBefore(slot);
 
+        history.lookAhead(reading.ts());
         if (reading.ts() < meter.lastTs) {
             meter.late++;
             context.emit(NOTICES, id, Results.anomaly("late", meter));

@@ -55,6 +55,16 @@ final class Outlook {
         return ahead.get(index);
     }
 
+    /** Reads on when nothing is left for the next slot: not as the open one begins, but at the meter's own time within it. */
+    void renewIfDue(long ts) {
+        long next = meter.newest + 1;
+        if (meter.outlookUntil <= next
+                && next - Slot.PER_DAY >= meter.oldest
+                && ts - meter.newest * Slot.MILLIS >= Long.remainderUnsigned(turn(), Slot.MILLIS)) {
+            stored.set(readFrom(next));
+        }
+    }
+
     /** Forgets what was read ahead, if a closed slot that has changed is part of it. */
     void onChanged(long slot) {
         if (isAhead(slot + Slot.PER_DAY) || isAhead(slot + Slot.PER_WEEK) || isAhead(slot + Slot.PER_MONTH)) {
@@ -62,12 +72,16 @@ final class Outlook {
         }
     }
 
+    private long turn() {
+        return Meter.mix(0, id.hashCode());
+    }
+
     private boolean isAhead(long slot) {
         return meter.newest < slot && slot < meter.outlookUntil;
     }
 
     private List<Past> readFrom(long slot) {
-        int count = 1 + Math.floorMod(Meter.mix(0, id.hashCode()) - slot, SLOTS);
+        int count = 1 + Math.floorMod((turn() >>> Integer.SIZE) - slot, SLOTS);
         long[] day = energies(slot - Slot.PER_DAY);
         long[] week = energies(slot - Slot.PER_WEEK);
         long[] month = energies(slot - Slot.PER_MONTH);

@@ -10,7 +10,7 @@ record Slot(long wh, long seal) {
     static final int PER_MONTH = 35 * PER_DAY;
     static final Codec<Slot> CODEC = new SlotCodec();
 
-    private static final long MILLIS = 900_000;
+    static final long MILLIS = 900_000;
 
     /** The number of the slot that holds a time. */
     static long of(long ts) {

@@ -139,6 +139,17 @@ class MeteringTest {
     }
 
     @Test
+    void aMeterThatReportsLateInEachQuarterHourReadsNothingAsTheNextBegins() throws Exception {
+        send(meter, new Profile(NOW - 200 * SLOT_MILLIS, new int[96]));
+        send(meter, new Reading(NOW - SLOT_MILLIS, 5, 230));
+        for (int slot = 0; slot < 2 * Outlook.SLOTS; slot++) {
+            send(meter, new Reading(NOW + slot * SLOT_MILLIS - 1, 5, 230));
+            send(meter, new Reading(NOW + slot * SLOT_MILLIS, 5, 230));
+            assertThat(meter.mapReads).isZero();
+        }
+    }
+
+    @Test
     void agreesWithTheLiteralSpecificationWhenLateEventsChangeWhatWasReadAhead() throws Exception {
         for (int seed = 0; seed < 10; seed++) {
             Random random = new Random(seed);
@@ -149,7 +160,10 @@ class MeteringTest {
                         ? new Profile(
                                 NOW + i * 96 * SLOT_MILLIS,
                                 random.ints(96, 0, 4).toArray())
-                        : new Reading(nearTheOutlook(random, expected.newest) * SLOT_MILLIS, random.nextInt(12), 230);
+                        : new Reading(
+                                nearTheOutlook(random, expected.newest) * SLOT_MILLIS + random.nextInt(900_000),
+                                random.nextInt(12),
+                                230);
                 expected.apply(event);
                 send(actual, event);
                 assertThat(actual.emitted("usage"))
