@@ -111,6 +111,11 @@ public final class CellReader {
         return valueStart;
     }
 
+    /** Where the next cell starts in {@link #array}. */
+    public int end() {
+        return in.position();
+    }
+
     /** -1 for a deletion. */
     public int valueLength() {
         return valueLength;

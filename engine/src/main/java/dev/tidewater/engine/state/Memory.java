@@ -6,9 +6,9 @@ import java.util.Deque;
 /** One worker's budget for cells, shared by its ranges and enforced by a clock that sweeps each in turn. */
 public final class Memory {
     /** Keeps one sweep near a millisecond. */
-    private static final int SLOTS_PER_SWEEP = 8192;
+    private static final int STEPS_PER_SWEEP = 16384;
 
-    private static final int SLOTS_PER_VISIT = 64;
+    private static final int STEPS_PER_VISIT = 128;
 
     private final long budgetBytes;
     private final Deque<RangeCache> caches = new ArrayDeque<>();
@@ -31,8 +31,8 @@ public final class Memory {
 
     /** Evicts a little, if over budget. Must not run during a job's call. */
     public void sweep() {
-        for (int swept = 0; swept < SLOTS_PER_SWEEP && usedBytes > budgetBytes; swept += SLOTS_PER_VISIT) {
-            if (caches.getFirst().sweep(SLOTS_PER_VISIT)) {
+        for (int swept = 0; swept < STEPS_PER_SWEEP && usedBytes > budgetBytes; swept += STEPS_PER_VISIT) {
+            if (caches.getFirst().sweep(STEPS_PER_VISIT)) {
                 caches.addLast(caches.removeFirst());
             }
         }

@@ -6,6 +6,7 @@ import dev.tidewater.engine.cell.CellWriter;
 import dev.tidewater.engine.cell.Page;
 import dev.tidewater.engine.cell.PageQuery;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,10 +21,14 @@ final class PageEditor {
     private final CellWriter writer = new CellWriter();
     private final SharedNames names = new SharedNames();
 
+    /** Whether the reader stands on a cell that {@link #cut} has yet to take or pass over. */
+    private boolean hasUncut;
+
     /** Takes from a loaded page only what lies in the gaps between the pages that the key has. */
     int fillGaps(CachedKey key, Page loaded, long neededAt) {
         int growth = 0;
         byte[] from = loaded.from();
+        beginCutting(loaded.cells());
         while (CellNames.compare(from, loaded.until()) < 0) {
             int index = key.find(from);
             if (index >= 0) {
@@ -34,7 +39,7 @@ final class PageEditor {
             int next = -1 - index;
             boolean reachesNext = next < key.pageCount() && CellNames.compare(key.page(next).from, loaded.until()) < 0;
             byte[] until = reachesNext ? key.page(next).from : loaded.until();
-            growth += key.splice(next, 0, cut(from, until, loaded.cells(), 0, neededAt));
+            growth += key.splice(next, 0, cut(from, until, 0, neededAt));
             from = until;
         }
         return growth;
@@ -117,36 +122,55 @@ final class PageEditor {
         }
         byte[] cells = writer.toArray();
         if (cells.length > LARGEST_PAGE_BYTES) {
-            return key.splice(index, 1, cut(page.from, page.until, cells, page.writtenIn, page.neededAt));
+            beginCutting(cells);
+            return key.splice(index, 1, cut(page.from, page.until, page.writtenIn, page.neededAt));
         }
         int growth = cells.length - page.cells.length;
         page.cells = cells;
         return growth;
     }
 
+    private void beginCutting(byte[] cells) {
+        hasUncut = reader.reset(cells).next();
+    }
+
     /**
-     * Copies the cells between two names into small pages. A page also ends where its state does, so that a value which
-     * is written all the time does not keep a map's cells in memory with it.
+     * Copies the next cells between two names into small pages. A page also ends where its state does, so that a value
+     * which is written all the time does not keep a map's cells in memory with it.
      */
-    private List<CachedPage> cut(byte[] from, byte[] until, byte[] cells, long writtenIn, long neededAt) {
+    private List<CachedPage> cut(byte[] from, byte[] until, long writtenIn, long neededAt) {
+        hasUncut = hasUncut && (reader.compareTo(from) >= 0 || reader.seek(from));
         List<CachedPage> pages = new ArrayList<>(1);
         byte[] pageFrom = from;
-        byte[] stateEnd = CellNames.LAST;
-        writer.clear();
-        for (boolean more = reader.reset(cells).seek(from); more && reader.compareTo(until) < 0; more = reader.next()) {
-            if (writer.size() >= CUT_PAGE_BYTES || reader.compareTo(stateEnd) >= 0) {
-                byte[] boundary = reader.copyName();
-                pages.add(newPage(pageFrom, boundary, writer.toArray(), writtenIn));
-                pageFrom = boundary;
-                writer.clear();
-            }
-            if (writer.size() == 0 && cells.length > LARGEST_PAGE_BYTES) {
-                stateEnd = CellNames.endOfState(reader.copyName());
-            }
-            writer.add(reader);
-        }
-        pages.add(newPage(pageFrom, until, writer.toArray(), writtenIn));
-        pages.forEach(page -> page.use(neededAt));
+        boolean more = hasUncut && reader.compareTo(until) < 0;
+        do {
+            byte[] cells = more ? takePage(until) : CellNames.FIRST;
+            more = hasUncut && reader.compareTo(until) < 0;
+            CachedPage page = newPage(pageFrom, more ? reader.copyName() : until, cells, writtenIn);
+            page.use(neededAt);
+            pages.add(page);
+            pageFrom = page.until;
+        } while (more);
         return pages;
+    }
+
+    /** Only a page's first cell is encoded again, with its whole name. The rest are copied as they lie. */
+    private byte[] takePage(byte[] until) {
+        byte[] source = reader.array();
+        int stateLength =
+                source.length > LARGEST_PAGE_BYTES ? CellNames.stateLength(reader.name(), reader.nameLength()) : 0;
+        writer.clear();
+        writer.add(reader);
+        int restStart = reader.end();
+        int restEnd = restStart;
+        while ((hasUncut = reader.next())
+                && writer.size() + restEnd - restStart < CUT_PAGE_BYTES
+                && reader.sharedLength() >= stateLength
+                && reader.compareTo(until) < 0) {
+            restEnd = reader.end();
+        }
+        byte[] cells = Arrays.copyOf(writer.array(), writer.size() + restEnd - restStart);
+        System.arraycopy(source, restStart, cells, writer.size(), restEnd - restStart);
+        return cells;
     }
 }

@@ -197,12 +197,12 @@ public final class RangeCache {
         memory.unregister(this);
     }
 
-    /** Moves the clock's hand over some slots, and returns whether it has gone all the way round. */
-    boolean sweep(int slots) {
-        int end = Math.min(hand + slots, table.capacity());
-        for (; hand < end; hand++) {
+    /** Moves the clock's hand over some slots and pages, and returns whether it has gone all the way round. */
+    boolean sweep(int steps) {
+        for (int left = steps; left > 0 && hand < table.capacity(); hand++, left--) {
             CachedKey key = table.at(hand);
             if (key != null && !key.isLoading()) {
+                left -= key.pageCount();
                 account(-key.removeIf(page -> evicts(key, page)));
                 if (key.pageCount() == 0) {
                     account(-key.footprint());
