@@ -12,13 +12,17 @@ import java.util.function.Consumer;
 
 /**
  * A pool of threads for each kind of task, so that no kind waits behind another. The sizes follow from how many tasks
- * may be blocked at once, not from the number of cores. They are platform threads because file I/O would pin a virtual
+ * may be blocked at once. They are platform threads because file I/O would pin a virtual
  * thread's carrier, of which a one-core worker has one.
  */
 public final class TaskPools implements Tasks, AutoCloseable {
+    /** A request to the store takes about a thirtieth of its time on a core, so more threads would only be in the way. */
+    private static final int REMOTE_READERS = Math.min(256, 32 * Runtime.getRuntime().availableProcessors());
+
     private final Executor loop;
     private final ExecutorService localReads;
     private final ExecutorService remoteReads;
+    private final ExecutorService recovery;
     private final ExecutorService upkeep;
     private final ExecutorService merges;
     private final ExecutorService longMerges;
@@ -32,7 +36,8 @@ public final class TaskPools implements Tasks, AutoCloseable {
         this.loop = loop;
         this.localReads = new GrowingPool(32, threads(threadPrefix + "local-read-"));
         // At normal priority, so many threads would starve the loop of a small machine until it missed its heartbeats.
-        this.remoteReads = new GrowingPool(256, LowPriority.of(threads(threadPrefix + "remote-read-")));
+        this.remoteReads = new GrowingPool(REMOTE_READERS, LowPriority.of(threads(threadPrefix + "remote-read-")));
+        this.recovery = new GrowingPool(16, threads(threadPrefix + "recovery-"));
         this.upkeep = new GrowingPool(16, LowPriority.of(threads(threadPrefix + "upkeep-")));
         this.merges = new GrowingPool(1, LowPriority.of(threads(threadPrefix + "merge-")));
         this.longMerges = new GrowingPool(1, LowPriority.of(threads(threadPrefix + "long-merge-")));
@@ -71,6 +76,7 @@ public final class TaskPools implements Tasks, AutoCloseable {
         return switch (kind) {
             case LOCAL_READ -> localReads;
             case REMOTE_READ -> remoteReads;
+            case RECOVERY -> recovery;
             case UPKEEP -> upkeep;
             case MERGE -> merges;
             case LONG_MERGE -> longMerges;

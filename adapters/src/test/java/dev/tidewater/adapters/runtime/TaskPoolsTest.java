@@ -48,9 +48,9 @@ class TaskPoolsTest {
     }
 
     @Test
-    void hundredsOfRemoteReadsBlockAtOnceAndHoldUpNoOtherKind() throws Exception {
-        Phaser together = new Phaser(201);
-        for (int i = 0; i < 200; i++) {
+    void dozensOfRemoteReadsBlockAtOnceAndHoldUpNoOtherKind() throws Exception {
+        Phaser together = new Phaser(33);
+        for (int i = 0; i < 32; i++) {
             tasks.submit(Kind.REMOTE_READ, together::arriveAndAwaitAdvance, _ -> {});
         }
         assertThat(answer(Kind.LOCAL_READ, () -> "read")).isEqualTo(Result.ok("read"));

@@ -10,9 +10,13 @@ import dev.tidewater.engine.run.RunFiles;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
-/** Reads pages from runs away from the loop. Local reads are so short that they cross between threads in batches. */
+/**
+ * Reads pages from runs away from the loop. Local reads are so short that they cross between threads in batches. Only a
+ * read that turns out to need the store joins the queue for it.
+ */
 public final class RunLoads {
     /** Small, because a batch's reads follow one another, and a disk needs many at once to be quick. */
     private static final int BATCH = 8;
@@ -22,17 +26,14 @@ public final class RunLoads {
     private final Ports ports;
     private final RunFiles files;
     private List<Load> gathered = new ArrayList<>();
+    private int waitingForStore;
 
     public RunLoads(Ports ports, RunFiles files) {
         this.ports = ports;
         this.files = files;
     }
 
-    public void read(List<Layer> layers, boolean local, PageQuery query, Consumer<Result<Page>> then) {
-        if (!local) {
-            ports.tasks().submit(Tasks.Kind.REMOTE_READ, () -> files.read(layers, query), then);
-            return;
-        }
+    public void read(List<Layer> layers, PageQuery query, Consumer<Result<Page>> then) {
         gathered.add(new Load(layers, query, then));
         if (gathered.size() == BATCH) {
             flush();
@@ -41,35 +42,43 @@ public final class RunLoads {
         }
     }
 
+    public int waitingForStore() {
+        return waitingForStore;
+    }
+
     private void flush() {
         List<Load> loads = gathered;
         if (loads.isEmpty()) {
             return;
         }
         gathered = new ArrayList<>();
-        ports.tasks().submit(Tasks.Kind.LOCAL_READ, () -> readAll(loads), results -> {
+        ports.tasks().submit(Tasks.Kind.LOCAL_READ, () -> readNearby(loads), results -> {
             for (int i = 0; i < loads.size(); i++) {
-                loads.get(i)
-                        .then()
-                        .accept(
-                                switch (results) {
-                                    case Result.Ok<List<Result<Page>>>(List<Result<Page>> each) -> each.get(i);
-                                    case Result.Failed<List<Result<Page>>>(Result.Fault fault, String detail) ->
-                                        Result.failed(fault, detail);
-                                });
+                Load load = loads.get(i);
+                if (results instanceof Result.Ok<List<Optional<Page>>>(List<Optional<Page>> pages)
+                        && pages.get(i).isPresent()) {
+                    load.then().accept(Result.ok(pages.get(i).get()));
+                } else {
+                    readAnywhere(load);
+                }
             }
         });
     }
 
-    private List<Result<Page>> readAll(List<Load> loads) {
-        List<Result<Page>> results = new ArrayList<>();
+    /** A read that fails is made again by itself, so that its failure is its own. */
+    private void readAnywhere(Load load) {
+        waitingForStore++;
+        ports.tasks().submit(Tasks.Kind.REMOTE_READ, () -> files.read(load.layers(), load.query()), result -> {
+            waitingForStore--;
+            load.then().accept(result);
+        });
+    }
+
+    private List<Optional<Page>> readNearby(List<Load> loads) throws IOException {
+        List<Optional<Page>> pages = new ArrayList<>();
         for (Load load : loads) {
-            try {
-                results.add(Result.ok(files.read(load.layers(), load.query())));
-            } catch (IOException e) {
-                results.add(Result.failed(Result.Fault.UNAVAILABLE, String.valueOf(e.getMessage())));
-            }
+            pages.add(files.readNearby(load.layers(), load.query()));
         }
-        return results;
+        return pages;
     }
 }

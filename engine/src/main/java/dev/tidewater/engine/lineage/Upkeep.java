@@ -53,11 +53,11 @@ public final class Upkeep {
     }
 
     /** Makes the inherited spans readable, and then replaces them in the lineage. A frozen epoch does only the first. */
-    public void foldInheritance(List<Inherited> spans, Runnable onReadable) {
+    public void foldInheritance(List<Inherited> spans, Tasks.Kind kind, Runnable onReadable) {
         if (closed) {
             return;
         }
-        shelf.draft(Tasks.Kind.UPKEEP, snapshotBackoff, () -> !frozen)
+        shelf.draft(kind, snapshotBackoff, () -> !frozen)
                 .onWritten(run -> {
                     if (!closed) {
                         lineage.inheritanceFolded(run);
@@ -68,7 +68,7 @@ public final class Upkeep {
                     lineage.inheritanceSaved(run);
                     listener.onLineageChanged();
                 })
-                .onFailed(() -> foldInheritance(spans, onReadable))
+                .onFailed(() -> foldInheritance(spans, kind, onReadable))
                 .write(name -> shelf.files()
                         .fold(
                                 name,

@@ -20,6 +20,8 @@ import java.util.PriorityQueue;
  */
 public final class Pacer {
     /** Ranks: the lowest goes first. */
+    static final int LOST_WORKING_SET = -1;
+
     static final int WORKING_SET = 0;
 
     static final int SPANS = 1;
@@ -58,6 +60,7 @@ public final class Pacer {
     private long nextSerial;
     private boolean scheduled;
     private long freeAtNanos;
+    private long hurryUntilNanos;
     private double bytesPerSecond = FIRST_BYTES_PER_SECOND;
     private long moveBytes;
 
@@ -75,6 +78,7 @@ public final class Pacer {
         this.settings = settings;
         this.windowStartNanos = loop.nanos();
         this.freeAtNanos = loop.nanos();
+        this.hurryUntilNanos = loop.nanos();
     }
 
     /** Smaller runs are newer and hotter. */
@@ -121,20 +125,37 @@ public final class Pacer {
         return settings.transferChunkBytes();
     }
 
+    /** Says that events are waiting for what a lost owner had, so that for a moment that is not paced. */
+    void hurry() {
+        hurryUntilNanos = loop.nanos() + 2 * settings.tickInterval().toNanos();
+        while (!asks.isEmpty() && isHurried(asks.element().rank())) {
+            asks.remove().action().run();
+        }
+    }
+
+    boolean isHurried(int rank) {
+        return rank == LOST_WORKING_SET && loop.nanos() < hurryUntilNanos;
+    }
+
     void answer(int rank, int bytes, Runnable action) {
         answers.add(new Turn(rank, nextSerial++, bytes, action));
         scheduleTurn();
     }
 
     void ask(int rank, int bytes, Ask ask) {
-        asks.add(new Turn(rank, nextSerial++, bytes, () -> {
+        Runnable send = () -> {
             bytesInFlight += bytes;
             ask.send(() -> {
                 bytesInFlight -= bytes;
                 scheduleTurn();
             });
-        }));
-        scheduleTurn();
+        };
+        if (isHurried(rank)) {
+            loop.schedule(0, send);
+        } else {
+            asks.add(new Turn(rank, nextSerial++, bytes, send));
+            scheduleTurn();
+        }
     }
 
     private void endWindow(double usedBytesPerSecond) {

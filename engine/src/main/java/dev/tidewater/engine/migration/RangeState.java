@@ -8,6 +8,7 @@ import dev.tidewater.engine.lineage.Upkeep;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.Grant;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.state.RangeCache;
@@ -18,6 +19,9 @@ import java.util.function.Consumer;
 
 /** One epoch's state from the moment that it begins, before any of it has arrived. */
 public final class RangeState {
+    /** When this many wait for twins, whole runs are a quicker way to their pages than a request for each. */
+    private static final int MANY_LOADS = 16;
+
     private static final int MANY_MISSES = 16;
 
     private final Facilities facilities;
@@ -66,7 +70,12 @@ public final class RangeState {
             facilities.ports().witness().saw(Rare.RUN_REUSED_BY_NAME);
         }
         if (!start.spans().isEmpty()) {
-            SpanCopy.start(facilities, sources, start.spans(), spans -> upkeep.foldInheritance(spans, this::tick));
+            SpanCopy.start(
+                    facilities,
+                    sources,
+                    start.spans(),
+                    spans -> upkeep.foldInheritance(
+                            spans, isServed() ? Tasks.Kind.UPKEEP : Tasks.Kind.RECOVERY, this::tick));
         }
         workingSet.start();
     }
@@ -113,6 +122,9 @@ public final class RangeState {
     public void tick() {
         local = lineage.isLocal();
         landed |= local && workingSet.isDone();
+        if (parkedLoads.size() + facilities.runLoads().waitingForStore() >= MANY_LOADS) {
+            facilities.pacer().hurry();
+        }
         List<Runnable> parked = parkedLoads;
         parkedLoads = new ArrayList<>();
         parked.forEach(Runnable::run);
@@ -179,7 +191,7 @@ public final class RangeState {
     }
 
     private void readRuns(PageQuery query, Consumer<List<Page>> then, Runnable again) {
-        facilities.runLoads().read(lineage.readableLayers(), local, query, result -> {
+        facilities.runLoads().read(lineage.readableLayers(), query, result -> {
             switch (result) {
                 case Result.Ok<Page>(Page page) -> then.accept(List.of(page));
                 case Result.Failed<Page> failed -> readBackoff.retry(failed.detail(), again);

@@ -32,6 +32,11 @@ final class RunCopy {
     /** The store takes longer to answer than a worker does, and has no other ranges to be fair to. */
     private static final int PIECES_IN_FLIGHT_FROM_STORE = 16;
 
+    private static final int SNAPSHOTS_PER_SMALL_RUN = 4;
+
+    /** A request to the store costs about as much as a chunk's bytes do. */
+    private static final int CHUNKS_PER_LARGE_PIECE = 4;
+
     private final Facilities facilities;
     private final Sources sources;
     private final Lineage lineage;
@@ -105,7 +110,8 @@ final class RunCopy {
         void start() {
             facilities.shelf().hold(name);
             Extent root = RunFiles.rootOf(layer.run());
-            int chunkBytes = facilities.settings().transferChunkBytes();
+            int chunkBytes =
+                    facilities.settings().transferChunkBytes() * (isLostWorkingSet() ? CHUNKS_PER_LARGE_PIECE : 1);
             copy(root, bytes -> RunFiles.extentsOf(layer, bytes, chunkBytes));
         }
 
@@ -128,7 +134,7 @@ final class RunCopy {
         }
 
         private void attempt(Extent piece, Sequel sequel) {
-            facilities.pacer().ask(Pacer.rankOf(layer), piece.length(), answered -> {
+            facilities.pacer().ask(rank(), piece.length(), answered -> {
                 // A merge can replace a layer that was damaged while the merge was reading it.
                 if (ended || !lineage.layers().contains(layer)) {
                     answered.run();
@@ -141,6 +147,17 @@ final class RunCopy {
                     fromStore(piece, sequel);
                 });
             });
+        }
+
+        private int rank() {
+            return isLostWorkingSet() ? Pacer.LOST_WORKING_SET : Pacer.rankOf(layer);
+        }
+
+        /** What was written lately is in the small runs, and is what events will ask for. */
+        private boolean isLostWorkingSet() {
+            return layer.bytes()
+                            <= SNAPSHOTS_PER_SMALL_RUN * facilities.settings().snapshotJournalBytes()
+                    && holder().isEmpty();
         }
 
         private Optional<Source> holder() {
@@ -184,7 +201,8 @@ final class RunCopy {
                 return more;
             };
             facilities.shelf().hold(name);
-            facilities.ports().tasks().submit(Tasks.Kind.UPKEEP, task, result -> {
+            Tasks.Kind kind = facilities.pacer().isHurried(rank()) ? Tasks.Kind.RECOVERY : Tasks.Kind.UPKEEP;
+            facilities.ports().tasks().submit(kind, task, result -> {
                 switch (result) {
                     case Result.Ok<List<Extent>>(List<Extent> more) -> written(piece, more);
                     case Result.Failed<List<Extent>> failed -> {

@@ -9,8 +9,11 @@ public interface Tasks {
     enum Kind {
         /** Short local reads that an event is waiting for. */
         LOCAL_READ,
-        /** Reads that an event is waiting for and that may go to the store, hundreds at a time. */
+        /** Reads that an event is waiting for and that may go to the store, many at a time. */
         REMOTE_READ,
+        /** Bringing back a lost owner's newest state, which many events are waiting for. */
+        RECOVERY,
+
         /** Snapshots, transfers and clean-up. */
         UPKEEP,
         /** Merging small runs: never urgent. */

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +64,10 @@ final class BlockCache {
                 flights.remove(place, flight);
             }
         }
+    }
+
+    synchronized <T> Optional<T> peek(Place<T> place) {
+        return Optional.ofNullable(entries.get(place)).map(entry -> place.type().cast(entry.value()));
     }
 
     synchronized <T> void put(Place<T> place, T value, long bytes) {

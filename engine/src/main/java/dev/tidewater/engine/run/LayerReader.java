@@ -8,8 +8,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
-/** Gives a layer's root, indexes and data blocks, from the cache or from whichever copy is good. */
-record LayerReader(Layer layer, Copies copies, BlockCache cache) {
+/**
+ * Gives a layer's root, indexes and data blocks, from the cache or from whichever copy is good.
+ *
+ * @param cachedOnly whether to throw {@link NotCached} rather than read
+ */
+record LayerReader(Layer layer, Copies copies, BlockCache cache, boolean cachedOnly) {
+    /** Ends a lookup that would have to wait for the store. */
+    static final class NotCached extends RuntimeException {
+        NotCached() {
+            super(null, null, false, false);
+        }
+    }
+
     /** Adjacent data blocks; at least one. */
     private record Batch(List<Block> blocks) {}
 
@@ -17,7 +28,7 @@ record LayerReader(Layer layer, Copies copies, BlockCache cache) {
         Run run = layer.run();
         Extent extent = RunFiles.rootOf(run);
         Place<Root> place = placeOf(extent.position(), Root.class);
-        return cache.get(place, () -> {
+        return cached(place, () -> {
             Root root = copies.read(layer, extent, bytes -> Root.decode(run, bytes));
             cache.put(place, root, root.memoryBytes());
             return root;
@@ -26,7 +37,7 @@ record LayerReader(Layer layer, Copies copies, BlockCache cache) {
 
     Index index(Root root, int segment) throws IOException {
         Place<Index> place = placeOf(root.indexOf(segment).position(), Index.class);
-        return cache.get(place, () -> {
+        return cached(place, () -> {
             Index index = uncachedIndex(root, segment);
             cache.put(place, index, index.memoryBytes());
             return index;
@@ -52,13 +63,17 @@ record LayerReader(Layer layer, Copies copies, BlockCache cache) {
         if (local.isPresent()) {
             return local.get();
         }
-        return cache.get(placeOf(extent.position(), Batch.class), () -> fetch(directory, batch))
+        return cached(placeOf(extent.position(), Batch.class), () -> fetch(directory, batch))
                 .blocks();
     }
 
     List<Block> uncachedBlocks(Directory directory, Parts parts, int wantedBytes) throws IOException {
         Parts batch = limit(directory, parts, wantedBytes);
         return copies.read(layer, extentOf(directory, batch), bytes -> split(bytes, directory, batch));
+    }
+
+    private <T> T cached(Place<T> place, BlockCache.Loader<T> loader) throws IOException {
+        return cachedOnly ? cache.peek(place).orElseThrow(NotCached::new) : cache.get(place, loader);
     }
 
     private Batch fetch(Directory directory, Parts batch) throws IOException {

@@ -62,7 +62,7 @@ public final class RunFiles {
             throws IOException {
         Slice slice =
                 newestFirst.stream().map(Layer::slice).reduce(Copies::hull).orElse(Slice.ALL);
-        return write(name, slice, dropDeletions, out -> LayerScan.merge(readersOf(newestFirst), out, cancelled));
+        return write(name, slice, dropDeletions, out -> LayerScan.merge(readersOf(newestFirst, false), out, cancelled));
     }
 
     /**
@@ -70,8 +70,21 @@ public final class RunFiles {
      * that cell or its deletion. The page always ends after the query's start.
      */
     public Page read(List<Layer> newestFirst, PageQuery query) throws IOException {
+        return read(newestFirst, query, false);
+    }
+
+    /** As {@link #read}, but empty if the answer needs a block that is neither on the disk nor in the cache. */
+    public Optional<Page> readNearby(List<Layer> newestFirst, PageQuery query) throws IOException {
         try {
-            return Lookup.of(query).readFrom(readersOf(newestFirst));
+            return Optional.of(read(newestFirst, query, true));
+        } catch (LayerReader.NotCached e) {
+            return Optional.empty();
+        }
+    }
+
+    private Page read(List<Layer> newestFirst, PageQuery query, boolean nearby) throws IOException {
+        try {
+            return Lookup.of(query).readFrom(readersOf(newestFirst, nearby));
         } catch (MalformedException e) {
             List<String> names = newestFirst.stream().map(it -> it.run().name()).toList();
             throw new IOException("one of the runs " + names + " was written malformed: " + e.getMessage(), e);
@@ -150,10 +163,10 @@ public final class RunFiles {
         }
     }
 
-    private List<LayerReader> readersOf(List<Layer> layers) {
+    private List<LayerReader> readersOf(List<Layer> layers, boolean nearby) {
         List<LayerReader> readers = new ArrayList<>(layers.size());
         for (Layer layer : layers) {
-            readers.add(new LayerReader(layer, copies, cache));
+            readers.add(new LayerReader(layer, copies, cache, nearby && !copies.isLocal(layer)));
         }
         return readers;
     }

@@ -137,7 +137,7 @@ class RunDamageTest {
 
     /** Also collects the root and the indexes. */
     private List<Extent> allBlocks(List<Extent> directories) throws IOException {
-        LayerReader reader = new LayerReader(layer, new Copies(disk, store), new BlockCache(0));
+        LayerReader reader = new LayerReader(layer, new Copies(disk, store), new BlockCache(0), false);
         Root root = reader.root();
         assertThat(root.segments().size()).isGreaterThan(1);
         List<Extent> extents = new ArrayList<>(List.of(RunFiles.rootOf(layer.run())));

@@ -40,7 +40,7 @@ final class SimTasks implements Tasks {
         }
         long most = switch (kind) {
             case LOCAL_READ, REMOTE_READ -> Timeline.MILLIS;
-            case UPKEEP -> 15 * Timeline.MILLIS;
+            case RECOVERY, UPKEEP -> 15 * Timeline.MILLIS;
             case MERGE -> 150 * Timeline.MILLIS;
             case LONG_MERGE -> 600 * Timeline.MILLIS;
         };
