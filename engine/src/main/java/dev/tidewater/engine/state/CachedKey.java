@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What memory holds of one key: pages that are sorted and do not overlap. */
 public final class CachedKey {
-    private static final int OVERHEAD_BYTES = 128;
+    private static final int OVERHEAD_BYTES = 144;
 
     final byte[] key;
     final int hash;
@@ -26,6 +26,13 @@ public final class CachedKey {
 
     private int groupPosition;
     private long upsertPosition;
+
+    /** Where the value that was last read lies, so that the usual event searches for nothing. */
+    private byte @Nullable [] valueName;
+
+    private @Nullable CachedPage valuePage;
+    int valueStart;
+    int valueLength;
 
     CachedKey(byte[] key, int hash) {
         this.key = key;
@@ -73,9 +80,30 @@ public final class CachedKey {
         return pageCount;
     }
 
+    /** The page that the next event is most likely to need. */
     @Nullable
-    CachedPage firstPage() {
-        return pages[0];
+    CachedPage likelyPage() {
+        return valuePage != null ? valuePage : pages[0];
+    }
+
+    /** The page that holds a value, if its place is known. A state's name is always the same array. */
+    @Nullable
+    CachedPage pageOfValue(byte[] name) {
+        return name == valueName ? valuePage : null;
+    }
+
+    void rememberValue(byte[] name, CachedPage page, int start, int length) {
+        valueName = name;
+        valuePage = page;
+        valueStart = start;
+        valueLength = length;
+    }
+
+    /** Must hear of every page that is rewritten or removed. */
+    void forgetValueIn(CachedPage page) {
+        if (page == valuePage) {
+            valuePage = null;
+        }
     }
 
     CachedPage page(int index) {
@@ -105,6 +133,7 @@ public final class CachedKey {
         int growth = 0;
         for (int i = index; i < index + removed; i++) {
             growth -= pages[i].footprint();
+            forgetValueIn(pages[i]);
         }
         int newCount = pageCount - removed + added.size();
         if (newCount > pages.length) {
@@ -126,6 +155,7 @@ public final class CachedKey {
         for (int i = 0; i < pageCount; i++) {
             if (unwanted.test(pages[i])) {
                 freed += pages[i].footprint();
+                forgetValueIn(pages[i]);
             } else {
                 pages[kept++] = pages[i];
             }

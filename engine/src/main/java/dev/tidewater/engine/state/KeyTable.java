@@ -60,7 +60,7 @@ final class KeyTable {
         }
         for (int i = 0; i < count; i++) {
             CachedKey key = keys[slots[i]];
-            CachedPage page = key == null ? null : key.firstPage();
+            CachedPage page = key == null ? null : key.likelyPage();
             sum += page == null ? 0 : page.cells.length;
         }
         touched = sum;

@@ -65,6 +65,13 @@ final class PageEditor {
     }
 
     int apply(CachedKey key, WriteSet writes, long commit) {
+        CachedPage known = writes.size() == 1 ? key.pageOfValue(writes.name(0)) : null;
+        if (known != null && writes.soleValueLength() == key.valueLength) {
+            System.arraycopy(writes.value(0), 0, known.cells, key.valueStart, key.valueLength);
+            known.writtenIn = commit;
+            known.usedLately = true;
+            return 0;
+        }
         int growth = 0;
         int first = 0;
         while (first < writes.size()) {
@@ -104,6 +111,7 @@ final class PageEditor {
 
     private int rewrite(CachedKey key, int index, WriteSet writes, int first, int end) {
         CachedPage page = key.page(index);
+        key.forgetValueIn(page);
         writer.clear();
         boolean more = reader.reset(page.cells).next();
         for (int i = first; i < end; i++) {

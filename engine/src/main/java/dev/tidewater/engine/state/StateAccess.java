@@ -79,21 +79,29 @@ public final class StateAccess implements KeyState {
                 new StoredValue<>(this, start, Codecs.LONG), new StoredMap<>(this, start, Codecs.LONG, spec.codec()));
     }
 
-    /** @param readAhead whether a miss should also load the cells that follow */
-    <T> @Nullable T get(byte[] name, Codec<T> codec, boolean readAhead) {
+    /** @param inMap whether the cell is one of many, so that a miss should also load those that follow */
+    <T> @Nullable T get(byte[] name, Codec<T> codec, boolean inMap) {
         int written = writes.find(name);
         if (written >= 0) {
             byte[] value = writes.value(written);
             return value == null ? null : decode(codec, value, 0, value.length);
         }
+        CachedPage known = key.pageOfValue(name);
+        if (known != null) {
+            known.use(eventOffset);
+            return decode(codec, known.cells, key.valueStart, key.valueLength);
+        }
         int index = key.find(name);
         if (index < 0) {
-            throw miss(name, readAhead ? CellNames.endOfState(name) : CellNames.after(name), GET_READ_AHEAD_BYTES);
+            throw miss(name, inMap ? CellNames.endOfState(name) : CellNames.after(name), GET_READ_AHEAD_BYTES);
         }
         CachedPage page = key.page(index);
         page.use(eventOffset);
         bytesRead += name.length;
         boolean found = reader.reset(page.cells).seek(name) && reader.compareTo(name) == 0;
+        if (found && !inMap) {
+            key.rememberValue(name, page, reader.valueStart(), reader.valueLength());
+        }
         return found ? decode(codec, page.cells, reader.valueStart(), reader.valueLength()) : null;
     }
 
