@@ -34,6 +34,13 @@ public final class CachedKey {
     int valueStart;
     int valueLength;
 
+    /**
+     * A value that is newer than the pages, and not in the commit yet. Only a key that has written in the open commit
+     * holds one, so the key stays in memory for as long as it does.
+     */
+    @Nullable
+    Unencoded<?> held;
+
     CachedKey(byte[] key, int hash) {
         this.key = key;
         this.hash = hash;
@@ -50,6 +57,10 @@ public final class CachedKey {
     /** The commit that holds its last event, or 0 if it has had none since it was loaded. */
     public long lastCommit() {
         return markedIn;
+    }
+
+    public boolean isHolding() {
+        return held != null;
     }
 
     public boolean isLoading() {

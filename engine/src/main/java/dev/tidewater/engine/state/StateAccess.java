@@ -43,6 +43,7 @@ public final class StateAccess implements KeyState {
     private @Nullable PageQuery missed;
     private long eventOffset;
     private long bytesRead;
+    private boolean keyIsHot;
 
     /** @param offset that of the event, or {@link RangeCache#NO_EVENT} */
     public void begin(CachedKey newKey, long offset) {
@@ -50,7 +51,13 @@ public final class StateAccess implements KeyState {
         key = newKey;
         missed = null;
         bytesRead = 0;
+        keyIsHot = false;
         writes.clear();
+    }
+
+    /** Lets this call leave a value {@link Unencoded}. */
+    public void expectMoreEvents() {
+        keyIsHot = true;
     }
 
     /** What the call needed and memory lacked. If there is any such thing, nothing else that the call did counts. */
@@ -81,10 +88,16 @@ public final class StateAccess implements KeyState {
 
     /** @param inMap whether the cell is one of many, so that a miss should also load those that follow */
     <T> @Nullable T get(byte[] name, Codec<T> codec, boolean inMap) {
+        if (writes.unencoded != null && writes.unencoded.isOf(name)) {
+            return writes.unencoded.read(codec);
+        }
         int written = writes.find(name);
         if (written >= 0) {
             byte[] value = writes.value(written);
             return value == null ? null : decode(codec, value, 0, value.length);
+        }
+        if (key.held != null && key.held.isOf(name)) {
+            return key.held.read(codec);
         }
         CachedPage known = key.pageOfValue(name);
         if (known != null) {
@@ -103,6 +116,12 @@ public final class StateAccess implements KeyState {
             key.rememberValue(name, page, reader.valueStart(), reader.valueLength());
         }
         return found ? decode(codec, page.cells, reader.valueStart(), reader.valueLength()) : null;
+    }
+
+    <T> void set(byte[] name, Codec<T> codec, T value) {
+        if (!(keyIsHot && writes.putUnencoded(name, codec, value))) {
+            writes.put(name, codec.encode(value));
+        }
     }
 
     void put(byte[] name, byte @Nullable [] value) {

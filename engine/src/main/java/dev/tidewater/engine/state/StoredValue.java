@@ -13,7 +13,7 @@ record StoredValue<T>(StateAccess access, byte[] name, Codec<T> codec) implement
 
     @Override
     public void set(T value) {
-        access.put(name, codec.encode(value));
+        access.set(name, codec, value);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.state;
 
+import dev.tidewater.api.Codec;
 import dev.tidewater.engine.cell.CellNames;
 import dev.tidewater.engine.cell.CellWriter;
 import java.util.ArrayList;
@@ -13,13 +14,45 @@ public final class WriteSet {
     private final List<byte @Nullable []> values = new ArrayList<>();
     private long bytes;
 
+    /** One more write, to a name that is not among the others. */
+    @Nullable
+    Unencoded<?> unencoded;
+
     public boolean isEmpty() {
-        return names.isEmpty();
+        return names.isEmpty() && unencoded == null;
     }
 
     /** Counts overwritten cells too. */
     public long bytes() {
         return bytes;
+    }
+
+    /**
+     * If the only write is unencoded and the key holds no other state's value, lets the key hold it.
+     *
+     * @return the most bytes that it will take, or -1 if it was not left
+     */
+    public int leaveWith(CachedKey key) {
+        if (unencoded == null || !names.isEmpty()) {
+            return -1;
+        }
+        if (key.held == null) {
+            key.held = unencoded;
+        } else if (!key.held.replaceWith(unencoded)) {
+            return -1;
+        }
+        return unencoded.mostBytes();
+    }
+
+    /** Makes ordinary writes of the unencoded one, and of the older one that the key holds unless that is replaced. */
+    public void encodeAllOf(CachedKey key) {
+        if (unencoded != null) {
+            put(unencoded.name(), unencoded.encode());
+        }
+        if (key.held != null && find(key.held.name()) < 0) {
+            put(key.held.name(), key.held.encode());
+        }
+        key.held = null;
     }
 
     /** The length of the value if just one was set, and otherwise -1. */
@@ -45,6 +78,7 @@ public final class WriteSet {
         names.clear();
         values.clear();
         bytes = 0;
+        unencoded = null;
     }
 
     int size() {
@@ -74,7 +108,20 @@ public final class WriteSet {
         return index >= 0 ? index : -1 - index;
     }
 
+    /** Returns false if the value has to be encoded and put. */
+    <T> boolean putUnencoded(byte[] name, Codec<T> codec, T value) {
+        boolean free = unencoded == null ? find(name) < 0 : unencoded.isOf(name);
+        Unencoded<T> copy = free ? Unencoded.of(name, codec, value) : null;
+        if (copy != null) {
+            unencoded = copy;
+        }
+        return copy != null;
+    }
+
     void put(byte[] name, byte @Nullable [] value) {
+        if (unencoded != null && unencoded.isOf(name)) {
+            unencoded = null;
+        }
         bytes += name.length + (value == null ? 0 : value.length) + 8;
         int index = find(name);
         if (index >= 0) {

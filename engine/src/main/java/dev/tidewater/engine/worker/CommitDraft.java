@@ -11,6 +11,9 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.Topics;
+import dev.tidewater.engine.state.CachedKey;
+import dev.tidewater.engine.state.Unencoded;
+import dev.tidewater.engine.worker.JobCall.Emitted;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -23,6 +26,17 @@ import org.jspecify.annotations.Nullable;
 final class CommitDraft {
     private static final int LONGEST_REASON = 1000;
 
+    /** With the limits on a commit and on an event, this keeps a commit within what the journal accepts. */
+    private static final int MOST_RESERVED_BYTES = 4 << 20;
+
+    private static final int RESERVED_OVERHEAD_BYTES = 16;
+
+    /** An upsert's place is its buffer and position; or -1 for none; or, from here downwards, its index among the held. */
+    private static final long FIRST_HELD = -2;
+
+    /** A key's latest upsert, not encoded yet, with the place of the one before. */
+    private record Held(int output, Unencoded<?> value, long previous) {}
+
     /** One topic's buffers, made when first used. They last for the term, because they count its sequences. */
     private record Topic(int id, String name, @Nullable OutputBuffer[] buffers) {}
 
@@ -30,7 +44,9 @@ final class CommitDraft {
     private final Map<String, Topic> topics = new HashMap<>();
     private final List<Topic> topicOfOutput;
     private final List<OutputBuffer> used = new ArrayList<>();
+    private final List<@Nullable Held> held = new ArrayList<>();
     private long number = 1;
+    private long reservedBytes;
     private long bytes;
 
     CommitDraft(Job<?, ?> job, Layout layout) {
@@ -55,32 +71,29 @@ final class CommitDraft {
         bytes += moreBytes;
     }
 
+    /** Whether a key has already written in this commit, and there is room to set aside for what it leaves unencoded. */
+    boolean mayPutOffEncoding(CachedKey key) {
+        return key.groupPosition(number) >= 0 && reservedBytes < MOST_RESERVED_BYTES;
+    }
+
+    void reserve(int mostBytes) {
+        reservedBytes += mostBytes + RESERVED_OVERHEAD_BYTES;
+    }
+
     /**
-     * Adds one call's outputs. An upsert overwrites the last record that its event's key emitted to an upsert output in
-     * this commit, if that has the same key and size.
+     * Adds one call's outputs. An upsert replaces the last record that its event's key emitted to an upsert output in
+     * this commit, if that has the same key and either the same size or none yet.
      *
      * @param lastUpsert what the previous call for the same key in this commit returned, or -1
      */
-    long addOutputs(List<JobCall.Emitted> emitted, long lastUpsert) {
+    long addOutputs(List<Emitted> emitted, long lastUpsert) {
         long upsert = lastUpsert;
         for (int i = 0; i < emitted.size(); i++) {
-            JobCall.Emitted record = emitted.get(i);
-            Topic topic = topicOfOutput.get(record.output());
-            boolean upserts = job.outputs().get(record.output()).upserts();
-            if (upserts && upsert >= 0 && replace(topic, upsert, record)) {
-                continue;
-            }
-            int partition =
-                    Keys.partition(Partitioner.MURMUR2, record.key(), 0, record.key().length, topic.buffers().length);
-            OutputBuffer buffer = buffer(topic, partition);
-            long place = ((long) partition * topics.size() + topic.id()) << Integer.SIZE;
-            int position = buffer.add(record.key(), record.value());
-            bytes += buffer.size() - position;
-            if (upserts) {
-                upsert = place | position;
-            } else if (upsert >>> Integer.SIZE == place >>> Integer.SIZE) {
-                upsert = -1;
-            }
+            upsert = switch (emitted.get(i)) {
+                case Emitted.LateUpsert record -> hold(record, upsert);
+                case Emitted.Encoded(int output, byte[] key, byte[] value) ->
+                    add(output, key, value, mayOvertake(output, upsert) ? upsert : settle(upsert));
+            };
         }
         return upsert;
     }
@@ -109,6 +122,11 @@ final class CommitDraft {
 
     /** Takes the outputs, and becomes the draft of the next commit. */
     List<OutputBatch> seal() {
+        for (int index = 0; index < held.size(); index++) {
+            settle(FIRST_HELD - index);
+        }
+        held.clear();
+        reservedBytes = 0;
         List<OutputBatch> batches = new ArrayList<>();
         used.forEach(buffer -> buffer.drainTo(batches));
         used.clear();
@@ -117,11 +135,62 @@ final class CommitDraft {
         return batches;
     }
 
-    private boolean replace(Topic topic, long upsert, JobCall.Emitted record) {
+    private long add(int output, byte[] key, byte[] value, long upsert) {
+        Topic topic = topicOfOutput.get(output);
+        boolean upserts = job.outputs().get(output).upserts();
+        if (upserts && upsert >= 0 && replace(topic, upsert, key, value)) {
+            return upsert;
+        }
+        int partition = Keys.partition(Partitioner.MURMUR2, key, 0, key.length, topic.buffers().length);
+        OutputBuffer buffer = buffer(topic, partition);
+        long place = ((long) partition * topics.size() + topic.id()) << Integer.SIZE;
+        int position = buffer.add(key, value);
+        bytes += buffer.size() - position;
+        if (upserts) {
+            return place | position;
+        }
+        return upsert >>> Integer.SIZE == place >>> Integer.SIZE ? -1 : upsert;
+    }
+
+    private boolean replace(Topic topic, long upsert, byte[] key, byte[] value) {
         int place = (int) (upsert >>> Integer.SIZE);
         return place % topics.size() == topic.id()
                 && Objects.requireNonNull(topic.buffers()[place / topics.size()])
-                        .replace((int) upsert, record.key(), record.value());
+                        .replace((int) upsert, key, value);
+    }
+
+    private long hold(Emitted.LateUpsert record, long upsert) {
+        Held earlier = heldAt(upsert);
+        if (earlier != null && earlier.output() == record.output() && earlier.value().replaceWith(record.value())) {
+            return upsert;
+        }
+        long index = held.size();
+        held.add(new Held(record.output(), record.value(), settle(upsert)));
+        reserve(record.value().mostBytes());
+        return FIRST_HELD - index;
+    }
+
+    /** Whether a record can be added while the key's upsert is still held, without changing what a reader sees. */
+    private boolean mayOvertake(int output, long upsert) {
+        Held earlier = heldAt(upsert);
+        return earlier == null
+                || (!job.outputs().get(output).upserts()
+                        && topicOfOutput.get(output).id()
+                                != topicOfOutput.get(earlier.output()).id());
+    }
+
+    /** Encodes and adds an upsert if it is held, and returns where it is then. */
+    private long settle(long upsert) {
+        Held late = heldAt(upsert);
+        if (late == null) {
+            return upsert;
+        }
+        held.set((int) (FIRST_HELD - upsert), null);
+        return add(late.output(), late.value().name(), late.value().encode(), late.previous());
+    }
+
+    private @Nullable Held heldAt(long upsert) {
+        return upsert <= FIRST_HELD ? held.get((int) (FIRST_HELD - upsert)) : null;
     }
 
     private Topic topic(String name) {

@@ -20,6 +20,7 @@ import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.state.CachedKey;
 import dev.tidewater.engine.state.RangeCache;
 import dev.tidewater.engine.state.StateAccess;
+import dev.tidewater.engine.state.Unencoded;
 import dev.tidewater.engine.state.WriteSet;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,8 +45,12 @@ final class JobCall<K, V> implements Context {
         record Failed(Throwable error) implements Outcome {}
     }
 
-    /** @param output its place among the job's outputs */
-    record Emitted(int output, byte[] key, byte[] value) {}
+    /** A record for the output with this place among the job's. */
+    sealed interface Emitted {
+        record Encoded(int output, byte[] key, byte[] value) implements Emitted {}
+
+        record LateUpsert(int output, Unencoded<?> value) implements Emitted {}
+    }
 
     private final Job<K, V> job;
     private final int partitions;
@@ -54,6 +59,7 @@ final class JobCall<K, V> implements Context {
     private long emittedBytes;
     private long timestampMillis;
     private boolean rehearsing;
+    private boolean keyIsHot;
 
     JobCall(Job<K, V> job, Layout layout) {
         this.job = job;
@@ -74,14 +80,17 @@ final class JobCall<K, V> implements Context {
                         partitions);
     }
 
-    Outcome run(CachedKey key, Records records, int index) {
+    /** @param hot whether more of the key's events are to be expected in this commit, so that encoding is best put off */
+    Outcome run(CachedKey key, Records records, int index, boolean hot) {
         rehearsing = false;
+        keyIsHot = hot;
         return call(key, records, index);
     }
 
     /** Runs an event only to see whether it misses. */
     Outcome rehearse(CachedKey key, Records records, int index) {
         rehearsing = true;
+        keyIsHot = true;
         return call(key, records, index);
     }
 
@@ -125,14 +134,14 @@ final class JobCall<K, V> implements Context {
             throw new IllegalArgumentException(
                     "the job emits to " + output.topic() + " but does not list it in writing(...)");
         }
-        Emitted record = new Emitted(
-                index, output.keyCodec().encode(key), output.valueCodec().encode(value));
-        int bytes = record.key().length + record.value().length;
-        if (bytes > OutputBuffer.MAX_RECORD_BYTES) {
-            throw new IllegalArgumentException("a record of " + bytes + " bytes is too large for " + output.topic());
+        byte[] keyBytes = output.keyCodec().encode(key);
+        Unencoded<OV> late = keyIsHot && output.upserts() ? Unencoded.of(keyBytes, output.valueCodec(), value) : null;
+        if (late != null) {
+            keep(output, new Emitted.LateUpsert(index, late), late.mostBytes());
+        } else {
+            byte[] valueBytes = output.valueCodec().encode(value);
+            keep(output, new Emitted.Encoded(index, keyBytes, valueBytes), keyBytes.length + valueBytes.length);
         }
-        emitted.add(record);
-        emittedBytes += bytes + 16;
     }
 
     @Override
@@ -160,6 +169,9 @@ final class JobCall<K, V> implements Context {
             return new Outcome.Rejected("no value");
         }
         access.begin(key, records.offsets()[index]);
+        if (keyIsHot) {
+            access.expectMoreEvents();
+        }
         emitted.clear();
         emittedBytes = 0;
         timestampMillis = records.timestamps()[index];
@@ -189,6 +201,14 @@ final class JobCall<K, V> implements Context {
                             ? new Outcome.Rejected("the function threw " + e)
                             : new Outcome.Failed(e));
         }
+    }
+
+    private void keep(Output<?, ?> output, Emitted record, int bytes) {
+        if (bytes > OutputBuffer.MAX_RECORD_BYTES) {
+            throw new IllegalArgumentException("a record of " + bytes + " bytes is too large for " + output.topic());
+        }
+        emitted.add(record);
+        emittedBytes += bytes + 16;
     }
 
     private Outcome unlessMissed(Outcome outcome) {

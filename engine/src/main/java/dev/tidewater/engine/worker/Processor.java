@@ -45,7 +45,7 @@ final class Processor {
     private final RangeCache cache;
     private final LookAhead lookAhead;
     private final LoadMeter load;
-    private final ChangedCells changes = new ChangedCells();
+    private final ChangedCells changes;
     private final int[] nextHashes = new int[EVENTS_PER_CLOCK_READING];
     private Checkpoint sealed;
     private Checkpoint counted;
@@ -66,6 +66,7 @@ final class Processor {
         this.input = input;
         this.state = state;
         this.cache = state.cache();
+        this.changes = new ChangedCells(cache, workshop.draft());
         this.lookAhead = new LookAhead(workshop, input, cache);
         this.load = new LoadMeter(start.range().slice(), loop.nanos());
         this.sealed = start;
@@ -200,7 +201,7 @@ final class Processor {
             return check.isUnchangedAfter(batch) && reject(batch, index, "its key belongs in another partition");
         }
         CachedKey key = keyOf(cache, batch, index);
-        return switch (call.run(key, records, index)) {
+        return switch (call.run(key, records, index, workshop.draft().mayPutOffEncoding(key))) {
             case JobCall.Outcome.Done _ -> {
                 accept(key, call);
                 yield true;
@@ -217,13 +218,7 @@ final class Processor {
     private void accept(CachedKey key, JobCall<?, ?> call) {
         CommitDraft draft = workshop.draft();
         long commit = draft.number();
-        int group = key.groupPosition(commit);
-        if (!call.writes().isEmpty()) {
-            cache.apply(key, call.writes(), commit);
-            int before = changes.size();
-            group = changes.add(key, call.writes(), group);
-            draft.grow(changes.size() - before);
-        }
+        int group = changes.add(key, call.writes());
         key.mark(commit, group, draft.addOutputs(call.emitted(), key.upsertPosition(commit)));
     }
 

@@ -8,8 +8,9 @@ import java.util.Arrays;
 
 /** Writes one small JSON object in which nothing needs escaping and no number is negative. */
 final class JsonObject {
+    static final int MOST_BYTES = 256;
+
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
-    private static final int MOST_BYTES = 256;
 
     /** A field's name of up to 12 characters, with its punctuation, as the two words that are written for it. */
     record Name(long first, long second, int length) {

@@ -1,10 +1,11 @@
 package dev.tidewater.examples.metering;
 
 import dev.tidewater.api.Codec;
+import dev.tidewater.api.CopyingCodec;
 import org.jspecify.annotations.Nullable;
 
 /** All that an ordinary reading reads or writes, in about 45 bytes. */
-final class Meter {
+final class Meter implements Cloneable {
     static final long NOT_LOOKED_UP = -1;
     static final Codec<Meter> CODEC = new MeterCodec();
 
@@ -39,6 +40,15 @@ final class Meter {
         digest = mix(digest, value);
     }
 
+    @Override
+    public Meter clone() {
+        try {
+            return (Meter) super.clone();
+        } catch (CloneNotSupportedException e) {
+            throw new AssertionError(e);
+        }
+    }
+
     /** SplitMix64's step, over a hash and the next value. */
     static long mix(long hash, long value) {
         long z = (hash ^ value) + 0x9E3779B97F4A7C15L;
@@ -47,10 +57,22 @@ final class Meter {
         return z ^ (z >>> 31);
     }
 
-    private static final class MeterCodec implements Codec<Meter> {
+    private static final class MeterCodec implements CopyingCodec<Meter> {
+        private static final int NUMBERS = 15;
+
+        @Override
+        public Meter copy(Meter meter) {
+            return meter.clone();
+        }
+
+        @Override
+        public int maxBytes() {
+            return NUMBERS * Packer.MAX_NUMBER_BYTES;
+        }
+
         @Override
         public byte[] encode(Meter meter) {
-            Packer out = new Packer(15)
+            Packer out = new Packer(NUMBERS)
                     .varint(meter.events)
                     .varint(meter.late)
                     .varint(meter.voltage)

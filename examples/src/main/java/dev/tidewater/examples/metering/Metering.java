@@ -23,7 +23,7 @@ public final class Metering implements JobProvider {
     private static final MapSpec<Long, Slot> SLOTS = new MapSpec<>("slots", Codecs.LONG, Slot.CODEC);
 
     private static final Codec<String> METER_ID = new MeterIdCodec();
-    private static final Output<String, byte[]> USAGE = Output.upserts("usage", METER_ID, Codecs.BYTES);
+    private static final Output<String, Meter> USAGE = Output.upserts("usage", METER_ID, new UsageCodec());
     private static final Output<String, byte[]> NOTICES = Output.appends("notices", METER_ID, Codecs.BYTES);
 
     private static final int MIN_VOLTS = 207;
@@ -60,7 +60,7 @@ public final class Metering implements JobProvider {
             context.emit(NOTICES, id, Results.bill(meter, history.kept()));
         }
         state.set(meter);
-        context.emit(USAGE, id, Results.usage(meter));
+        context.emit(USAGE, id, meter);
     }
 
     private static void onReading(String id, Reading reading, Meter meter, History history, Context context) {
@@ -86,6 +86,6 @@ public final class Metering implements JobProvider {
 
     private static byte @Nullable [] read(String id, KeyState state) {
         Meter meter = state.state(METER).get();
-        return meter == null ? null : Results.usage(meter);
+        return meter == null ? null : USAGE.valueCodec().encode(meter);
     }
 }

@@ -5,7 +5,7 @@ import java.util.Arrays;
 
 /** Writes the numbers of a stored value, for an {@link Unpacker} to read. */
 final class Packer {
-    private static final int MAX_NUMBER_BYTES = 10;
+    static final int MAX_NUMBER_BYTES = 10;
 
     private final byte[] bytes;
     private int size;

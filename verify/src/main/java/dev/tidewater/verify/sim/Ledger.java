@@ -4,6 +4,7 @@ import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
+import dev.tidewater.api.CopyingCodec;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.KeyState;
 import dev.tidewater.api.ListSpec;
@@ -29,7 +30,17 @@ final class Ledger {
 
     /** A key's state after some event, as the outputs give it. */
     record Line(String key, int count, long digest) {
-        static final Codec<Line> CODEC = new Codec<>() {
+        static final Codec<Line> CODEC = new CopyingCodec<>() {
+            @Override
+            public Line copy(Line line) {
+                return line;
+            }
+
+            @Override
+            public int maxBytes() {
+                return 64;
+            }
+
             @Override
             public byte[] encode(Line line) {
                 return Codecs.STRING.encode(line.key + " " + line.count + " " + line.digest);
