@@ -23,6 +23,7 @@ import java.util.function.LongSupplier;
  */
 public final class Inputs {
     private static final long NEAR_OFFSETS = 4096;
+    private static final int PARTITIONS_THAT_COVER_A_READ = 4;
     private static final int SAMPLE_READS = 8;
     private static final int SAMPLE_BYTES = 16 << 10;
 
@@ -143,7 +144,7 @@ public final class Inputs {
     }
 
     private boolean wantsRead(InputQueue queue, long now) {
-        if (queue.readOffset() < 0 || queue.queuedBytes() >= queueBytes || now < queue.retryAtNanos) {
+        if (queue.readOffset() < 0 || queue.queuedBytes() >= readAheadBytes() || now < queue.retryAtNanos) {
             return false;
         }
         for (long offset : readsInFlight.getOrDefault(queue.partition(), List.of())) {
@@ -152,6 +153,14 @@ public final class Inputs {
             }
         }
         return true;
+    }
+
+    /**
+     * While one range waits for its next read the others keep the loop busy, so many ranges need less each. Records that
+     * are read long before their turn only make work for the collector.
+     */
+    private long readAheadBytes() {
+        return queues.size() < PARTITIONS_THAT_COVER_A_READ ? queueBytes : Math.max(1, queueBytes / 2);
     }
 
     private void read(int partition, long offset) {
