@@ -60,8 +60,12 @@ final class KeyTable {
         }
         for (int i = 0; i < count; i++) {
             CachedKey key = keys[slots[i]];
-            CachedPage page = key == null ? null : key.likelyPage();
-            sum += page == null ? 0 : page.cells.length;
+            if (key != null && key.held != null) {
+                sum += key.held.touch();
+            } else if (key != null) {
+                CachedPage page = key.likelyPage();
+                sum += page == null ? 0 : page.cells.length;
+            }
         }
         touched = sum;
     }

@@ -58,6 +58,11 @@ public final class Unencoded<T> {
         return bytes;
     }
 
+    /** Reads the value's header, for {@link KeyTable#warm}. */
+    int touch() {
+        return value instanceof byte[] ? 1 : 0;
+    }
+
     /** A state's name is always the same array. */
     @SuppressWarnings("ReferenceEquality")
     boolean isOf(byte[] stateName) {

@@ -161,7 +161,9 @@ final class CommitDraft {
 
     private long hold(Emitted.LateUpsert record, long upsert) {
         Held earlier = heldAt(upsert);
-        if (earlier != null && earlier.output() == record.output() && earlier.value().replaceWith(record.value())) {
+        if (earlier != null
+                && earlier.output() == record.output()
+                && earlier.value().replaceWith(record.value())) {
             return upsert;
         }
         long index = held.size();
