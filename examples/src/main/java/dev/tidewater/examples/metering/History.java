@@ -11,7 +11,7 @@ import java.util.Map;
  * A meter's last 35 days: the open slot, which the {@link Meter} holds, and the closed ones in a map. A read of the map
  * may cost a trip to a disk or to another worker, so a span is one read, and a slot that cannot exist is none.
  */
-final class History {
+final class History implements Outlook.ClosedSlots {
     private final Meter meter;
     private final MapState<Long, Slot> closed;
     private final Outlook outlook;
@@ -19,7 +19,7 @@ final class History {
     History(String id, Meter meter, MapState<Long, Slot> closed, ValueState<List<Outlook.Past>> ahead) {
         this.meter = meter;
         this.closed = closed;
-        this.outlook = new Outlook(id, meter, ahead, this::closedIn);
+        this.outlook = new Outlook(id, meter, ahead, this);
     }
 
     /** Adds energy to a slot, and returns what it held before. */
@@ -77,7 +77,8 @@ final class History {
         return meter.oldest <= slot && slot < meter.newest ? closed.getOrDefault(slot, Slot.EMPTY) : Slot.EMPTY;
     }
 
-    private List<Map.Entry<Long, Slot>> closedIn(long from, long until) {
+    @Override
+    public List<Map.Entry<Long, Slot>> closedIn(long from, long until) {
         long start = Math.max(from, meter.oldest);
         long end = Math.min(until, meter.newest);
         return start < end ? closed.entries(start, end) : List.of();

@@ -26,7 +26,7 @@ final class Outlook {
 
     /** The kept slots from one up to but not including another. */
     interface ClosedSlots {
-        List<Map.Entry<Long, Slot>> in(long from, long until);
+        List<Map.Entry<Long, Slot>> closedIn(long from, long until);
     }
 
     private final String id;
@@ -96,7 +96,7 @@ final class Outlook {
     /** Every meter asks for the same stretch, however much it keeps, so the engine can learn to load all three at once. */
     private long[] energies(long from) {
         long[] wh = new long[SLOTS];
-        for (Map.Entry<Long, Slot> entry : closed.in(from, from + SLOTS)) {
+        for (Map.Entry<Long, Slot> entry : closed.closedIn(from, from + SLOTS)) {
             wh[(int) (entry.getKey() - from)] = entry.getValue().wh();
         }
         return wh;
