@@ -2,7 +2,6 @@ package dev.tidewater.examples.metering;
 
 import dev.tidewater.api.Codecs;
 import dev.tidewater.examples.metering.Event.Reading;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +39,7 @@ final class PlainReading {
 
     private long field(byte[] label, long max) {
         int start = position + label.length;
-        if (start >= end || !Arrays.equals(bytes, position, start, label, 0, label.length)) {
+        if (start >= end || !startsWith(label)) {
             return NO_MATCH;
         }
         long value = 0;
@@ -51,5 +50,13 @@ final class PlainReading {
         position = next;
         boolean leadingZero = bytes[start] == '0' && next > start + 1;
         return next == start || leadingZero || value > max ? NO_MATCH : value;
+    }
+
+    private boolean startsWith(byte[] label) {
+        int difference = 0;
+        for (int i = 0; i < label.length; i++) {
+            difference |= bytes[position + i] ^ label[i];
+        }
+        return difference == 0;
     }
 }
