@@ -17,7 +17,8 @@ import java.util.function.Consumer;
  */
 public final class TaskPools implements Tasks, AutoCloseable {
     /** A request to the store takes about a thirtieth of its time on a core, so more threads would only be in the way. */
-    private static final int REMOTE_READERS = Math.min(256, 32 * Runtime.getRuntime().availableProcessors());
+    private static final int REMOTE_READERS =
+            Math.min(256, 32 * Runtime.getRuntime().availableProcessors());
 
     private final Executor loop;
     private final ExecutorService localReads;
