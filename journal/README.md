@@ -31,3 +31,4 @@ one won. Figures here are as they were measured then; [docs/benchmarks.md](../do
 - [Planted bugs](planted-bugs.md)
 - [Faults on separate machines](faults-on-separate-machines.md)
 - [The long runs](long-runs.md)
+- [What grows with the fleet](scale.md)

@@ -1,0 +1,44 @@
+# What grows with the fleet
+
+**Problem.** Nothing had run on more than a dozen workers, and a run on a thousand machines can be afforded about once. So we read the code for
+whatever grows with the fleet, simulated 1,000 workers, and then ran 1,000 real ones as threads of four JVMs, with real Kafka and TCP, on ten
+shared cores. That last is a throwaway program and far short of cores, which is what made it useful. [docs/scale.md](../docs/scale.md) has the figures.
+
+The simulator passed at the first try. It charges nothing for computing and has no Kafka client, so it could see neither of the two real faults.
+
+## Found by running short of cores
+The same command three times, 600 → 960 → 600, once each and with other work on the machine:
+
+| | outcome | fenced for silence |
+| --- | --- | --- |
+| as it was | collapsed to under 300 workers, and was given up | 2,103 |
+| with `Forbearance` | the rescale's order got no answer, and the run was given up | 350 |
+| and asking only for members | finished, with every answer right | 191 |
+
+- **A metadata storm.** A worker with a call stalled for 500 ms asked for every partition's leader, four times a second. Slow brokers stall
+  everybody, so each sent 37 MB/s of metadata, took in 1 MB/s, and stayed slow. A stalled worker now asks only who the cluster's members are, and
+  for the leaders when that changes. Brokers then sent 2 to 4 MB/s. We had seen the risk by reading, and guessed that spacing requests by their
+  size would do. The first two runs had that.
+- **Fencing fed on itself.** Each failover loaded the survivors until they missed their heartbeats too. Now each twentieth of the fleet (16 at
+  least) that has just been fenced for silence adds one timeout for the rest, up to six. A closed connection is still acted on at once. The
+  price: when a third of the fleet loses power, the last of it is fenced after 10.5 s and not 1.5.
+
+## Found by reading
+- **First packets.** A new owner connected to its source only on hearing of the flip, and to its brokers with its first request. Where a first
+  packet is slow, events would wait for it. A rescale is now held, for 3 s at most, while each new owner makes a round trip to its sources and brokers,
+  and the layout that they prepared for is the one used. It takes 50 to 400 ms here with up to 56 workers. Keeping every worker connected to every other would have cost no
+  time, but grows with the fleet. A failover does not wait.
+- **Trims** went to a broker one at a time, each waiting for the followers' next fetch, in a queue with a 2.5 s deadline and always in the same
+  order. The last journals of a large fleet might never have been trimmed. They now share a request.
+- **Admissions** had no bound, and share a connection with the controller's other questions to Kafka. Now 64 are under way at most.
+- **An idle connection** was given up if one keep-alive probe took over a second. It now has four, and is probed every 15 s.
+- **A spare** sampled random partitions, and so kept connections to every broker.
+- **The benchmark** had every shard ask for the status up to twenty times a second and for all brokers' log sizes, and needed a guessed start time.
+
+Left as they are: the journal topic doubles when it runs out, so 960 workers have 1,024 partitions; and the controller walks all members and
+epochs on each tick, which is part of its quarter of a core.
+
+## Sizing the brokers
+We expected bytes to be the limit. It is batches: 20,000 events/s on 16 partitions cost the brokers 1.6 to 2.5 cores, and 400,000 on 48 cost 2.9.
+So the large runs commit every 50 to 100 ms and have as few partitions as the peak has workers, or fewer. Having brokers recompress with zstd at level 1
+took a broker's intake from 9.2 to 6.3 MB/s and its output from 8.1 to 3.9, for a third more processor time, which pays where the network is tunnelled.
