@@ -99,10 +99,10 @@ final class Run {
         load.give(new Cue.StartClock(nextMicros()));
     }
 
-    /** Takes the first shard's cues until its scenario is over. */
+    /** Takes the first shard's cues until its scenario is over. Only that shard knows when to lose patience. */
     void follow() throws InterruptedException {
         announce("Following shard 0");
-        observer.await("shard 0 to end the run", load::hasEnded, load::answered);
+        observer.await("shard 0 to end the run", load::hasEnded, WallClock::second);
     }
 
     /** Starts live traffic, with the meters' clock set for a first command or failure after this long. */
