@@ -18,7 +18,7 @@ one won. Figures here are as they were measured then; [docs/benchmarks.md](../do
 
 ## Speed
 - [The baseline](baseline.md)
-- [Cold workers](cold-workers.md)
+- [Cold workers](cold-workers.md) and [the collector](collector.md)
 - [What a first touch brings](first-touch.md)
 - [Pacing](pacing.md)
 - [Commit interval, journal size and the collector](cost-of-a-commit.md)

@@ -6,7 +6,7 @@ both ways; the difference is that growing hands ranges to JVMs that have never p
 
 ## Warming up
 - *An AOT cache* saves class loading and gives the compiler profiles, but compiles nothing ahead, and needs a training run
-  for each job's jar. Not built.
+  for each job's jar. Not built; measured below.
 - *Following the real input with scratch state* has the right data, but there is none when a cluster starts, and it never
   takes the paths of a move.
 - *A drill:* a throwaway cluster inside the process, on real sockets and files, that runs sample events from the job and
@@ -31,4 +31,46 @@ On 1-core machines four seconds compiled almost nothing. A new worker spent over
 and fell 9 s behind. So a spare now drills until the compiler is quiet (53 to 74 s there) or it is given a range, and from
 then on the compiler runs at a lower priority. With that and cheaper misses ([misses.md](misses.md)), a somewhat smaller run's worst
 second that we saw was 2.1 s: better, and still a miss. The compiler kept a third of the core for half a minute. The
-drill does not run the Kafka or S3 clients, and real traffic undoes some of what was compiled for the samples.
+drill did not run the S3 client, and real traffic undid some of what was compiled for the samples.
+
+## Code that survives the move
+The compiler's log showed what it was doing. In its first 15 s with ranges, a drilled spare threw away 89 optimized methods,
+most for a branch or a class that the drill had never shown them, and ran them in the interpreter until they were compiled
+again. No drill can show every branch, so we stopped the compiler from betting on them.
+
+All figures below are from a shared machine, and are for finding the way. One worker grows to two, each confined to one core
+from its start, at 18,000 to 20,000 events/s; they cover the spare's first 15 s. Each row adds to the one above; the two runs
+with less inlining also had other collectors.
+
+| | methods thrown away | optimizing compiler, ms a second |
+| --- | --- | --- |
+| as it was | 89; with S3, 99 | 192; with S3, 341 |
+| no traps for unseen branches | 21 | 159 |
+| less inlining | 13 | 74 |
+| no type speculation; bad records and the S3 client in the drill | 1, 1, 1 | 78, 243, 101 |
+| **Kafka's code compiled at a tenth of the usual counts** | 3, 3, 4 | 31, 76, 81 |
+
+The 243 was mostly one method of Kafka's selector, which held the compiler for four seconds. Alternating with `a7fd4a4`, and
+with the [collector's](collector.md) new flags too (80,000 meters of 768 slots, S3, shortened):
+
+| | thrown away: spare; old owner | compiler, ms a second: spare; old owner | added p99, ms |
+| --- | --- | --- | --- |
+| before | 101, 71, 86; 22, 7, 18 | 183, 158, 239; 127, 77, 84 | 68, 104, 52 |
+| after | 3, 3, 4; 1, 0, 1 | 31, 76, 81; 32, 30, 36 | 66, 58, 51 |
+
+The mechanism is gone, but at this size the core had room for it, and the gain in latency is within the noise. So is the price:
+draining a backlog gave 268, 219 and 176 thousand events a CPU-second before, and 293, 200 and 223 after.
+
+**The drill** now feeds a fifth as fast and stops at a busier compiler, which has one thread for each tier. Alone on one core it
+takes 21 s and 22 CPU-seconds, where it took 66 and 70; beside Kafka and with S3, 24 to 52 s. For a job on S3 it takes the real
+client through a bucket of its own on loopback. `/v1/ready` says when it is over, and the benchmark waits for that. A worker
+that is given ranges at once still has only a few seconds of drill, and compiles its side of a move during the first one.
+
+What lost, in single runs. Each is a JVM option or one command, so there is no code to keep.
+- *The first tier only* (`TieredStopAtLevel=1`) is warm in 6 s and never recompiles, but the loop took 3.2 µs an event
+  instead of 2.0, and loading history took 83 s instead of 51.
+- *Still less inlining* (50 bytes, 6 levels) saved the compiler nothing more.
+- *An AOT cache with profiles,* trained on the drill, shortens the drill from 21 s to 15. In place of a drill, the worst
+  second's p99 was 550 ms, against 818 with neither and 101 with the drill. It is 43 MB, to be made for each job and JDK.
+- *The compiler at idle priority* (`chrt --idle`) gave 1,830 ms. Kafka's thread used three times its usual CPU, which
+  suggests that it was spinning on a lock that the compiler held. The compiler stays at a niceness of 6.

@@ -38,6 +38,6 @@ Journaling only offsets, and recomputing outputs after a failure, was not built:
 | Parallel | 122, 123, 109 | | 489,000, 451,000, 537,000 |
 
 We expected ZGC's barriers to cost throughput, and they do not show. It had the better latency in five pairs of six, and Parallel the
-best throughput on all three machines. G1 stays only because neither has been run on one core, or with a full cache, where Parallel's
-full collections and ZGC's allocation stalls would appear. **This is undecided**, and ZGC is the likely winner. What did matter was
+best throughput on all three machines. But these runs had cores to spare and an empty cache. On small machines with a full one, a tuned G1
+won: see [collector.md](collector.md). What also mattered was
 touching the heap at the start: see [cold-workers.md](cold-workers.md).
