@@ -98,6 +98,11 @@ public final class CellReader {
         return Arrays.copyOf(name, nameLength);
     }
 
+    /** Whether the cell has no sub-key, as that of a value. */
+    public boolean isWholeState() {
+        return CellNames.stateLength(name, nameLength) == nameLength;
+    }
+
     public boolean isDeletion() {
         return valueLength < 0;
     }

@@ -5,8 +5,10 @@ import dev.tidewater.engine.checkpoint.Span;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.protocol.Admission;
+import dev.tidewater.engine.run.Family;
 import dev.tidewater.engine.run.Layer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
@@ -42,6 +44,7 @@ public final class Lineage {
     private @Nullable List<Layer> folded;
 
     private List<Layer> readable = List.of();
+    private List<List<Layer>> byFamily = List.of();
 
     public Lineage(Checkpoint start, Admission admission, RunShelf shelf) {
         this.epoch = start.epoch();
@@ -59,6 +62,10 @@ public final class Lineage {
     /** The runs that are in the store, newest first. */
     public List<Layer> layers() {
         return layers;
+    }
+
+    public List<Layer> layers(Family family) {
+        return byFamily.get(family.ordinal());
     }
 
     public List<Span> spans() {
@@ -138,14 +145,22 @@ public final class Lineage {
     }
 
     void mergeSaved(List<Layer> inputs, List<Layer> run) {
-        int at = Collections.indexOfSubList(layers, inputs);
-        update(folded, join(join(layers.subList(0, at), run), layers.subList(at + inputs.size(), layers.size())));
+        // Only the other family's layers can lie between the inputs.
+        List<Layer> merged = new ArrayList<>(layers);
+        merged.addAll(merged.indexOf(inputs.getFirst()), run);
+        merged.removeAll(inputs);
+        update(folded, List.copyOf(merged));
     }
 
     private void update(@Nullable List<Layer> newFolded, List<Layer> newLayers) {
         List<Layer> before = readable;
         folded = newFolded;
         layers = newLayers;
+        byFamily = Stream.of(Family.values())
+                .map(family -> newLayers.stream()
+                        .filter(layer -> layer.run().family() == family)
+                        .toList())
+                .toList();
         readable = newFolded == null ? newLayers : join(newFolded, newLayers);
         readable.forEach(layer -> shelf.hold(layer.run().name()));
         before.forEach(layer -> shelf.release(layer.run().name()));

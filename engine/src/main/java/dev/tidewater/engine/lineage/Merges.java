@@ -4,15 +4,17 @@ import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.run.Family;
 import dev.tidewater.engine.run.Layer;
 import dev.tidewater.engine.run.MergePolicy;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 
 /**
- * Merges one lineage's runs. A merge of big runs can take minutes, and snapshots keep coming meanwhile, so long merges
+ * Merges one lineage's runs of one family. A merge of big runs can take minutes, and snapshots keep coming meanwhile, so long merges
  * have a queue of their own and short ones go on above them.
  */
 final class Merges {
@@ -22,6 +24,7 @@ final class Merges {
     /** A merge is long if it rewrites as much as this many full snapshots would. */
     private static final int SNAPSHOTS_PER_LONG_MERGE = 4;
 
+    private final Family family;
     private final Lineage lineage;
     private final RunShelf shelf;
     private final Backoff backoff;
@@ -32,7 +35,15 @@ final class Merges {
     private List<Layer> inLongMerge = List.of();
 
     /** @param frozen is also asked from a merge's own thread */
-    Merges(Loop loop, Settings settings, Lineage lineage, RunShelf shelf, BooleanSupplier frozen, Runnable onMerged) {
+    Merges(
+            Family family,
+            Loop loop,
+            Settings settings,
+            Lineage lineage,
+            RunShelf shelf,
+            BooleanSupplier frozen,
+            Runnable onMerged) {
+        this.family = family;
         this.lineage = lineage;
         this.shelf = shelf;
         this.backoff = new Backoff(loop);
@@ -45,7 +56,7 @@ final class Merges {
         if (shortIsRunning || frozen.getAsBoolean()) {
             return;
         }
-        List<Layer> layers = lineage.layers();
+        List<Layer> layers = lineage.layers(family);
         if (inLongMerge.isEmpty()) {
             MergePolicy.choose(layers, shelf.files()::isLocal).ifPresentOrElse(this::merge, backoff::succeeded);
         } else {
@@ -59,7 +70,7 @@ final class Merges {
 
     boolean isFarBehind() {
         return (shortIsRunning || !inLongMerge.isEmpty())
-                && lineage.layers().size() - inLongMerge.size() >= MOST_LAYERS;
+                && lineage.layers(family).size() - inLongMerge.size() >= MOST_LAYERS;
     }
 
     Optional<String> problem() {
@@ -67,8 +78,8 @@ final class Merges {
     }
 
     private void merge(MergePolicy.Choice choice) {
-        List<Layer> inputs = lineage.layers().subList(choice.from(), choice.until());
-        boolean nothingBeneath = choice.until() == lineage.layers().size();
+        List<Layer> inputs = lineage.layers(family).subList(choice.from(), choice.until());
+        boolean nothingBeneath = choice.until() == lineage.layers(family).size();
         boolean isLong =
                 inLongMerge.isEmpty() && inputs.stream().mapToLong(Layer::bytes).sum() >= longBytes;
         Runnable ended = isLong ? () -> inLongMerge = List.of() : () -> shortIsRunning = false;
@@ -77,13 +88,17 @@ final class Merges {
         } else {
             shortIsRunning = true;
         }
-        shelf.draft(isLong ? Tasks.Kind.LONG_MERGE : Tasks.Kind.MERGE, backoff, () -> !frozen.getAsBoolean())
+        shelf.draft(
+                        Set.of(family),
+                        isLong ? Tasks.Kind.LONG_MERGE : Tasks.Kind.MERGE,
+                        backoff,
+                        () -> !frozen.getAsBoolean())
                 .onSaved(run -> {
                     ended.run();
                     lineage.mergeSaved(inputs, run);
                     onMerged.run();
                 })
                 .onFailed(ended)
-                .write(name -> shelf.files().merge(name, inputs, nothingBeneath, frozen));
+                .write((name, _) -> shelf.files().merge(name, inputs, nothingBeneath, frozen));
     }
 }

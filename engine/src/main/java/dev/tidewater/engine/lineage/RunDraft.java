@@ -5,25 +5,33 @@ import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.run.Family;
 import dev.tidewater.engine.run.Layer;
 import dev.tidewater.engine.run.Run;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
-/** A run in the making: written to the disk, uploaded, and only then fit for a lineage. A run with no cells is no file. */
+/**
+ * Runs in the making, at most one of each family: written to the disk, uploaded, and only then fit for a lineage, which
+ * takes all or none. A run with no cells is no file.
+ */
 final class RunDraft {
-    /** Writes the file, away from the loop. */
+    /** Writes one file, away from the loop. */
     interface Recipe {
-        Optional<Run> write(String name) throws IOException;
+        Optional<Run> write(String name, Family family) throws IOException;
     }
+
+    record File(String name, DraftDisk.Checked content) {}
 
     private final Ports ports;
     private final Tasks.Kind kind;
-    private final String name;
-    private final DraftDisk.Checked file;
+    private final Map<Family, File> files;
     private final Backoff backoff;
     private final BooleanSupplier wanted;
     private final Runnable settle;
@@ -34,15 +42,13 @@ final class RunDraft {
     RunDraft(
             Ports ports,
             Tasks.Kind kind,
-            String name,
-            DraftDisk.Checked file,
+            Map<Family, File> files,
             Backoff backoff,
             BooleanSupplier wanted,
             Runnable settle) {
         this.ports = ports;
         this.kind = kind;
-        this.name = name;
-        this.file = file;
+        this.files = files;
         this.backoff = backoff;
         this.wanted = wanted;
         this.settle = settle;
@@ -66,37 +72,46 @@ final class RunDraft {
     }
 
     void write(Recipe recipe) {
-        ports.tasks().submit(kind, () -> recipe.write(name), result -> {
+        ports.tasks().submit(kind, () -> writeAll(recipe), result -> {
             switch (result) {
-                case Result.Ok<Optional<Run>>(Optional<Run> run) -> {
-                    List<Layer> layers =
-                            run.map(it -> new Layer(it, it.slice())).stream().toList();
+                case Result.Ok<List<Layer>>(List<Layer> layers) -> {
                     onWritten.accept(layers);
-                    upload(layers);
+                    upload(layers, 0);
                 }
-                case Result.Failed<Optional<Run>> failed -> fail(failed.detail());
+                case Result.Failed<List<Layer>> failed -> fail(failed.detail());
             }
         });
     }
 
-    private void upload(List<Layer> layers) {
-        if (layers.isEmpty() || !wanted.getAsBoolean()) {
+    private List<Layer> writeAll(Recipe recipe) throws IOException {
+        List<Layer> layers = new ArrayList<>();
+        for (Map.Entry<Family, File> file : files.entrySet()) {
+            recipe.write(file.getValue().name(), file.getKey())
+                    .ifPresent(run -> layers.add(new Layer(run, run.slice())));
+        }
+        return layers;
+    }
+
+    private void upload(List<Layer> layers, int index) {
+        if (index == layers.size() || !wanted.getAsBoolean()) {
             finish(layers);
             return;
         }
+        Run run = layers.get(index).run();
+        DraftDisk.Checked file = Objects.requireNonNull(files.get(run.family())).content();
         Tasks.Task<Result.Done> upload = () -> {
-            ports.store().upload(name, file, layers.getFirst().run().size());
+            ports.store().upload(run.name(), file, run.size());
             return Result.Done.DONE;
         };
         ports.tasks().submit(kind, upload, result -> {
             switch (result) {
-                case Result.Ok<Result.Done> _ -> finish(layers);
+                case Result.Ok<Result.Done> _ -> upload(layers, index + 1);
                 case Result.Failed<Result.Done> failed
                 when file.isDamaged() -> {
                     ports.witness().saw(Rare.RUN_DAMAGED_BEFORE_UPLOAD);
                     fail(failed.detail());
                 }
-                case Result.Failed<Result.Done> failed -> backoff.retry(failed.detail(), () -> upload(layers));
+                case Result.Failed<Result.Done> failed -> backoff.retry(failed.detail(), () -> upload(layers, index));
             }
         });
     }

@@ -7,7 +7,9 @@ import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.run.Family;
 import dev.tidewater.engine.run.RunFiles;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -82,15 +84,21 @@ public final class RunShelf {
         return deleting.contains(name);
     }
 
-    RunDraft draft(Tasks.Kind kind, Backoff backoff, BooleanSupplier wanted) {
-        long number = nextNumber++;
-        String name = new RunName(instance, term, number).toString();
-        unsettled.add(number);
-        hold(name);
-        return new RunDraft(ports, kind, name, disk.track(name), backoff, wanted, () -> {
-            disk.untrack(name);
-            unsettled.remove(number);
-            release(name);
+    RunDraft draft(Set<Family> families, Tasks.Kind kind, Backoff backoff, BooleanSupplier wanted) {
+        long first = nextNumber;
+        unsettled.add(first);
+        Map<Family, RunDraft.File> drafts = new EnumMap<>(Family.class);
+        for (Family family : families) {
+            String name = new RunName(instance, term, nextNumber++).toString();
+            hold(name);
+            drafts.put(family, new RunDraft.File(name, disk.track(name)));
+        }
+        return new RunDraft(ports, kind, drafts, backoff, wanted, () -> {
+            unsettled.remove(first);
+            for (RunDraft.File file : drafts.values()) {
+                disk.untrack(file.name());
+                release(file.name());
+            }
         });
     }
 }

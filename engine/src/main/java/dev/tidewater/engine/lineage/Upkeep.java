@@ -8,6 +8,8 @@ import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Tally;
+import dev.tidewater.engine.run.Family;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -31,7 +33,7 @@ public final class Upkeep {
     private final Tally tally;
     private final Listener listener;
     private final Backoff snapshotBackoff;
-    private final Merges merges;
+    private final List<Merges> merges;
     private boolean snapshotting;
     private boolean closed;
 
@@ -46,10 +48,12 @@ public final class Upkeep {
         this.tally = tally;
         this.listener = listener;
         this.snapshotBackoff = new Backoff(ports.loop());
-        this.merges = new Merges(ports.loop(), settings, lineage, shelf, () -> frozen, () -> {
-            tally.merges++;
-            listener.onLineageChanged();
-        });
+        this.merges = Stream.of(Family.values())
+                .map(family -> new Merges(family, ports.loop(), settings, lineage, shelf, () -> frozen, () -> {
+                    tally.merges++;
+                    listener.onLineageChanged();
+                }))
+                .toList();
     }
 
     /** Makes the inherited spans readable, and then replaces them in the lineage. A frozen epoch does only the first. */
@@ -57,7 +61,7 @@ public final class Upkeep {
         if (closed) {
             return;
         }
-        shelf.draft(kind, snapshotBackoff, () -> !frozen)
+        shelf.draft(EnumSet.allOf(Family.class), kind, snapshotBackoff, () -> !frozen)
                 .onWritten(run -> {
                     if (!closed) {
                         lineage.inheritanceFolded(run);
@@ -69,9 +73,10 @@ public final class Upkeep {
                     listener.onLineageChanged();
                 })
                 .onFailed(() -> foldInheritance(spans, kind, onReadable))
-                .write(name -> shelf.files()
+                .write((name, family) -> shelf.files()
                         .fold(
                                 name,
+                                family,
                                 lineage.slice(),
                                 spans.stream().flatMap(Upkeep::withinSlice).toList()));
     }
@@ -107,18 +112,19 @@ public final class Upkeep {
     }
 
     public void mergeIfDue() {
-        merges.startIfDue();
+        merges.forEach(Merges::startIfDue);
     }
 
     public boolean isFarBehind() {
-        return merges.isFarBehind();
+        return merges.getFirst().isFarBehind() || merges.getLast().isFarBehind();
     }
 
     public Optional<String> problem() {
         return snapshotBackoff
                 .problem()
                 .map(why -> "cannot take a snapshot: " + why)
-                .or(merges::problem);
+                .or(() ->
+                        merges.stream().flatMap(each -> each.problem().stream()).findFirst());
     }
 
     /** The lineage stays as it is from now on, because it is about to be handed over. */
@@ -137,7 +143,7 @@ public final class Upkeep {
                 .map(Lineage.Change::groups)
                 .toList();
         snapshotting = true;
-        shelf.draft(Tasks.Kind.UPKEEP, snapshotBackoff, () -> !frozen)
+        shelf.draft(EnumSet.allOf(Family.class), Tasks.Kind.UPKEEP, snapshotBackoff, () -> !frozen)
                 .onSaved(run -> {
                     snapshotting = false;
                     tally.snapshots++;
@@ -149,7 +155,7 @@ public final class Upkeep {
                     listener.onLineageChanged();
                 })
                 .onFailed(() -> snapshotting = false)
-                .write(name -> shelf.files().fold(name, lineage.slice(), sections));
+                .write((name, family) -> shelf.files().fold(name, family, lineage.slice(), sections));
     }
 
     /** A joined range may have newer runs for the rest of a span's keys, so each span keeps strictly to its own slice. */

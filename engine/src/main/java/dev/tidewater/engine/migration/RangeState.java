@@ -173,7 +173,7 @@ public final class RangeState {
                 facilities.ports().witness().saw(Rare.FETCH_FORWARDED);
             }
             firstTouch.fetch(source.get(), new Request.Touch(query, first), loaded, again);
-        } else if (lineage.isReadable()) {
+        } else if (lineage.isReadable() && !(cache.loadsInFlight() >= MANY_LOADS && runs.isAboutToHaveValues())) {
             readRuns(query, loaded, again);
         } else {
             parkedLoads.add(again);

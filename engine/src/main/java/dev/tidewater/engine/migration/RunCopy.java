@@ -8,6 +8,7 @@ import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.Grant.Source;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
+import dev.tidewater.engine.run.Family;
 import dev.tidewater.engine.run.Layer;
 import dev.tidewater.engine.run.RunFiles;
 import dev.tidewater.engine.run.RunFiles.Extent;
@@ -22,7 +23,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies to this disk the runs of a lineage that it lacks, newest first, and of each only the pieces that the range
+ * Copies to this disk the runs of a lineage that it lacks, values first and newest first, and of each only the pieces that the range
  * needs. Every piece comes from an earlier owner if one will give it, and from the store if not. The same work replaces
  * a local file that has turned out to be damaged.
  */
@@ -31,8 +32,6 @@ final class RunCopy {
 
     /** The store takes longer to answer than a worker does, and has no other ranges to be fair to. */
     private static final int PIECES_IN_FLIGHT_FROM_STORE = 16;
-
-    private static final int SNAPSHOTS_PER_SMALL_RUN = 4;
 
     /** A request to the store costs about as much as a chunk's bytes do. */
     private static final int CHUNKS_PER_LARGE_PIECE = 4;
@@ -77,6 +76,15 @@ final class RunCopy {
         }
     }
 
+    /** Whether it is bringing so small a run of values from the store that a read of that run does better to wait. */
+    boolean isAboutToHaveValues() {
+        return current != null
+                && current.layer.run().family() == Family.VALUES
+                && current.layer.bytes() <= facilities.settings().snapshotJournalBytes() / 2
+                && current.holder().isEmpty()
+                && problem().isEmpty();
+    }
+
     long bytesLeft() {
         return Math.max(0, missing().mapToLong(Layer::bytes).sum() - (current == null ? 0 : current.copiedBytes));
     }
@@ -86,7 +94,8 @@ final class RunCopy {
     }
 
     private Stream<Layer> missing() {
-        return lineage.layers().stream()
+        return Stream.of(Family.values())
+                .flatMap(family -> lineage.layers(family).stream())
                 .filter(layer -> !facilities.shelf().files().isLocal(layer));
     }
 
@@ -153,11 +162,11 @@ final class RunCopy {
             return isLostWorkingSet() ? Pacer.LOST_WORKING_SET : Pacer.rankOf(layer);
         }
 
-        /** What was written lately is in the small runs, and is what events will ask for. */
+        /** Events will ask for their keys' values, and for entries that were written lately. */
         private boolean isLostWorkingSet() {
-            return layer.bytes()
-                            <= SNAPSHOTS_PER_SMALL_RUN * facilities.settings().snapshotJournalBytes()
-                    && holder().isEmpty();
+            long snapshotBytes = facilities.settings().snapshotJournalBytes();
+            long mostBytes = layer.run().family() == Family.VALUES ? 4 * snapshotBytes : snapshotBytes / 8;
+            return layer.bytes() <= mostBytes && holder().isEmpty();
         }
 
         private Optional<Source> holder() {

@@ -77,7 +77,7 @@ final class BlockWriter {
     }
 
     /** Empty, with no file written, if no cell was added. */
-    Optional<Run> finish(Slice slice) throws IOException {
+    Optional<Run> finish(Slice slice, Family family) throws IOException {
         if (block.size() == 0) {
             return Optional.empty();
         }
@@ -87,7 +87,7 @@ final class BlockWriter {
         names.writeTo(block.write(indexLengths.toArray()));
         int rootSize = emit(false);
         flush();
-        return Optional.of(new Run(name, writtenBytes, rootSize, slice));
+        return Optional.of(new Run(name, writtenBytes, rootSize, slice, family));
     }
 
     private void markStates(CellReader cells) {

@@ -16,6 +16,11 @@ abstract class CellSource {
     /** Moves {@link #group} to the key's next group, if there is one. */
     abstract boolean nextGroup() throws IOException;
 
+    /** Whether the group that it stands on is known to have no cell of another family than is being written. */
+    boolean isOfOneFamily() {
+        return true;
+    }
+
     /** Puts {@link #cell} before the first cell of the group that the source stands on. */
     final void enterGroup() {
         cell.reset(group.array(), group.cellsStart(), group.cellsLength());

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.run;
 
+import dev.tidewater.engine.cell.CellReader;
 import dev.tidewater.engine.cell.Groups;
 import dev.tidewater.engine.keyspace.Slice;
 import java.io.IOException;
@@ -20,19 +21,29 @@ final class Fold {
     private int count;
     private final List<OneGroup> sources = new ArrayList<>();
 
-    Fold(List<byte[]> oldestFirst, Slice slice) {
+    Fold(List<byte[]> oldestFirst, Family family, Slice slice) {
         sections = List.copyOf(oldestFirst);
         Groups group = new Groups();
+        CellReader cell = new CellReader();
         for (int section = 0; section < sections.size(); section++) {
             byte[] bytes = sections.get(section);
             group.reset(bytes, 0, bytes.length);
             for (int offset = 0; group.next(); offset = group.cellsStart() + group.cellsLength()) {
-                if (slice.contains(group.hash())) {
+                if (slice.contains(group.hash()) && holds(group, family, cell)) {
                     add(group.hash(), section, offset);
                 }
             }
         }
         Arrays.sort(order, 0, count);
+    }
+
+    private static boolean holds(Groups group, Family family, CellReader cell) {
+        for (cell.reset(group.array(), group.cellsStart(), group.cellsLength()); cell.next(); ) {
+            if (Family.of(cell) == family) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private void add(int hash, int section, int offset) {
@@ -94,6 +105,11 @@ final class Fold {
     private static final class OneGroup extends CellSource {
         @Override
         boolean nextGroup() {
+            return false;
+        }
+
+        @Override
+        boolean isOfOneFamily() {
             return false;
         }
     }

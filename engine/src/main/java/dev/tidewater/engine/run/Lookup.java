@@ -51,7 +51,7 @@ record Lookup(PageQuery query, Key key, long keyMark, long stateMark, byte[] lim
         List<KeyScan> scans = new ArrayList<>(newestFirst.size());
         CellMerge merge = new CellMerge();
         byte[] reach = limit;
-        boolean passedOver = false;
+        List<LayerReader> passedOver = new ArrayList<>();
         for (LayerReader reader : newestFirst) {
             if (!reader.layer().slice().contains(key.hash())) {
                 continue;
@@ -59,7 +59,7 @@ record Lookup(PageQuery query, Key key, long keyMark, long stateMark, byte[] lim
             byte[] ceiling = reader.root().names().ceiling(query.from());
             if (CellNames.compare(ceiling, horizon) >= 0) {
                 reach = earlier(reach, ceiling);
-                passedOver = true;
+                passedOver.add(reader);
                 continue;
             }
             KeyScan scan = new KeyScan(reader, scans.size(), this);
@@ -73,12 +73,23 @@ record Lookup(PageQuery query, Key key, long keyMark, long stateMark, byte[] lim
                 scans.add(scan);
             }
         }
-        if (scans.isEmpty() && !passedOver) {
+        if (scans.isEmpty() && noneHoldsKey(passedOver)) {
             return Page.NOTHING;
         }
         Page page = pageOf(merge, scans, reach);
         boolean cutShort = Arrays.equals(page.until(), reach) && CellNames.compare(reach, query.until()) < 0;
         return cutShort ? readFrom(newestFirst, query.until()) : page;
+    }
+
+    /** Worth asking, since a key that is known to be new has no more misses. */
+    private boolean noneHoldsKey(List<LayerReader> readers) throws IOException {
+        for (LayerReader reader : readers) {
+            KeyScan scan = new KeyScan(reader, 0, this);
+            if (scan.seek() || scan.mayHoldKey()) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private Page pageOf(CellReader cell) {

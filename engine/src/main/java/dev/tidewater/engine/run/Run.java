@@ -10,7 +10,7 @@ import dev.tidewater.engine.keyspace.Slice;
  * @param rootSize the length of the index's root, which ends the file
  * @param slice the hashes that the file may hold
  */
-public record Run(String name, long size, int rootSize, Slice slice) {
+public record Run(String name, long size, int rootSize, Slice slice, Family family) {
     public Run {
         if (rootSize <= 0 || rootSize > size) {
             throw new IllegalArgumentException("run " + name + " of " + size + " bytes has no root of " + rootSize);

@@ -41,18 +41,18 @@ public final class RunFiles {
     }
 
     /**
-     * Writes the newest cell or deletion of each name as a local run.
+     * Writes the newest cell or deletion of each of a family's names as a local run.
      *
      * @param slice other keys are dropped
      * @param sections groups in any order of keys, where a key may recur; later sections and groups are newer
      * @return empty, with no file written, if no cell is left
      */
-    public Optional<Run> fold(String name, Slice slice, List<byte[]> sections) throws IOException {
-        return write(name, slice, false, out -> new Fold(sections, slice).writeTo(out));
+    public Optional<Run> fold(String name, Family family, Slice slice, List<byte[]> sections) throws IOException {
+        return write(name, family, slice, false, out -> new Fold(sections, family, slice).writeTo(out));
     }
 
     /**
-     * Streams layers into one local run, whose slice is the narrowest that covers theirs.
+     * Streams layers of one family into one local run, whose slice is the narrowest that covers theirs.
      *
      * @param dropDeletions right only if no older layer holds any of these keys
      * @param cancelled asked for each block; once it is true, the merge deletes its file and fails
@@ -60,9 +60,18 @@ public final class RunFiles {
      */
     public Optional<Run> merge(String name, List<Layer> newestFirst, boolean dropDeletions, BooleanSupplier cancelled)
             throws IOException {
+        Family family = newestFirst.getFirst().run().family();
+        if (newestFirst.stream().anyMatch(layer -> layer.run().family() != family)) {
+            throw new IllegalArgumentException("runs of two families cannot be merged: " + newestFirst);
+        }
         Slice slice =
                 newestFirst.stream().map(Layer::slice).reduce(Copies::hull).orElse(Slice.ALL);
-        return write(name, slice, dropDeletions, out -> LayerScan.merge(readersOf(newestFirst, false), out, cancelled));
+        return write(
+                name,
+                family,
+                slice,
+                dropDeletions,
+                out -> LayerScan.merge(readersOf(newestFirst, false), out, cancelled));
     }
 
     /**
@@ -145,11 +154,12 @@ public final class RunFiles {
         return copies.damagedReads();
     }
 
-    private Optional<Run> write(String name, Slice slice, boolean dropDeletions, Content content) throws IOException {
+    private Optional<Run> write(String name, Family family, Slice slice, boolean dropDeletions, Content content)
+            throws IOException {
         try {
             BlockWriter file = new BlockWriter(disk, name, blockBytes);
-            content.writeTo(new RunWriter(file, blockBytes, dropDeletions));
-            Optional<Run> run = file.finish(slice);
+            content.writeTo(new RunWriter(file, family, blockBytes, dropDeletions));
+            Optional<Run> run = file.finish(slice, family);
             run.ifPresent(_ -> copies.markLocal(name, Slice.ALL));
             return run;
         } catch (IOException | MalformedException e) {

@@ -11,13 +11,15 @@ final class RunWriter {
     private static final int CELL_OVERHEAD_BYTES = 6;
 
     private final BlockWriter out;
+    private final Family family;
     private final int blockBytes;
     private final boolean dropDeletions;
     private final CellMerge merge = new CellMerge();
     private final CellWriter pending = new CellWriter();
 
-    RunWriter(BlockWriter out, int blockBytes, boolean dropDeletions) {
+    RunWriter(BlockWriter out, Family family, int blockBytes, boolean dropDeletions) {
         this.out = out;
+        this.family = family;
         this.blockBytes = blockBytes;
         this.dropDeletions = dropDeletions;
     }
@@ -43,7 +45,7 @@ final class RunWriter {
 
     private void copy(CellSource source) throws IOException {
         do {
-            if (source.group.cellsLength() > blockBytes || (dropDeletions && holdsDeletion(source))) {
+            if (source.group.cellsLength() > blockBytes || holdsUnwanted(source)) {
                 for (source.enterGroup(); source.cell.next(); ) {
                     add(source.cell);
                 }
@@ -54,9 +56,12 @@ final class RunWriter {
         } while (source.nextGroup());
     }
 
-    private static boolean holdsDeletion(CellSource source) {
+    private boolean holdsUnwanted(CellSource source) {
+        if (!dropDeletions && source.isOfOneFamily()) {
+            return false;
+        }
         for (source.enterGroup(); source.cell.next(); ) {
-            if (source.cell.isDeletion()) {
+            if (isUnwanted(source.cell)) {
                 return true;
             }
         }
@@ -64,13 +69,17 @@ final class RunWriter {
     }
 
     private void add(CellReader cell) throws IOException {
-        if (dropDeletions && cell.isDeletion()) {
+        if (isUnwanted(cell)) {
             return;
         }
         if (pending.size() + cell.nameLength() + cell.valueLength() + CELL_OVERHEAD_BYTES > blockBytes) {
             flush();
         }
         pending.add(cell);
+    }
+
+    private boolean isUnwanted(CellReader cell) {
+        return (dropDeletions && cell.isDeletion()) || Family.of(cell) != family;
     }
 
     private void flush() throws IOException {

@@ -60,8 +60,7 @@ final class PageEditor {
 
     /** Whether a page's first cell is a whole state, as a value is, rather than one entry of a map. */
     boolean startsWithValue(CachedPage page) {
-        return reader.reset(page.cells).next()
-                && CellNames.stateLength(reader.name(), reader.nameLength()) == reader.nameLength();
+        return reader.reset(page.cells).next() && reader.isWholeState();
     }
 
     int apply(CachedKey key, WriteSet writes, long commit) {

@@ -2,9 +2,11 @@ package dev.tidewater.engine.worker;
 
 import dev.tidewater.engine.migration.Facilities;
 import dev.tidewater.engine.migration.RangeState;
+import dev.tidewater.engine.run.Family;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Staggers a term's snapshots, and holds processing back when they cannot keep up with it. */
 final class Snapshots {
@@ -29,7 +31,8 @@ final class Snapshots {
         recentBytes =
                 open.stream().mapToLong(state -> state.lineage().recentBytes()).sum();
         int mostLayers = open.stream()
-                .mapToInt(state -> state.lineage().layers().size())
+                .flatMap(state -> Stream.of(Family.values()).map(state.lineage()::layers))
+                .mapToInt(List::size)
                 .max()
                 .orElse(0);
         facilities.shelf().uploadPace().tick(mostLayers, pressure() > 1.5);

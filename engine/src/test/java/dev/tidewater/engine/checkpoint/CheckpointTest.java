@@ -8,6 +8,7 @@ import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.run.Family;
 import dev.tidewater.engine.run.Layer;
 import dev.tidewater.engine.run.Run;
 import java.util.List;
@@ -17,7 +18,7 @@ class CheckpointTest {
     private static final Range WHOLE = Range.whole(3);
     private static final Range LOW = new Range(3, new Slice(0, 1000));
     private static final Range HIGH = new Range(3, new Slice(1000, Keys.HASH_LIMIT));
-    private static final Run BIG = new Run("big", 1_000_000, 10, Slice.ALL);
+    private static final Run BIG = new Run("big", 1_000_000, 10, Slice.ALL, Family.ENTRIES);
     private static final Span SPAN = new Span(new Term(1), new Epoch(1), Slice.ALL, 0, 40, 7, 9);
     private static final Checkpoint PARENT =
             new Checkpoint(new Epoch(1), WHOLE, 100, List.of(), List.of(new Layer(BIG, Slice.ALL)), List.of(SPAN));
@@ -55,7 +56,7 @@ class CheckpointTest {
 
     @Test
     void aJoinPutsASplitRunTogetherAgainBeneathNewerOnes() {
-        Layer newer = new Layer(new Run("newer", 10, 1, LOW.slice()), LOW.slice());
+        Layer newer = new Layer(new Run("newer", 10, 1, LOW.slice(), Family.ENTRIES), LOW.slice());
         Checkpoint snapshotted = low.withLineage(List.of(newer, low.layers().getFirst()), List.of());
 
         Checkpoint joined = Checkpoint.inherit(new Epoch(4), WHOLE, List.of(snapshotted, high));
@@ -66,7 +67,7 @@ class CheckpointTest {
 
     @Test
     void aJoinPutsASplitRunTogetherWhateverTheSizesAboveItAndTheOrderOfTheParts() {
-        Layer larger = new Layer(new Run("larger", 2 * BIG.size(), 1, HIGH.slice()), HIGH.slice());
+        Layer larger = new Layer(new Run("larger", 2 * BIG.size(), 1, HIGH.slice(), Family.ENTRIES), HIGH.slice());
         Checkpoint snapshotted = high.withLineage(List.of(larger, high.layers().getFirst()), List.of());
 
         for (List<Checkpoint> parts : List.of(List.of(low, snapshotted), List.of(snapshotted, low))) {

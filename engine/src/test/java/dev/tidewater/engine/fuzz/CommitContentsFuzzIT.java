@@ -6,6 +6,7 @@ import dev.tidewater.engine.cell.CellWriter;
 import dev.tidewater.engine.cell.Groups;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.OutputRecords;
+import dev.tidewater.engine.run.Family;
 import dev.tidewater.engine.run.MemoryDisk;
 import dev.tidewater.engine.run.MemoryStore;
 import dev.tidewater.engine.run.RunFiles;
@@ -56,7 +57,10 @@ class CommitContentsFuzzIT extends FuzzTarget {
 
     private static boolean foldsIntoARun(byte[] input) {
         try {
-            new RunFiles(new MemoryDisk(), new MemoryStore(), 64, 1 << 20).fold("run", Slice.ALL, List.of(input));
+            for (Family family : Family.values()) {
+                new RunFiles(new MemoryDisk(), new MemoryStore(), 64, 1 << 20)
+                        .fold("run", family, Slice.ALL, List.of(input));
+            }
             return true;
         } catch (IOException e) {
             return false;

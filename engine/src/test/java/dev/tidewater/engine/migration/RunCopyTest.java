@@ -28,6 +28,7 @@ import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Topics;
+import dev.tidewater.engine.run.Family;
 import dev.tidewater.engine.run.Layer;
 import dev.tidewater.engine.run.MemoryDisk;
 import dev.tidewater.engine.run.MemoryStore;
@@ -93,7 +94,7 @@ class RunCopyTest implements Loop, Tasks, Network {
         ByteWriter groups = new ByteWriter(64);
         Groups.write(groups, Keys.hash(KEY), KEY, cells);
         Run run = new RunFiles(sourceDisk, store, 1024, 0)
-                .fold("run", Slice.ALL, List.of(groups.toArray()))
+                .fold("run", Family.VALUES, Slice.ALL, List.of(groups.toArray()))
                 .orElseThrow();
         store.upload("run", sourceDisk, run.size());
         sourceDisk.write("run", 5, new byte[] {(byte) ~sourceDisk.read("run", 5, 1)[0]}, 1);

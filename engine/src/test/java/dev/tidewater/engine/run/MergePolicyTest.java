@@ -85,6 +85,6 @@ class MergePolicyTest {
     }
 
     private static Layer layer(long size, Slice slice) {
-        return new Layer(new Run("run", size, 1, slice), slice);
+        return new Layer(new Run("run", size, 1, slice, Family.ENTRIES), slice);
     }
 }

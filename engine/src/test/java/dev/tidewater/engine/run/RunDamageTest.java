@@ -32,7 +32,7 @@ class RunDamageTest {
             sections.add(Cells.group("key-" + key, Cells.filled("slots", 0, 1 + key * 2, new byte[20])));
         }
         RunFiles files = remoteReader();
-        layer = new Layer(files.fold("run", Slice.ALL, sections).orElseThrow(), Slice.ALL);
+        layer = new Layer(files.fold("run", Family.ENTRIES, Slice.ALL, sections).orElseThrow(), Slice.ALL);
         store.upload("run", disk, layer.run().size());
         expected = readAll(files);
         assertThat(expected).hasSize(KEYS * KEYS);
@@ -74,7 +74,7 @@ class RunDamageTest {
 
     @Test
     void theSameCellsWrittenUnderAnotherNameDoNotPass() throws IOException {
-        remoteReader().fold("other", Slice.ALL, sections);
+        remoteReader().fold("other", Family.ENTRIES, Slice.ALL, sections);
         disk.write("run", 0, disk.bytesOf("other"), disk.bytesOf("other").length);
         assertFallsBack();
     }
@@ -99,7 +99,8 @@ class RunDamageTest {
     @Test
     void malformedSectionsAreAnError() {
         byte[] cutShort = Arrays.copyOf(sections.getLast(), 30);
-        assertThatIOException().isThrownBy(() -> remoteReader().fold("bad", Slice.ALL, List.of(cutShort)));
+        assertThatIOException()
+                .isThrownBy(() -> remoteReader().fold("bad", Family.ENTRIES, Slice.ALL, List.of(cutShort)));
     }
 
     /** Gets garbage past the checksum and into the decoders. */

@@ -81,6 +81,25 @@ class RunFilesTest {
     }
 
     @Test
+    void aKeysValuesAreReadWithoutItsEntriesAndANewKeyIsKnownToHaveNeither() throws IOException {
+        NavigableMap<byte[], byte[]> cells = randomCells("slots", SLOTS);
+        cells.put(CellNames.startOf("head"), new byte[] {1});
+        List<byte[]> sections = List.of(Cells.group("key", cells));
+        Run values = files.fold("values", Family.VALUES, Slice.ALL, sections).orElseThrow();
+        List<Layer> layers = List.of(fold("entries", sections), new Layer(values, Slice.ALL));
+        assertThat(values.size()).isLessThan(200);
+
+        assertThat(files.read(layers, Cells.point("new", CellNames.startOf("head"))))
+                .isSameAs(Page.NOTHING);
+        files.forget("entries");
+        assertThat(files.readNearby(layers, Cells.point("key", CellNames.startOf("head"))))
+                .isPresent();
+        assertThat(files.readNearby(layers, Cells.point("key", Cells.name("slots", 5))))
+                .isEmpty();
+        assertThat(files.storeReads()).isZero();
+    }
+
+    @Test
     void aMissPastTheLastCellProvesTheRestOfTheStateAbsent() throws IOException {
         List<Layer> layers = List.of(foldAllKeys("history", "slots", SLOTS));
         byte[] name = Cells.name("slots", SLOTS);
@@ -147,7 +166,7 @@ class RunFilesTest {
 
     @Test
     void markedSlicesCoverALayerTogether() {
-        Run run = new Run("run", 100, 10, Slice.ALL);
+        Run run = new Run("run", 100, 10, Slice.ALL, Family.ENTRIES);
         files.markLocal(new Layer(run, new Slice(0, 10)));
         files.markLocal(new Layer(run, new Slice(20, 30)));
         assertThat(files.isLocal(new Layer(run, new Slice(5, 25)))).isFalse();
@@ -194,7 +213,7 @@ class RunFilesTest {
     }
 
     private Layer fold(String name, List<byte[]> sections) throws IOException {
-        Run run = files.fold(name, Slice.ALL, sections).orElseThrow();
+        Run run = files.fold(name, Family.ENTRIES, Slice.ALL, sections).orElseThrow();
         store.upload(name, disk, run.size());
         return new Layer(run, Slice.ALL);
     }

@@ -44,7 +44,7 @@ class RunFuzzIT extends FuzzTarget {
         disk.write(NAME, 0, file.array(), file.size());
         MemoryStore store = new MemoryStore();
         store.upload(NAME, disk, file.size());
-        Layer layer = new Layer(new Run(NAME, file.size(), file.size() - start, Slice.ALL), Slice.ALL);
+        Layer layer = new Layer(new Run(NAME, file.size(), file.size() - start, Slice.ALL, Family.ENTRIES), Slice.ALL);
         RunFiles files = new RunFiles(disk, store, BLOCK_BYTES, 1 << 20);
         byte[] root = Arrays.copyOfRange(file.array(), start, file.size());
 
@@ -84,7 +84,8 @@ class RunFuzzIT extends FuzzTarget {
             Groups.write(groups, Keys.hash(key), key, cells);
         }
         MemoryDisk disk = new MemoryDisk();
-        new RunFiles(disk, new MemoryStore(), BLOCK_BYTES, 1 << 20).fold(NAME, Slice.ALL, List.of(groups.toArray()));
+        new RunFiles(disk, new MemoryStore(), BLOCK_BYTES, 1 << 20)
+                .fold(NAME, Family.ENTRIES, Slice.ALL, List.of(groups.toArray()));
         return withoutChecksums(disk.bytesOf(NAME));
     }
 

@@ -18,6 +18,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -75,7 +77,9 @@ class RunModelTest {
             }
             sections.add(out.toArray());
         }
-        insert(0, files.fold(name, slice, sections));
+        for (Family family : Family.values()) {
+            insert(0, files.fold(name + family, family, slice, sections));
+        }
     }
 
     private NavigableMap<byte[], byte[]> randomCells() {
@@ -98,11 +102,14 @@ class RunModelTest {
     }
 
     private void merge(String name) throws IOException {
-        int from = random.nextInt(layers.size());
-        int until = random.nextInt(from, layers.size()) + 1;
-        Optional<Run> merged = files.merge(name, layers.subList(from, until), until == layers.size(), () -> false);
-        layers.subList(from, until).clear();
-        insert(from, merged);
+        Family family = pick(layers).run().family();
+        List<Layer> kin =
+                layers.stream().filter(layer -> layer.run().family() == family).toList();
+        int from = random.nextInt(kin.size());
+        int until = random.nextInt(from, kin.size()) + 1;
+        Optional<Run> merged = files.merge(name, kin.subList(from, until), until == kin.size(), () -> false);
+        insert(layers.indexOf(kin.get(from)), merged);
+        layers.removeAll(kin.subList(from, until));
     }
 
     private void insert(int index, Optional<Run> run) throws IOException {
@@ -156,8 +163,14 @@ class RunModelTest {
             target.markLocal(layer);
         }
         check(target, moved, slice);
-        Optional<Run> merged = target.merge("all", moved, true, () -> false);
-        check(target, merged.stream().map(run -> new Layer(run, run.slice())).toList(), slice);
+        List<Layer> merged = new ArrayList<>();
+        for (List<Layer> kin : moved.stream()
+                .collect(Collectors.groupingBy(layer -> layer.run().family(), TreeMap::new, Collectors.toList()))
+                .values()) {
+            target.merge("all" + merged.size(), kin, true, () -> false)
+                    .ifPresent(run -> merged.add(new Layer(run, run.slice())));
+        }
+        check(target, merged, slice);
         assertThat(target.storeReads()).isZero();
     }
 
