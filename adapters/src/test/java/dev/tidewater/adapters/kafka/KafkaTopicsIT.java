@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -113,7 +114,10 @@ class KafkaTopicsIT {
         }
     }
 
+    /** A broker limits a batch's compressed size, so these bytes do not compress. */
     private static Result<Long> append(String topic, int bytes) {
-        return kafka.call(then -> kafka.log.append(new Partition(topic, 0), new byte[bytes], then));
+        byte[] noise = new byte[bytes];
+        new Random(bytes).nextBytes(noise);
+        return kafka.call(then -> kafka.log.append(new Partition(topic, 0), noise, then));
     }
 }

@@ -30,6 +30,9 @@ public record Settings(
         Duration failureTimeout,
         Duration collectionInterval) {
 
+    /** The event that fills a commit may add as much again, and all must fit {@link Topics#MAX_RECORD_BYTES}. */
+    public static final int MOST_COMMIT_BYTES = 8 << 20;
+
     public static final Settings DEFAULTS = new Settings(
             Duration.ofMillis(25),
             2 << 20,

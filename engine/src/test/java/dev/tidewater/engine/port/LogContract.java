@@ -11,6 +11,7 @@ import dev.tidewater.engine.wire.ByteWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -52,7 +53,7 @@ public abstract class LogContract extends LogCalls {
     @Test
     void theLargestRecordFitsAnyLimit() {
         Partition partition = newPartition();
-        String largest = "x".repeat(16 << 20);
+        String largest = noise(16 << 20);
         append(partition, largest);
 
         Records records = valueOf(read(partition, 0, 1));
@@ -63,7 +64,7 @@ public abstract class LogContract extends LogCalls {
     @Test
     void recordsOverTheLimitFitInEveryOneOfManyReads() {
         List<Partition> partitions = newPartitions(4);
-        partitions.forEach(partition -> append(partition, "x".repeat(5000)));
+        partitions.forEach(partition -> append(partition, noise(5000)));
         List<CompletableFuture<Result<Records>>> answers = partitions.stream()
                 .map(unused -> new CompletableFuture<Result<Records>>())
                 .toList();
@@ -347,7 +348,7 @@ public abstract class LogContract extends LogCalls {
         assertThat(lastSequence(partition, producer, 0)).isEmpty();
 
         valueOf(publish(partition, producer, 0, "a"));
-        IntStream.range(0, 6).forEach(n -> valueOf(publish(partition, other, n, "x".repeat(1 << 20))));
+        IntStream.range(0, 6).forEach(n -> valueOf(publish(partition, other, n, noise(1 << 20))));
         valueOf(publish(partition, producer, 1, "b", "c"));
         valueOf(publish(partition, other, 6, "y"));
 
@@ -364,5 +365,10 @@ public abstract class LogContract extends LogCalls {
 
         assertThat(lastSequence(partition, producer, stamp)).hasValue(0);
         assertThat(lastSequence(partition, producer, stamp + 1)).isEmpty();
+    }
+
+    /** Text that an adapter's compression leaves as large as it is, since Kafka's limits count compressed bytes. */
+    private static String noise(int length) {
+        return new String(new Random(length).ints(length, '!', '~').toArray(), 0, length);
     }
 }

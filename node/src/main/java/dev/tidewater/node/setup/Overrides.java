@@ -56,6 +56,11 @@ public final class Overrides {
                 return Duration.ofNanos(quantity(name, text, NANOS, "a duration such as 10ms or 2s"));
             }
             long number = quantity(name, text, BYTES, "a size such as 4096 or 512MiB");
+            if (name.equals("commit-bytes") && number > Settings.MOST_COMMIT_BYTES) {
+                throw new ProblemException(
+                        "--set " + name + "=" + text + ": the journal could refuse such a commit; give "
+                                + (Settings.MOST_COMMIT_BYTES >> 20) + "MiB at most");
+            }
             if (type == int.class) {
                 return Math.toIntExact(number);
             }
