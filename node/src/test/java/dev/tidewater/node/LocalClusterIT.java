@@ -1,8 +1,11 @@
 package dev.tidewater.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.jr.ob.JSON;
+import dev.tidewater.api.Partitioner;
+import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.node.document.Status;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -10,6 +13,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AfterAll;
@@ -226,6 +230,15 @@ class LocalClusterIT {
             admin.createPartitions(Map.of("readings", NewPartitions.increaseTo(7)))
                     .all()
                     .get();
+            // Kafka answers before its broker has heard, and a producer would keep the old count for minutes.
+            await().atMost(Run.PATIENCE)
+                    .until(() -> admin.describeTopics(List.of("readings"))
+                                    .allTopicNames()
+                                    .get()
+                                    .get("readings")
+                                    .partitions()
+                                    .size()
+                            == 7);
         }
         try (var producer = kafka.producer()) {
             byte[] bill = "{\"ts\":0,\"bill\":true}".getBytes(StandardCharsets.UTF_8);
@@ -233,6 +246,11 @@ class LocalClusterIT {
                 producer.send(
                         new ProducerRecord<>("readings", ("new-" + meter).getBytes(StandardCharsets.UTF_8), bill));
             }
+            // A range stops at its first displaced key, and a narrow one may get none of the fifty.
+            cluster.status().workers().stream()
+                    .flatMap(worker -> worker.ranges().stream())
+                    .forEach(
+                            range -> producer.send(new ProducerRecord<>("readings", keyDisplacedInto(range, 7), bill)));
         }
 
         cluster.awaitStatus(status -> status.workers().stream()
@@ -240,6 +258,21 @@ class LocalClusterIT {
                 .allMatch(range -> range.problem().isPresent()));
         assertThat(cluster.run("status").succeeds()).contains("NOT healthy", "readings", "7 partitions");
         assertThat(kafka.read("rejects")).hasSize(rejects);
+    }
+
+    /** A key that comes to this range only because the input has grown. */
+    private static byte[] keyDisplacedInto(Status.Range range, int grownTo) {
+        return IntStream.range(0, Integer.MAX_VALUE)
+                .mapToObj(meter -> ("displaced-" + meter).getBytes(StandardCharsets.UTF_8))
+                .filter(key -> partitionOf(key, grownTo) == range.partition())
+                .filter(key -> partitionOf(key, Vectors.PARTITIONS) != range.partition())
+                .filter(key -> range.from() <= Keys.hash(key) && Keys.hash(key) < range.until())
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static int partitionOf(byte[] key, int partitions) {
+        return Keys.partition(Partitioner.MURMUR2, key, 0, key.length, partitions);
     }
 
     private static List<String> rangesOf(int partition) {
