@@ -24,6 +24,7 @@ import picocli.CommandLine.TypeConversionException;
             "  broker       Runs one Kafka node.",
             "  test         Runs every test.",
             "  format       Formats the sources.",
+            "  maven        Runs Maven on a JDK 25, whatever the default JDK is.",
             "  dist         Writes a copy that needs only a JDK 25."
         })
 public final class Commands {
