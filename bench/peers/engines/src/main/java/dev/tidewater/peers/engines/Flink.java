@@ -7,7 +7,6 @@ import dev.tidewater.bench.engine.EngineProvider;
 import dev.tidewater.bench.engine.EngineSpec;
 import dev.tidewater.bench.engine.Progress;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,17 +14,15 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /**
  * A JobManager in application mode, and TaskManagers of one slot each. A spare is a TaskManager whose slot is free; a
  * rescale changes the job's resource requirements, and the adaptive scheduler does the rest.
  */
-public final class Flink implements Engine {
+public final class Flink extends Peer {
     private static final String JOB_ID = "0".repeat(31) + "1";
     private static final String JOB = "/jobs/" + JOB_ID;
 
-    private final Testbed testbed;
     private final Http rest;
     private final String backend;
     private final int partitions;
@@ -67,7 +64,7 @@ public final class Flink implements Engine {
     }
 
     private Flink(EngineSpec spec, String backend) {
-        this.testbed = new Testbed(spec, "flink");
+        super(spec, "flink");
         this.rest = new Http(testbed.freePort());
         this.backend = backend;
         this.partitions = spec.partitions();
@@ -115,16 +112,6 @@ public final class Flink implements Engine {
     }
 
     @Override
-    public String bootstrap() {
-        return testbed.bootstrap();
-    }
-
-    @Override
-    public Optional<URI> keys() {
-        return Optional.empty();
-    }
-
-    @Override
     public void rescale(int workers) throws InterruptedException {
         toRelease = Math.max(0, toRelease + wanted - workers);
         require(workers);
@@ -167,21 +154,6 @@ public final class Flink implements Engine {
         }
         boolean finished = carrying && released.stream().noneMatch(testbed::isAlive);
         return new Progress(running.size(), carrying, finished, 0, Map.of(), List.of());
-    }
-
-    @Override
-    public List<ProcessHandle> workerProcesses() {
-        return testbed.workers();
-    }
-
-    @Override
-    public List<ProcessHandle> brokerProcesses() {
-        return testbed.brokers();
-    }
-
-    @Override
-    public void stop() throws InterruptedException {
-        testbed.stop();
     }
 
     /** A task is running only once it has restored its state. */

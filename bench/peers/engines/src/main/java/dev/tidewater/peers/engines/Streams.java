@@ -8,7 +8,6 @@ import dev.tidewater.bench.engine.EngineSpec;
 import dev.tidewater.bench.engine.Progress;
 import java.io.IOException;
 import java.io.Writer;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -17,7 +16,6 @@ import java.util.Deque;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Properties;
 
 /**
@@ -27,11 +25,10 @@ import java.util.Properties;
  * every standby has caught up. A worker that fails is not replaced: its standbys take over, and a newcomer could take
  * nothing from them for a minute.
  */
-public final class Streams implements Engine {
+public final class Streams extends Peer {
     /** Streams' own default for when a standby is ready to take over. */
     private static final long CAUGHT_UP_RECORDS = 10_000;
 
-    private final Testbed testbed;
     private final int partitions;
     private final Deque<Worker> spares = new ArrayDeque<>();
     private final List<Worker> members = new ArrayList<>();
@@ -60,7 +57,7 @@ public final class Streams implements Engine {
     }
 
     private Streams(EngineSpec spec) {
-        this.testbed = new Testbed(spec, "streams");
+        super(spec, "streams");
         this.partitions = spec.partitions();
     }
 
@@ -79,16 +76,6 @@ public final class Streams implements Engine {
         }
         rescale(workers);
         testbed.await("the first assignment", () -> progress().finished());
-    }
-
-    @Override
-    public String bootstrap() {
-        return testbed.bootstrap();
-    }
-
-    @Override
-    public Optional<URI> keys() {
-        return Optional.empty();
     }
 
     @Override
@@ -126,21 +113,6 @@ public final class Streams implements Engine {
         } catch (IOException e) {
             return new Progress(members.size(), false, false, 0, Map.of(), List.of("no status: " + e));
         }
-    }
-
-    @Override
-    public List<ProcessHandle> workerProcesses() {
-        return testbed.workers();
-    }
-
-    @Override
-    public List<ProcessHandle> brokerProcesses() {
-        return testbed.brokers();
-    }
-
-    @Override
-    public void stop() throws InterruptedException {
-        testbed.stop();
     }
 
     /** Takes the next step of a shrink if it is due, and tells whether all is as it should be. */
