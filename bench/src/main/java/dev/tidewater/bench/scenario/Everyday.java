@@ -17,8 +17,9 @@ class Everyday extends Scenario {
     static final class Share extends Everyday {
         @Override
         Map<String, String> defaults() {
-            // With what a JVM needs beside its heap, this holds a worker to about 4 GiB.
-            return Map.of("--meters", "1000000", "--worker-heap", "3g", "--lanes", "2");
+            // With what a JVM needs beside its heap, this holds a worker to about 4 GiB. The warm-up outlasts the
+            // burst of cold reads that follows the history, which takes about 70 s on small machines.
+            return Map.of("--meters", "1000000", "--worker-heap", "3g", "--lanes", "2", "--warm-up", "90s");
         }
     }
 
