@@ -4,13 +4,15 @@ import dev.tidewater.engine.cell.PageQuery;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 
 /**
  * Guesses which misses will follow one. An event finds its misses one at a time, each at the price of an abandoned call
  * and a round trip, but keys tend to do the same thing at the same time: when an hour turns, they all read the same few
- * old cells. So what followed a miss for the last two keys watched is loaded with it for the next.
+ * old cells. So what has followed a miss for most of the keys watched is loaded with it for the next.
  */
 final class MissHabits {
     private static final int MOST_HABITS = 32;
@@ -19,10 +21,50 @@ final class MissHabits {
     /** A guess that is always loaded is never seen to be needless, so some keys go without and are watched. */
     private static final int WATCH_ONE_IN = 16;
 
+    /**
+     * Events with the same misses end together, so a rare kind of event is seen in rows. The memory must be longer than
+     * those, or a few big reads would be guessed for every key.
+     */
+    private static final int WATCHED_BEFORE_HALVING = 256;
+
+    private static final class Follower {
+        final PageQuery query;
+        int seen = 1;
+
+        Follower(PageQuery query) {
+            this.query = query;
+        }
+
+        boolean isLike(PageQuery other) {
+            return Arrays.equals(query.from(), other.from()) && Arrays.equals(query.until(), other.until());
+        }
+    }
+
     private static final class Habit {
-        List<PageQuery> lastFollowers = List.of();
-        List<PageQuery> usualFollowers = List.of();
+        final List<Follower> followers = new ArrayList<>();
+        int watched;
         int uses;
+
+        void watch(List<PageQuery> misses) {
+            misses.forEach(this::count);
+            if (++watched == WATCHED_BEFORE_HALVING) {
+                watched /= 2;
+                followers.forEach(follower -> follower.seen /= 2);
+            }
+        }
+
+        private void count(PageQuery miss) {
+            for (Follower follower : followers) {
+                if (follower.isLike(miss)) {
+                    follower.seen++;
+                    return;
+                }
+            }
+            if (followers.size() == MOST_FOLLOWERS) {
+                followers.remove(Collections.min(followers, Comparator.comparingInt(follower -> follower.seen)));
+            }
+            followers.add(new Follower(miss));
+        }
     }
 
     private final LinkedHashMap<ByteBuffer, Habit> habits = new LinkedHashMap<>(16, 0.75f, true);
@@ -33,35 +75,25 @@ final class MissHabits {
         if (habit == null || ++habit.uses % WATCH_ONE_IN == 0) {
             return List.of();
         }
-        List<PageQuery> followers = new ArrayList<>(habit.usualFollowers.size());
-        for (PageQuery usual : habit.usualFollowers) {
-            followers.add(new PageQuery(miss.key(), usual.from(), usual.until(), usual.wantedBytes()));
+        List<PageQuery> guesses = new ArrayList<>();
+        for (Follower follower : habit.followers) {
+            if (follower.seen > Math.max(1, habit.watched / 2)) {
+                PageQuery usual = follower.query;
+                guesses.add(new PageQuery(miss.key(), usual.from(), usual.until(), usual.wantedBytes()));
+            }
         }
-        return followers;
+        return guesses;
     }
 
     /** @param misses all that one event had, in order */
     void learn(List<PageQuery> misses) {
-        for (int first = 0; first < Math.min(misses.size(), MOST_FOLLOWERS); first++) {
-            learnFollowers(misses.subList(first, misses.size()));
-        }
-    }
-
-    private void learnFollowers(List<PageQuery> misses) {
-        ByteBuffer first = ByteBuffer.wrap(misses.getFirst().from());
-        if (misses.size() == 1 && !habits.containsKey(first)) {
-            return;
-        }
-        Habit habit = habits.computeIfAbsent(first, name -> new Habit());
-        List<PageQuery> followers = misses.subList(1, Math.min(misses.size(), 1 + MOST_FOLLOWERS));
-        habit.usualFollowers = followers.stream()
-                .filter(miss -> habit.lastFollowers.stream()
-                        .anyMatch(last ->
-                                Arrays.equals(last.from(), miss.from()) && Arrays.equals(last.until(), miss.until())))
-                .toList();
-        habit.lastFollowers = followers;
-        if (habits.size() > MOST_HABITS) {
-            habits.pollFirstEntry();
+        int end = Math.min(misses.size(), 1 + MOST_FOLLOWERS);
+        for (int first = 0; first < end; first++) {
+            habits.computeIfAbsent(ByteBuffer.wrap(misses.get(first).from()), _ -> new Habit())
+                    .watch(misses.subList(first + 1, end));
+            if (habits.size() > MOST_HABITS) {
+                habits.pollFirstEntry();
+            }
         }
     }
 }
