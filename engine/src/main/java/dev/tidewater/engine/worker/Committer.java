@@ -27,6 +27,8 @@ final class Committer {
     /** Processing waits when this many full commits' worth of outputs are unpublished. */
     private static final int MOST_UNPUBLISHED_COMMITS = 4;
 
+    private static final int PART_OVERHEAD_BYTES = 64;
+
     private final Facilities facilities;
     private final Pulse pulse;
     private final Loop loop;
@@ -168,7 +170,6 @@ final class Committer {
                 released.add(range);
             }
         }
-        int payloadBytes = (int) draft.bytes() + 64 * sections.size();
         Commit commit = new Commit(
                 facilities.admission().term(),
                 here.commit(),
@@ -184,7 +185,7 @@ final class Committer {
         timerNanos = Long.MAX_VALUE;
         cadence.onSealed(now, facilities.tally().events);
 
-        byte[] record = JournalRecord.FORMAT.encode(commit, payloadBytes);
+        byte[] record = JournalRecord.FORMAT.encode(commit, payloadBytes(commit));
         facilities.tally().journalBytes += record.length;
         journal.append(record, offset -> {
             long latencyNanos = loop.nanos() - now;
@@ -197,6 +198,17 @@ final class Committer {
             wake.run();
         });
         wake.run();
+    }
+
+    private static int payloadBytes(Commit commit) {
+        int bytes = 0;
+        for (JournalRecord.Section section : commit.sections()) {
+            bytes += PART_OVERHEAD_BYTES + section.groups().length;
+        }
+        for (JournalRecord.OutputBatch batch : commit.outputs()) {
+            bytes += PART_OVERHEAD_BYTES + batch.records().length;
+        }
+        return bytes;
     }
 
     private Optional<Restatement> restateIfDue(long now) {
