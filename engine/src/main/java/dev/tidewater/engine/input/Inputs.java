@@ -156,19 +156,11 @@ public final class Inputs {
     }
 
     /**
-     * While one range waits for its next read the others keep the loop busy. So each of many holds one large read, in
-     * which its keys recur more often, where each of few holds two small ones.
+     * While one range waits for its next read the others keep the loop busy, so many ranges need less each. Records that
+     * are read long before their turn only make work for the collector.
      */
-    private boolean othersCoverARead() {
-        return queues.size() >= PARTITIONS_THAT_COVER_A_READ;
-    }
-
-    private int readBytes() {
-        return othersCoverARead() ? queueBytes : Math.max(1, queueBytes / 2);
-    }
-
-    private int readAheadBytes() {
-        return othersCoverARead() ? Math.max(1, queueBytes / 2) : queueBytes;
+    private long readAheadBytes() {
+        return queues.size() < PARTITIONS_THAT_COVER_A_READ ? queueBytes : Math.max(1, queueBytes / 2);
     }
 
     private void read(int partition, long offset) {
@@ -179,7 +171,7 @@ public final class Inputs {
         inFlight.add(offset);
         long round = lastRoundNanos;
         roundReadsLeft++;
-        ports.log().read(new Partition(topic, partition), offset, readBytes(), result -> {
+        ports.log().read(new Partition(topic, partition), offset, Math.max(1, queueBytes / 2), result -> {
             inFlight.remove(Long.valueOf(offset));
             roundReadsLeft -= round == lastRoundNanos ? 1 : 0;
             List<InputQueue> open = queues.getOrDefault(partition, List.of());
