@@ -1,5 +1,7 @@
 # Commit interval, journal size and the collector
 
+[What an event costs](cost-of-an-event.md) has since changed the interval, and taken up compression.
+
 Three knobs, each tried on three 8-core virtual machines that ran everything, one variant after another on each. The machines
 differ, so the figures are given in machine order and compare down a column. Traffic was Zipf 0.8; every answer was right.
 

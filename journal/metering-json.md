@@ -19,6 +19,7 @@ JMH on Java 25, Jackson 2.23, two forks of four 0.5 s iterations, 1,024 differen
 - Readings get a fast path, `PlainReading`. It only ever accepts; anything unusual goes to Jackson, which alone decides what is
   rejected. A test mutates readings and checks that the two agree.
 - Bills and profiles stay with Jackson, and no hand-written parser was tried for them: a bill is 1 event in 10,000, and a profile costs 35 ns a slot.
+- Usage results have since got a byte-level writer again: see [cost-of-an-event.md](cost-of-an-event.md).
 - The first version had a byte-level writer. That was a wrong guess: plain concatenation, added as a control, was faster
   in both runs (119 against 167 ns in the first), and the writer was deleted.
 

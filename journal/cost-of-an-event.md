@@ -1,0 +1,82 @@
+# What an event costs
+
+The target is five times the better peer's events per worker CPU-second. We had 1.1 to 1.3 times, used 12 µs an event at the
+everyday rate, and put nearly twice Flink's bytes on the broker.
+
+**All figures here are from nine cores of a busy shared machine**, where the same build and settings ranged from 760,000 to
+1,000,000. They are for finding the way, and small steps were judged by their share of a profile. Every answer was right.
+
+- *Draining:* `bench throughput --workers 1 --partitions 20 --meters 10000 --drain 15s --hold 0s`; *more keys* is 50,000 meters of 700 slots.
+- *Steady:* `bench everyday` with two workers of 8 partitions and 15,000 events/s each, 20 s after 40 of warming up.
+
+| | before (`f7de59f`) | after (`628c4db`) | Kafka Streams |
+| --- | --- | --- | --- |
+| draining, thousand events a CPU-second | 238, 249, 262 | 999, 927 | 213 |
+| draining, broker bytes an event | 263 to 287 | 61 to 64 | 71 |
+| more keys, thousand events a CPU-second | 174 | 425, 418 | not run |
+| more keys, broker bytes an event | 393 | 83 to 88 | not run |
+| steady, cores a worker | 0.18, 0.20 | 0.14 | |
+| steady, broker bytes an event | 418 | 225 | |
+| steady p99, ms | 18, 19 | 32 | |
+
+That is about 4.5 times Kafka Streams with few keys, so **the target is still missed**. Most of the gain comes from keys that recur
+within a backlog, which is also how Kafka Streams' cache gains. With the real fleet's 200,000 keys a worker there will be much less.
+
+## At the end of the log, the cost is in requests
+Half of a worker's time was the Kafka thread, and a third was in the kernel. A worker read every 5 ms and committed every 10, out of
+step, so an event waited for both. Now it reads once an interval and commits as soon as that is processed (`Cadence`, `1006bc1`):
+by design one fetch, one append and one publish an interval for each broker involved, 120 requests a second where there were 400.
+
+| | p99, ms | cores a worker | Kafka thread's wake-ups a second | broker's cores, the load's share included |
+| --- | --- | --- | --- | --- |
+| before, 10 ms | 18.9 | 0.20 | 1,047 | 0.69 |
+| one beat, 10 ms | 15.5 | 0.18 | 732 | 0.59 |
+| **one beat, 25 ms** | 32.0 | 0.14 | 298 | 0.44 |
+
+We expected the cost to fall as the requests did. It fell by under a third: what is left is mostly code and state that have gone cold
+in the processor's caches between beats. Running Kafka's selector on the engine's thread would save more wake-ups, and was not built.
+
+## Bytes
+An output is on the broker twice, in the journal and in its topic. Batches of 1 KB or more are now compressed with LZ4, on the Kafka
+thread, and sent so if that saves an eighth. `736ba62` has both sides (`-Dexperiment.compress=none`).
+
+| steady | bytes an event | Kafka thread, ms a second | both workers' cores | broker's cores |
+| --- | --- | --- | --- | --- |
+| plain | 414 | 44 | 0.30 | 0.49 |
+| **LZ4** | 225 | 54 | 0.30 | 0.50 |
+
+LZ4 is 6% of the profile. Compressing outputs once, for both uses, would save about a third of that, but the engine would have to unpack
+batches to join or resend part of them; it was not built. Nor was leaving outputs out of the journal, which needs deterministic jobs.
+
+## In a backlog, most results are superseded
+Ranges took turns of a millisecond and commits lasted 10 ms, so a commit held a few events of many keys. Now ranges that are far behind
+take whole reads in turn, and a commit may last four intervals while it is under an eighth of the backlog (`1006bc1`). That alone gave
+505,000 and 72 bytes an event. Ranges that keep up still go first, but share the longer commit.
+
+| share of a draining worker's time, % | before (3.6 µs an event) | after (1.3 µs, `356df85`) |
+| --- | --- | --- |
+| finding and reading the value | 19 | 11 |
+| parsing the event | 2 | 8 |
+| the rest of the job's call, encoding included | 15 | 23 |
+| taking writes and outputs, and sealing | 14 | 15 |
+| Kafka thread | 11 | 11 |
+| snapshots and merges | 11 | 2 |
+| collector | 10 | 11 |
+
+- A bill leaves a hundred pages in its key, which every later event searched. A key now remembers where its value lies (`c4074fa`).
+- Results were still encoded only to be overwritten. With a `CopyingCodec`, a key's second and later events in a commit keep a copy of the
+  value, and only the last is encoded (`31d5642`). The price is that such a codec must not fail, since its event is over by then. Lending
+  the job the engine's own object would save three copies an event, but a call that misses or throws would leave it half changed.
+
+The profile is now flat, and mostly waits for memory. With more keys, work for each key in each commit leads: sealing 14%, the collector
+17%, LZ4 6% and snapshots 6%.
+
+## What did not work
+- **Reads of 2 MB** in place of 1, for more superseding (`3b8b449`): 783,000, and 361,000 with more keys, with no clear saving in bytes.
+  The collector's pauses took two to three times as long.
+- **A byte-level JSON writer** was no clear gain in a loop of its own (125 to 142 ns against 128 to 177). It stayed because its share of
+  the worker's profile was 8% against 11%.
+- **Making a call's scratch objects young**, to spare G1's write barrier, moved about 3% of the profile. It was not worth its obscurity.
+- **JVM options.** Capping the young generation, with 8 MB regions, stopped concurrent marking in three runs, but capping it with the workers'
+  present options did not. Restoring the compiler's default inlining made no difference that showed above the noise.
+- **A lambda for each event** was 6% of the profile, because under the workers' compiler options it is allocated by a call into the JVM.
