@@ -7,7 +7,7 @@ everyday rate, and put nearly twice Flink's bytes on the broker.
 1,000,000. They are for finding the way, and small steps were judged by their share of a profile. Every answer was right.
 
 - *Draining:* `bench throughput --workers 1 --partitions 20 --meters 10000 --drain 15s --hold 0s`; *more keys* is 50,000 meters of 700 slots.
-- *Steady:* `bench everyday` with two workers of 8 partitions and 15,000 events/s each, 20 s after 40 of warming up.
+- *Steady:* `bench everyday` with two workers of 8 partitions and 15,000 events/s each, 20 s after 40 of warming up. Its "after" figures are from `d1deab5`.
 
 | | before (`f7de59f`) | after (`628c4db`) | Kafka Streams |
 | --- | --- | --- | --- |
@@ -72,11 +72,11 @@ The profile is now flat, and mostly waits for memory. With more keys, work for e
 17%, LZ4 6% and snapshots 6%.
 
 ## What did not work
-- **Reads of 2 MB** in place of 1, for more superseding (`3b8b449`): 783,000, and 361,000 with more keys, with no clear saving in bytes.
+- **Reads of 2 MB** in place of 1, for more superseding (`d1deab5`): 783,000, and 361,000 with more keys, with no clear saving in bytes.
   The collector's pauses took two to three times as long.
 - **A byte-level JSON writer** was no clear gain in a loop of its own (125 to 142 ns against 128 to 177). It stayed because its share of
   the worker's profile was 8% against 11%.
 - **Making a call's scratch objects young**, to spare G1's write barrier, moved about 3% of the profile. It was not worth its obscurity.
-- **JVM options.** Capping the young generation, with 8 MB regions, stopped concurrent marking in three runs, but capping it with the workers'
-  present options did not. Restoring the compiler's default inlining made no difference that showed above the noise.
+- **JVM options.** Capping the young generation, with 8 MB regions, stopped concurrent marking in five runs, but capping it with the workers'
+  present 4 MB regions did not. Restoring the compiler's default inlining made no difference that showed above the noise.
 - **A lambda for each event** was 6% of the profile, because under the workers' compiler options it is allocated by a call into the JVM.
