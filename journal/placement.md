@@ -43,3 +43,7 @@ for 3,200 ranges and 625 → 1,000 workers, took 138 to 163 ms in six runs on a 
 - Adding one worker and removing a random one, over and over (640 partitions, 320 workers), levels off near 2,100 ranges, read 3.2 times over,
   after 1,500 cycles. Such small plans move too little to repair anything; that takes `repartition merge PARTITION`.
 - One measurement cannot tell a short burst from a lasting hot key. A burst of over about a tenth of a worker's load counts as real.
+
+**A worker that comes back alone.** After a failover everybody is a little over their share, and asking each for just that gave one
+newcomer up to 13 sources (`FleetSimulation`, 192 workers, six seeds), each a hand-over. Gifts are now at least a seventh of what a starved
+worker lacks, if the giver stays above 92%: at most 9 sources in the same runs. An ordinary grow's gifts are larger than that anyway.

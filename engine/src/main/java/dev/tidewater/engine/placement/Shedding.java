@@ -15,6 +15,9 @@ final class Shedding {
 
     private static final double SHORTFALL = 0.05;
 
+    /** Gifts are made large enough for this many to fill a starved worker, as far as the band lets givers go. */
+    private static final int GIFTS_PER_TAKER = 7;
+
     private final Layout layout;
     private final Profile profile;
     private final Band band;
@@ -37,10 +40,12 @@ final class Shedding {
     void run() {
         double lacking = -layout.looseWeight();
         double surplus = 0;
+        int starved = 0;
         List<Seat> givers = new ArrayList<>();
         for (Seat seat : layout.lightestFirst()) {
             if (seat.weight < band.floor()) {
                 lacking += band.aim() - seat.weight;
+                starved++;
             } else if (seat.weight > band.aim()) {
                 surplus += seat.weight - band.aim();
                 givers.add(seat);
@@ -48,18 +53,20 @@ final class Shedding {
         }
         double wanted = Math.clamp(lacking, 0, surplus);
         double shortfall = Math.max(SHORTFALL * wanted, band.slack());
+        double leastGift = wanted / Math.max(1, starved) / GIFTS_PER_TAKER;
         double owed = 0;
         double unclaimed = wanted;
         for (Seat seat : givers.reversed()) {
             double excess = seat.weight - band.aim();
-            owed += Math.min(excess, unclaimed);
-            unclaimed -= Math.min(excess, unclaimed);
+            double gift = Math.clamp(leastGift, excess, excess + band.slack());
+            owed += Math.min(gift, unclaimed);
+            unclaimed -= Math.min(gift, unclaimed);
             double due = seat.weight > band.ceiling() ? excess : 0;
             double leeway = frugal ? band.aim() - band.floor() : band.slack();
             double most = wanted == 0 && due > 0
                     ? excess + leeway
                     : Math.clamp(owed + OVERSHOOT * wanted, due, excess + leeway);
-            double least = Math.max(excess - band.slack(), Math.min(owed - shortfall, excess));
+            double least = Math.max(excess - band.slack(), Math.min(owed - shortfall, gift));
             double aim = frugal ? least + band.sliver() / 4 : Math.clamp(owed, due, most);
             double before = seat.weight;
             shed(seat, least, aim, most);
