@@ -15,6 +15,7 @@ one won. Figures here are as they were measured then; [docs/benchmarks.md](../do
 - [Run files](run-files.md), and [runs or RocksDB](runs-or-rocksdb.md)
 - [What a miss costs](misses.md), and [the quarter hour](quarter-hour.md)
 - [Big merges](big-merges.md)
+- [A failover with the working set in the store](failover-from-the-store.md)
 
 ## Speed
 - [The baseline](baseline.md)

@@ -31,3 +31,12 @@ miss was found only at the head of the queue, where it holds up the whole range,
 
 Every queued event is now rehearsed until it has no misses. `bench quarter-hour` with 48,000 meters on 8 cores went from adding
 468 and 612 ms (grow, shrink) to 50 and 65, one run each; [docs/benchmarks.md](../docs/benchmarks.md) has the full cases.
+
+## A billing run in a move
+`bench billing-run` on 2-core machines added 1.7 s. The old owners' loops stalled for 100 to 340 ms at a time, for two reasons.
+
+- **Filling gaps was quadratic.** A meter's history is often cached in dozens of fragments, and for each gap between them the loaded page
+  was read again from its first cell: 8 ms a bill. One pass, copying cells as they lie, brought the run to 0.6 s.
+- **"The last two keys" was a poor teacher.** Events with the same misses end in the same round trip, so bills were seen in rows, though they
+  were one event in 75. Two in a row made every first touch fetch a whole history. We inferred this from the old owner's disk reads in that second,
+  which were several times what the bills needed. A miss is now guessed only if it followed for most of the last few hundred keys.

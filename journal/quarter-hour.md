@@ -16,7 +16,8 @@ second. No tuning closes that gap; there have to be fewer reads.
   job wants 2, all meters would run out together, and a failover loses them just when they are dearest.
 - **A prefetch hint in the API.** It takes the reads off the event's path, but has the same trouble with failover.
 - **Read ahead in the job,** into a small value of its own. That value is state like any other: committed, in the newest runs, first to move
-  and first to be recovered. Meters choose their first stretch by their id, so one in 32 reads its history in any quarter hour.
+  and first to be recovered. Meters choose their first stretch by their id, so one in 32 reads its history in any quarter hour,
+  and each at its own time within it. At first they did so as it began, which was still 2,000 requests a second to the store after a failover.
 
 We chose the last: `Outlook`, 100 lines. It is the job's doing and not the engine's, and we say so: **a job whose keys all touch cold
 cells at one moment is limited by its disks**, on any engine. The peers run the same job and have the same benefit.
