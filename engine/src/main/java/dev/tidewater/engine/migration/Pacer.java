@@ -38,6 +38,11 @@ public final class Pacer {
     private static final int WINDOWS_PER_PAUSE = 3;
     private static final double SECONDS_IN_FLIGHT = 0.02;
     private static final int LEAST_PIECES_IN_FLIGHT = 2;
+    private static final long FAR_BEHIND_NANOS = Duration.ofMillis(200).toNanos();
+
+    /** The part of a move's deadline for which it may stand aside. */
+    private static final int DEADLINES_PER_ALLOWANCE = 20;
+
     private static final long UNKNOWN = Long.MAX_VALUE;
 
     private record Turn(int rank, long serial, int bytes, Runnable action) {
@@ -61,6 +66,8 @@ public final class Pacer {
     private boolean scheduled;
     private long freeAtNanos;
     private long hurryUntilNanos;
+    private long asideUntilNanos;
+    private long stoodAsideNanos;
     private double bytesPerSecond = FIRST_BYTES_PER_SECOND;
     private long moveBytes;
 
@@ -79,6 +86,7 @@ public final class Pacer {
         this.windowStartNanos = loop.nanos();
         this.freeAtNanos = loop.nanos();
         this.hurryUntilNanos = loop.nanos();
+        this.asideUntilNanos = loop.nanos();
     }
 
     /** Smaller runs are newer and hotter. */
@@ -91,9 +99,27 @@ public final class Pacer {
         quickestCommitNanos = Math.min(quickestCommitNanos, latencyNanos);
     }
 
-    /** How long an event that could run has been waiting for the loop. */
-    public void onQueueing(long nanos) {
-        longestQueueingNanos = Math.max(longestQueueingNanos, nanos);
+    /**
+     * Hears how long a range's next event has waited.
+     *
+     * @param couldRun whether it was waiting for the loop or a quick miss, rather than for the transfer itself
+     */
+    public void onQueueing(long nanos, boolean couldRun) {
+        if (couldRun) {
+            longestQueueingNanos = Math.max(longestQueueingNanos, nanos);
+        }
+        if (nanos > FAR_BEHIND_NANOS
+                && moveBytes > 0
+                && stoodAsideNanos < settings.moveDeadline().toNanos() / DEADLINES_PER_ALLOWANCE) {
+            long untilNanos = loop.nanos() + 2 * settings.tickInterval().toNanos();
+            stoodAsideNanos += untilNanos - Math.max(asideUntilNanos, loop.nanos());
+            asideUntilNanos = untilNanos;
+        }
+    }
+
+    /** Whether events are so far behind that, for now, even the deadline's rate would only keep them from catching up. */
+    boolean isStandingAside() {
+        return loop.nanos() < asideUntilNanos;
     }
 
     /**
@@ -102,6 +128,7 @@ public final class Pacer {
      */
     public void tick(long bytesToMove, long commitInFlightNanos) {
         moveBytes = bytesToMove == 0 ? 0 : Math.max(moveBytes, bytesToMove);
+        stoodAsideNanos = bytesToMove == 0 ? 0 : stoodAsideNanos;
         long elapsedNanos = loop.nanos() - windowStartNanos;
         if (elapsedNanos >= WINDOW_NANOS) {
             if (quickestCommitNanos == UNKNOWN && commitInFlightNanos >= elapsedNanos) {
@@ -170,11 +197,10 @@ public final class Pacer {
             if (pausedWindowsLeft-- < WINDOWS_PER_PAUSE) {
                 learnUsual(2);
             }
-            scheduleTurn();
         } else {
             steer(usedBytesPerSecond);
-            scheduleTurn();
         }
+        scheduleTurn();
     }
 
     private void learnUsual(int inertia) {
@@ -217,6 +243,7 @@ public final class Pacer {
 
     private PriorityQueue<Turn> nextQueue() {
         boolean mayAsk = !asks.isEmpty()
+                && !(isStandingAside() && asks.element().rank() >= RUNS)
                 && bytesInFlight < Math.max(LEAST_PIECES_IN_FLIGHT * usualBytes(), bytesPerSecond * SECONDS_IN_FLIGHT);
         return mayAsk && (answers.isEmpty() || Turn.ORDER.compare(asks.element(), answers.element()) < 0)
                 ? asks

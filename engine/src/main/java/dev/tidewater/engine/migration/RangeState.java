@@ -130,7 +130,9 @@ public final class RangeState {
         parked.forEach(Runnable::run);
         if (!frozen) {
             runs.resume();
-            upkeep.mergeIfDue();
+            if (!facilities.pacer().isStandingAside()) {
+                upkeep.mergeIfDue();
+            }
         }
     }
 

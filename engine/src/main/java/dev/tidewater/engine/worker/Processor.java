@@ -100,10 +100,10 @@ final class Processor {
     void tick() {
         state.tick();
         load.tick(loop.nanos());
-        if (!input.isEmpty() && hold.isEmpty() && state.isServed()) {
+        if (!input.isEmpty() && hold.isEmpty()) {
             workshop.facilities()
                     .pacer()
-                    .onQueueing(loop.nanos() - input.headBatch().readNanos());
+                    .onQueueing(loop.nanos() - input.headBatch().readNanos(), state.isServed());
         }
     }
 

@@ -49,6 +49,20 @@ class PacerTest implements Loop {
         assertThat(movedBytes).isOne();
     }
 
+    @Test
+    void runsStandAsideForEventsThatAreFarBehindButNotForEver() {
+        pacer.tick(1 << 30, 0);
+        pacer.onQueueing(1000 * MILLI, false);
+        pull(120, 1);
+        while (movedBytes == 0) {
+            runUntil(now + Settings.DEFAULTS.tickInterval().toNanos());
+            pacer.onQueueing(1000 * MILLI, false);
+            pacer.tick(1 << 30, 0);
+            assertThat(now).isLessThan(Settings.DEFAULTS.moveDeadline().toNanos() / 10);
+        }
+        assertThat(now).isGreaterThan(5000 * MILLI);
+    }
+
     private void pull(int megabytesPerSecond, int answerMillis) {
         pacer.ask(
                 Pacer.RUNS,
