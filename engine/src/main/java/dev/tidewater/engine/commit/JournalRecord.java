@@ -10,7 +10,7 @@ import java.util.Optional;
 
 /** One record of a journal partition. Terms reuse partitions, and zombies write late, so each names its term. */
 public sealed interface JournalRecord {
-    WireFormat<JournalRecord> FORMAT = new WireFormat<>(JournalRecord.class, 1);
+    WireFormat<JournalRecord> FORMAT = new WireFormat<>(JournalRecord.class, 2);
 
     /**
      * A checkpoint of every range of a term that advanced.

@@ -8,7 +8,7 @@ import java.util.List;
 
 /** Everything that crosses the network. */
 public sealed interface Message {
-    WireFormat<Message> FORMAT = new WireFormat<>(Message.class, 1);
+    WireFormat<Message> FORMAT = new WireFormat<>(Message.class, 2);
 
     /**
      * A request that wants one reply.

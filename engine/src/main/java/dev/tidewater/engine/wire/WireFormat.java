@@ -18,6 +18,10 @@ public final class WireFormat<T> {
         this.shape = Shape.of(type);
     }
 
+    int version() {
+        return version;
+    }
+
     public byte[] encode(T value) {
         return encode(value, 0);
     }

@@ -1,0 +1,58 @@
+package dev.tidewater.engine.wire;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.engine.commit.JournalRecord;
+import dev.tidewater.engine.control.ControlRecord;
+import dev.tidewater.engine.protocol.Message;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
+import java.util.Arrays;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A change to a record deep in a tree changes a format unnoticed, so each version is tied to a hash of its tree. */
+class FormatVersionsTest {
+    @Test
+    void theJournalsFormatHasNotChangedUnderItsVersion() {
+        requireUnchanged(JournalRecord.FORMAT, JournalRecord.class, "version 2, shape bca47cb7");
+    }
+
+    @Test
+    void theControlLogsFormatHasNotChangedUnderItsVersion() {
+        requireUnchanged(ControlRecord.FORMAT, ControlRecord.class, "version 2, shape 1438c022");
+    }
+
+    @Test
+    void theMessagesFormatHasNotChangedUnderItsVersion() {
+        requireUnchanged(Message.FORMAT, Message.class, "version 2, shape 14a5203c");
+    }
+
+    private static <T> void requireUnchanged(WireFormat<T> format, Class<T> type, String recorded) {
+        assertThat("version %d, shape %08x"
+                        .formatted(format.version(), describe(type).hashCode()))
+                .as("if the shape of %s has changed, raise its version and then record both here", type.getSimpleName())
+                .isEqualTo(recorded);
+    }
+
+    private static String describe(Type type) {
+        return switch (type) {
+            case ParameterizedType generic ->
+                generic.getRawType().getTypeName() + "<" + describe(generic.getActualTypeArguments()[0]) + ">";
+            case Class<?> plain when plain.isEnum() -> Arrays.toString(plain.getEnumConstants());
+            case Class<?> plain
+            when plain.isRecord() ->
+                Stream.of(plain.getRecordComponents())
+                        .map(component -> describe(component.getGenericType()))
+                        .collect(joining(",", "(", ")"));
+            case Class<?> plain
+            when plain.isSealed() ->
+                Stream.of(plain.getPermittedSubclasses())
+                        .map(kind -> kind.getSimpleName() + describe(kind))
+                        .sorted()
+                        .collect(joining("|", "{", "}"));
+            default -> type.getTypeName();
+        };
+    }
+}
