@@ -8,16 +8,18 @@ import java.util.function.Consumer;
  * retrying. Calls in flight together take effect in any order. Writes wait for all in-sync replicas.
  */
 public interface Log {
+    int MAX_APPEND_BYTES = 16 << 20;
+
     /** A partition's first offset, and the one after its last replicated record. */
     record Extent(long start, long end) {}
 
     /**
      * The time of day by the brokers' clocks, to within about a second either way. Until an append to a job's own topics
-     * has been acknowledged, it is only this machine's.
+     * has been acknowledged, it is only this machine's. After a suspension it is behind, until the next one is.
      */
     long nowMillis();
 
-    /** Appends one record of up to 16 MiB, with no key, and answers with its offset. */
+    /** Appends one record of up to {@link #MAX_APPEND_BYTES}, with no key, and answers with its offset. */
     void append(Partition partition, byte[] record, Consumer<Result<Long>> then);
 
     /**
@@ -51,7 +53,7 @@ public interface Log {
      * takes any. It forgets an id when the stamp on its last batch is a day old. Sequences wrap from
      * {@link Integer#MAX_VALUE} to 0.
      *
-     * @param notBeforeMillis the batch is stamped with the later of this and {@link #nowMillis} as it leaves
+     * @param notBeforeMillis the batch is stamped with the later of this and the brokers' time as it leaves
      * @param records {@code count} records in the layout of {@link OutputRecords}
      */
     void publish(

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.protocol;
 
+import dev.tidewater.engine.port.Log;
 import java.time.Duration;
 
 /**
@@ -30,8 +31,18 @@ public record Settings(
         Duration failureTimeout,
         Duration collectionInterval) {
 
-    /** The event that fills a commit may add as much again, and all must fit {@link Topics#MAX_RECORD_BYTES}. */
-    public static final int MOST_COMMIT_BYTES = 8 << 20;
+    /** What one event may write and emit, with its key. The event that fills a commit can add this much to it. */
+    public static final int MOST_EVENT_BYTES = 8 << 20;
+
+    /** What a commit may set aside, beyond its size, for values that are encoded only when it is sealed. */
+    public static final int MOST_RESERVED_BYTES = 4 << 20;
+
+    /** For a commit's restatement, and the headers of its sections and batches. */
+    private static final int COMMIT_OVERHEAD_BYTES = 1 << 20;
+
+    /** What is left of one append. */
+    public static final int MOST_COMMIT_BYTES =
+            Log.MAX_APPEND_BYTES - MOST_EVENT_BYTES - MOST_RESERVED_BYTES - COMMIT_OVERHEAD_BYTES;
 
     public static final Settings DEFAULTS = new Settings(
             Duration.ofMillis(25),

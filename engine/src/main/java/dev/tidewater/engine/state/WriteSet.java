@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One call's writes, sorted by name and kept apart until the call has returned. */
 public final class WriteSet {
+    private static final int CELL_OVERHEAD_BYTES = 8;
+
     private final List<byte[]> names = new ArrayList<>();
     private final List<byte @Nullable []> values = new ArrayList<>();
     private long bytes;
@@ -22,7 +24,7 @@ public final class WriteSet {
         return names.isEmpty() && unencoded == null;
     }
 
-    /** Counts overwritten cells too. */
+    /** Counts overwritten cells too, and for an unencoded value the most that it may take. */
     public long bytes() {
         return bytes;
     }
@@ -114,6 +116,7 @@ public final class WriteSet {
         Unencoded<T> copy = free ? Unencoded.of(name, codec, value) : null;
         if (copy != null) {
             unencoded = copy;
+            bytes += copy.mostBytes() + CELL_OVERHEAD_BYTES;
         }
         return copy != null;
     }
@@ -122,7 +125,7 @@ public final class WriteSet {
         if (unencoded != null && unencoded.isOf(name)) {
             unencoded = null;
         }
-        bytes += name.length + (value == null ? 0 : value.length) + 8;
+        bytes += name.length + (value == null ? 0 : value.length) + CELL_OVERHEAD_BYTES;
         int index = find(name);
         if (index >= 0) {
             values.set(index, value);

@@ -10,6 +10,7 @@ import dev.tidewater.engine.port.OutputRecords.Header;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.protocol.Layout;
+import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.state.CachedKey;
 import dev.tidewater.engine.state.Unencoded;
@@ -25,9 +26,6 @@ import org.jspecify.annotations.Nullable;
 /** The commit that has not been sealed yet: its number, its size, and the outputs of all ranges. */
 final class CommitDraft {
     private static final int LONGEST_REASON = 1000;
-
-    /** With the limits on a commit and on an event, this keeps a commit within what the journal accepts. */
-    private static final int MOST_RESERVED_BYTES = 4 << 20;
 
     private static final int RESERVED_OVERHEAD_BYTES = 16;
 
@@ -73,7 +71,7 @@ final class CommitDraft {
 
     /** Whether a key has already written in this commit, and there is room to set aside for what it leaves unencoded. */
     boolean mayPutOffEncoding(CachedKey key) {
-        return key.groupPosition(number) >= 0 && reservedBytes < MOST_RESERVED_BYTES;
+        return key.groupPosition(number) >= 0 && reservedBytes < Settings.MOST_RESERVED_BYTES;
     }
 
     void reserve(int mostBytes) {

@@ -17,6 +17,7 @@ import dev.tidewater.engine.commit.OutputBuffer;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.protocol.Layout;
+import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.state.CachedKey;
 import dev.tidewater.engine.state.RangeCache;
 import dev.tidewater.engine.state.StateAccess;
@@ -29,9 +30,6 @@ import java.util.function.Consumer;
 
 /** Calls the job's code for one key and keeps what it did apart, so that a call takes effect whole or not at all. */
 final class JobCall<K, V> implements Context {
-    /** With a commit's own limit, this keeps a commit within what the journal accepts. */
-    private static final int MOST_BYTES_PER_EVENT = 8 << 20;
-
     sealed interface Outcome {
         Outcome DONE = new Done();
 
@@ -136,7 +134,7 @@ final class JobCall<K, V> implements Context {
         }
         byte[] keyBytes = output.keyCodec().encode(key);
         Unencoded<OV> late = keyIsHot && output.upserts() ? Unencoded.of(keyBytes, output.valueCodec(), value) : null;
-        if (late != null) {
+        if (late != null && late.mostBytes() <= OutputBuffer.MAX_RECORD_BYTES) {
             keep(output, new Emitted.LateUpsert(index, late), late.mostBytes());
         } else {
             byte[] valueBytes = output.valueCodec().encode(value);
@@ -186,9 +184,15 @@ final class JobCall<K, V> implements Context {
                                             records.valueStarts()[index],
                                             records.valueLengths()[index]),
                             this);
-            if (emittedBytes + access.writes().bytes() > MOST_BYTES_PER_EVENT) {
+            if (key.bytes().length + emittedBytes + access.writes().bytes() > Settings.MOST_EVENT_BYTES) {
+                if (keyIsHot) {
+                    // Unencoded values were counted at their most. Only real sizes may fail an event, or its outcome
+                    // would depend on where a commit happened to begin.
+                    keyIsHot = false;
+                    return call(key, records, index);
+                }
                 throw new IllegalStateException(
-                        "one event wrote and emitted more than " + MOST_BYTES_PER_EVENT + " bytes");
+                        "one event wrote and emitted more than " + Settings.MOST_EVENT_BYTES + " bytes");
             }
             return unlessMissed(Outcome.DONE);
         } catch (StateAccess.Miss e) {

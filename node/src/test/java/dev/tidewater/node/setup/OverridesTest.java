@@ -38,7 +38,7 @@ class OverridesTest {
         "cache-bytes=10ms, a size",
         "cache-bytes=-1, a size",
         "block-bytes=2GiB, too large",
-        "commit-bytes=9MiB, 8MiB at most",
+        "commit-bytes=4MiB, 3MiB at most",
         "failure-timeout=0s, above zero"
     })
     void explainsABadAssignment(String assignment, String explanation) {
