@@ -23,5 +23,17 @@ Commits have the same fields as before. The price is one empty commit at the sta
 **Why not search before every resend?** When a broker fails, every worker would read each of its partitions at once.
 Evidence keeps for 10 s, which outlasts a change of leader and is far short of a day.
 
-**What remains.** Looking and sending are two steps, so a batch that spends a day between them, or unreplicated, can still be
-repeated. And the brokers' clocks are trusted. Both are in [the guarantees](../docs/guarantees.md).
+**A suspended machine.** We first aged evidence by the monotonic clock, and the simulator's pauses let that clock run. On a
+suspended machine it stands still, so a publisher woke with day-old evidence that looked fresh. A review found this, not the
+simulator, which now suspends machines too: 5 of 2,000 seeds then published an output twice. Evidence is now also stale if the two
+clocks disagree by over a second, either way, on its age (planted bug `age-evidence-by-one-clock`). A needless search is all that a
+wrong time of day can cost.
+
+`BrokerClock` had the same flaw: it carried the brokers' time forward by the monotonic clock, overruled a time of day that was
+right, and so stamped batches a day behind. From inside, a suspension looks just like a clock set ahead, and trusting the time of day
+would date a commit in the future and hold up its outputs. So until the next append is answered it keeps both readings: commits
+take the earlier, batches the later, and a refused stamp settles it. The simulator had a perfect stand-in for this class, and now
+runs the real one.
+
+**What remains.** A pause that freezes both clocks for a day cannot be seen from inside. Looking and sending are two steps, so a batch that spends a day between them, or unreplicated, can still be
+repeated. And the brokers' clocks are trusted. All three are in [the guarantees](../docs/guarantees.md).

@@ -1,6 +1,8 @@
 package dev.tidewater.adapters.kafka;
 
+import dev.tidewater.engine.port.BrokerClock;
 import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.Moment;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
@@ -60,7 +62,8 @@ public final class KafkaLog implements Log, AutoCloseable {
 
     static KafkaLog connect(Map<String, String> clientConfig, Executor loop, LongSupplier wallMillis) {
         try {
-            KafkaLog log = new KafkaLog(new AdminClientConfig(clientConfig), loop, new BrokerClock(wallMillis));
+            BrokerClock clock = new BrokerClock(() -> new Moment(System.nanoTime(), wallMillis.getAsLong()));
+            KafkaLog log = new KafkaLog(new AdminClientConfig(clientConfig), loop, clock);
             log.io.start();
             return log;
         } catch (KafkaException | IllegalArgumentException e) {
@@ -70,7 +73,7 @@ public final class KafkaLog implements Log, AutoCloseable {
 
     @Override
     public long nowMillis() {
-        return clock.nowMillis();
+        return clock.earliestMillis();
     }
 
     @Override

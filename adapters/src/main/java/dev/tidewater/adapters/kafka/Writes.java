@@ -1,5 +1,7 @@
 package dev.tidewater.adapters.kafka;
 
+import dev.tidewater.engine.port.BrokerClock;
+import dev.tidewater.engine.port.Moment;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Result;
 import java.util.ArrayDeque;
@@ -101,8 +103,8 @@ final class Writes {
         ProduceRequestData data =
                 new ProduceRequestData().setAcks(ALL_IN_SYNC_REPLICAS).setTimeoutMs(Connections.BROKER_TIMEOUT_MILLIS);
         Map<String, TopicProduceData> topics = new HashMap<>();
-        long now = clock.nowMillis();
-        long sentMillis = timers.nowMillis();
+        long now = clock.latestMillis();
+        Moment sent = clock.moment();
         long bytes = 0;
         for (Write write : writes.values()) {
             Leader leader = write.leader();
@@ -125,13 +127,12 @@ final class Writes {
                 result -> {
                     for (Write write : writes.values()) {
                         write.then()
-                                .accept(Answers.derive(
-                                        result, response -> outcome(write.leader(), response, sentMillis)));
+                                .accept(Answers.derive(result, response -> outcome(write.leader(), response, sent)));
                     }
                 });
     }
 
-    private Result<Long> outcome(Leader leader, ProduceResponse response, long sentMillis) {
+    private Result<Long> outcome(Leader leader, ProduceResponse response, Moment sent) {
         for (TopicProduceResponse topic : response.data().responses()) {
             if (!leader.leadsTopic(topic.name(), topic.topicId())) {
                 continue;
@@ -141,7 +142,9 @@ final class Writes {
                     Errors error = Errors.forCode(partition.errorCode());
                     // Not from an output: the answer to a repeated batch has the stamp of the first copy.
                     if (lane == Lane.APPEND && partition.logAppendTimeMs() != RecordBatch.NO_TIMESTAMP) {
-                        clock.onStamp(partition.logAppendTimeMs(), timers.nowMillis() - sentMillis);
+                        clock.onStamp(partition.logAppendTimeMs(), sent);
+                    } else if (error == Errors.INVALID_TIMESTAMP) {
+                        clock.onStampRefused(sent);
                     }
                     return error == Errors.NONE || error == Errors.DUPLICATE_SEQUENCE_NUMBER
                             ? Result.ok(partition.baseOffset())

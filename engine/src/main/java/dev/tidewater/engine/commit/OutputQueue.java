@@ -2,6 +2,7 @@ package dev.tidewater.engine.commit;
 
 import dev.tidewater.engine.commit.JournalRecord.OutputBatch;
 import dev.tidewater.engine.port.Backoff;
+import dev.tidewater.engine.port.Moment;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
@@ -14,7 +15,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.OptionalLong;
 
 /**
  * One term's unpublished records for one partition. Only one request is in flight, because a broker that does not know
@@ -35,7 +35,7 @@ final class OutputQueue {
     private static final long WIDEN_AFTER_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long EVIDENCE_KEEPS_NANOS = Duration.ofSeconds(10).toNanos();
 
-    private record Request(OutputBatch batch, long notBeforeMillis, long evidenceNanos) {}
+    private record Request(OutputBatch batch, long notBeforeMillis, Moment evidence) {}
 
     private record Entry(OutputBatch batch, long committedMillis, Runnable onPublished) {
         long endSequence() {
@@ -51,7 +51,7 @@ final class OutputQueue {
     private long nextSequence;
     private long searchMarginMillis = FIRST_SEARCH_MARGIN_MILLIS;
     private long widenedNanos;
-    private OptionalLong evidenceNanos = OptionalLong.empty();
+    private Optional<Moment> evidence = Optional.empty();
     private long evidenceKeepsNanos = EVIDENCE_KEEPS_NANOS;
     private boolean everAcknowledged;
     private boolean busy;
@@ -64,10 +64,10 @@ final class OutputQueue {
         this.backoff = new Backoff(ports.loop());
     }
 
-    /** @param unfencedNanos when the term was last known to have no other publisher, if this is its own */
-    void add(OutputBatch batch, long committedMillis, OptionalLong unfencedNanos, Runnable onPublished) {
+    /** @param unfenced when the term was last known to have no other publisher, if this is its own */
+    void add(OutputBatch batch, long committedMillis, Optional<Moment> unfenced, Runnable onPublished) {
         entries.add(new Entry(batch, committedMillis, onPublished));
-        evidenceNanos = unfencedNanos;
+        evidence = unfenced;
         if (busy && !everAcknowledged) {
             ports.witness().saw(Rare.BATCH_WAITED_FOR_THE_FIRST);
         }
@@ -89,19 +89,19 @@ final class OutputQueue {
         if (entries.isEmpty()) {
             busy = false;
             backoff.succeeded();
-        } else if (evidenceNanos.isEmpty()) {
+        } else if (evidence.isEmpty()) {
             search();
         } else {
-            send(nextRequest(evidenceNanos.getAsLong()));
+            send(nextRequest(evidence.get()));
         }
     }
 
     /** As many queued records as fit, from the next sequence on. */
-    private Request nextRequest(long evidence) {
+    private Request nextRequest(Moment lacking) {
         OutputBatch first = entries.getFirst().batch();
         long latestMillis = entries.getFirst().committedMillis();
         if (entries.size() == 1 && first.firstSequence() == nextSequence) {
-            return new Request(first, latestMillis, evidence);
+            return new Request(first, latestMillis, lacking);
         }
         ByteWriter records = new ByteWriter(first.records().length);
         int count = 0;
@@ -120,11 +120,11 @@ final class OutputQueue {
             count = (int) (entry.endSequence() - nextSequence);
             latestMillis = Math.max(latestMillis, entry.committedMillis());
         }
-        return new Request(new OutputBatch(partition, nextSequence, count, records.toArray()), latestMillis, evidence);
+        return new Request(new OutputBatch(partition, nextSequence, count, records.toArray()), latestMillis, lacking);
     }
 
     private void send(Request request) {
-        if (ports.loop().nanos() - request.evidenceNanos() > evidenceKeepsNanos) {
+        if (isStale(request.evidence())) {
             ports.witness().saw(Rare.OUTPUT_SOUGHT_AFTER_A_LONG_WAIT);
             search();
             return;
@@ -139,6 +139,12 @@ final class OutputQueue {
                         batch.records(),
                         request.notBeforeMillis(),
                         result -> onAnswer(request, result));
+    }
+
+    /** A suspension shows only as a jump between the clocks, and after any jump the age is unknown. */
+    private boolean isStale(Moment lacking) {
+        Moment now = Moment.now(ports.loop());
+        return now.nanos() - lacking.nanos() > evidenceKeepsNanos || now.clockJumpedSince(lacking);
     }
 
     private void onAnswer(Request request, Result<Result.Done> result) {
@@ -168,13 +174,13 @@ final class OutputQueue {
      */
     private void search() {
         long sinceMillis = Math.max(0, entries.getFirst().committedMillis() - searchMarginMillis);
-        long beganNanos = ports.loop().nanos();
+        Moment began = Moment.now(ports.loop());
         ports.log().lastSequence(partition, producerId, sinceMillis, result -> {
             switch (result) {
                 case Result.Ok<OptionalInt>(OptionalInt last) -> {
                     long now = ports.loop().nanos();
-                    evidenceNanos = OptionalLong.of(beganNanos);
-                    if (now - beganNanos > evidenceKeepsNanos) {
+                    evidence = Optional.of(began);
+                    if (now - began.nanos() > evidenceKeepsNanos) {
                         // Or a partition that takes this long to search would be searched for ever.
                         evidenceKeepsNanos *= 2;
                     }

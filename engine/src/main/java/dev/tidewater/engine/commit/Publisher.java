@@ -2,6 +2,7 @@ package dev.tidewater.engine.commit;
 
 import dev.tidewater.engine.commit.JournalRecord.Commit;
 import dev.tidewater.engine.commit.JournalRecord.OutputBatch;
+import dev.tidewater.engine.port.Moment;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import java.util.ArrayDeque;
@@ -11,7 +12,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 
 /**
  * Publishes the outputs of one term's counted commits. Several may be at it for the same term, such as a zombie and its
@@ -34,7 +34,7 @@ public final class Publisher {
     private final Runnable onProgress;
     private final Map<Partition, OutputQueue> queues = new LinkedHashMap<>();
     private final Deque<Unpublished> unpublished = new ArrayDeque<>();
-    private OptionalLong unfencedNanos = OptionalLong.empty();
+    private Optional<Moment> unfenced = Optional.empty();
     private long publishedThrough;
     private long backlogBytes;
 
@@ -55,8 +55,8 @@ public final class Publisher {
     }
 
     /** Says that nobody else had published for the term by a time, which spares the commits added next a search. */
-    public void wasUnfencedAt(long nanos) {
-        unfencedNanos = OptionalLong.of(nanos);
+    public void wasUnfencedAt(Moment moment) {
+        unfenced = Optional.of(moment);
     }
 
     public void add(Commit commit) {
@@ -66,7 +66,7 @@ public final class Publisher {
             int bytes = batch.records().length;
             backlogBytes += bytes;
             queues.computeIfAbsent(batch.partition(), partition -> new OutputQueue(ports, partition, producerId))
-                    .add(batch, commit.wallMillis(), unfencedNanos, () -> {
+                    .add(batch, commit.wallMillis(), unfenced, () -> {
                         backlogBytes -= bytes;
                         entry.batchesLeft--;
                         advance();

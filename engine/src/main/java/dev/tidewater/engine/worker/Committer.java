@@ -9,6 +9,7 @@ import dev.tidewater.engine.commit.JournalRecord.Commit;
 import dev.tidewater.engine.commit.Publisher;
 import dev.tidewater.engine.migration.Facilities;
 import dev.tidewater.engine.port.Loop;
+import dev.tidewater.engine.port.Moment;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.protocol.Admission;
@@ -187,12 +188,13 @@ final class Committer {
 
         byte[] record = JournalRecord.FORMAT.encode(commit, payloadBytes(commit));
         facilities.tally().journalBytes += record.length;
+        Moment sent = Moment.now(loop);
         journal.append(record, offset -> {
             long latencyNanos = loop.nanos() - now;
             cadence.onCounted(latencyNanos);
             facilities.pacer().onCommit(latencyNanos);
             pulse.waited(Pulse.Stage.COMMIT, latencyNanos);
-            publisher.wasUnfencedAt(now);
+            publisher.wasUnfencedAt(sent);
             onCounted(commit, here, released);
             waiting.forEach(Runnable::run);
             wake.run();

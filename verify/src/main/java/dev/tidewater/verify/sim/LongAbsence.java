@@ -12,6 +12,10 @@ import org.slf4j.LoggerFactory;
 /**
  * A fault that lasts until the brokers have forgotten every producer id. It strikes when an output batch is in its topic
  * but not yet acknowledged, so that whoever takes up the work has only the topic to learn that from.
+ *
+ * <p>The wide aim pairs any kind of absence with clocks that are set back by any amount, or not at all. The narrow aim is
+ * the one pairing that shows a stamp that is too early, and which the wide one seldom draws: clocks go back by too little
+ * to be overruled, and all lose power, so that nobody looks for the batch before it is forgotten.
  */
 final class LongAbsence implements SimPartition.Observer {
     private static final Logger LOG = LoggerFactory.getLogger(LongAbsence.class);
@@ -23,7 +27,7 @@ final class LongAbsence implements SimPartition.Observer {
     private final World world;
     private final Dice dice;
     private final Cluster cluster;
-    private final boolean setsClocksBack;
+    private final boolean aimsNarrowly;
     private boolean mustSetClocksBack;
     private boolean lyingInWait;
     private List<Runnable> remedies = List.of();
@@ -32,12 +36,12 @@ final class LongAbsence implements SimPartition.Observer {
         this.world = world;
         this.dice = world.dice().fork();
         this.cluster = cluster;
-        this.setsClocksBack = dice.chance(0.4);
+        this.aimsNarrowly = dice.chance(0.4);
     }
 
     /** Returns when it has struck, or has found no batch to strike at. */
     void begin() {
-        mustSetClocksBack = setsClocksBack;
+        mustSetClocksBack = aimsNarrowly || dice.chance(0.5);
         lyingInWait = true;
         cluster.kafka().observe(this);
         world.timeline().runUntil(() -> !lyingInWait, AMBUSH_NANOS);
@@ -60,7 +64,7 @@ final class LongAbsence implements SimPartition.Observer {
         if (mustSetClocksBack && partition.topic().equals(Cluster.TOPICS.journal())) {
             // Between the sealing of a commit and the sending of its outputs.
             mustSetClocksBack = false;
-            long skewMillis = -dice.between(300, 999);
+            long skewMillis = aimsNarrowly ? -dice.between(300, 999) : -dice.spread(100, 3_000);
             cluster.workers().forEach(worker -> worker.loop().setWallSkewMillis(skewMillis));
         } else if (!mustSetClocksBack && Published.decode(partition, entry).isPresent()) {
             lyingInWait = false;
@@ -72,13 +76,19 @@ final class LongAbsence implements SimPartition.Observer {
     private List<Runnable> strike() {
         List<Machine> victims =
                 cluster.workers().stream().filter(_ -> dice.chance(0.6)).toList();
-        // A stamp that is too early matters only if nobody looks for the batch before it is forgotten.
-        if (setsClocksBack) {
+        if (aimsNarrowly || dice.chance(0.25)) {
             return cluster.machines().stream().map(this::switchOff).toList();
         }
-        return victims.stream()
-                .map(dice.chance(0.5) ? LongAbsence::pause : this::deafenToKafka)
-                .toList();
+        return switch (dice.below(3)) {
+            case 0 -> victims.stream().map(LongAbsence::pause).toList();
+            case 1 -> victims.stream().map(LongAbsence::suspend).toList();
+            default -> victims.stream().map(this::deafenToKafka).toList();
+        };
+    }
+
+    private static Runnable suspend(Machine machine) {
+        LOG.info("{} is suspended for long", machine);
+        return machine.loop().suspend();
     }
 
     private static Runnable pause(Machine machine) {

@@ -150,9 +150,12 @@ final class Sabotage {
     }
 
     private void pause(Machine machine) {
-        LOG.info("{} is paused", machine);
+        boolean suspended = dice.chance(0.3);
+        LOG.info("{} is {}", machine, suspended ? "suspended" : "paused");
         machine.disk().takeImage();
-        endLater("the pause of " + machine, machine.loop().pause());
+        endLater(
+                "the pause of " + machine,
+                suspended ? machine.loop().suspend() : machine.loop().pause());
     }
 
     private void impersonate(Machine victim) {

@@ -1,6 +1,8 @@
 package dev.tidewater.verify.sim;
 
+import dev.tidewater.engine.port.BrokerClock;
 import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.Moment;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
@@ -17,30 +19,27 @@ import java.util.function.Consumer;
 
 /** One process's client of the simulated Kafka. A request travels on whatever becomes of its sender or its timeout. */
 final class SimLog implements Log {
-    private static final int MAX_APPEND_BYTES = 16 << 20;
-    private static final long CLOCK_TOLERANCE_MILLIS = 1_000;
-
     private final World world;
     private final SimKafka kafka;
     private final SimLoop loop;
     private final long timeoutNanos;
-    private boolean knowsBrokersTime;
+    private final BrokerClock clock;
 
     SimLog(World world, SimKafka kafka, SimLoop loop, long timeoutNanos) {
         this.world = world;
         this.kafka = kafka;
         this.loop = loop;
         this.timeoutNanos = timeoutNanos;
+        this.clock = new BrokerClock(() -> Moment.now(loop));
     }
 
     @Override
     public long nowMillis() {
-        long brokers = world.timeline().wallMillis();
-        if (!knowsBrokersTime || Math.abs(loop.wallMillis() - brokers) < CLOCK_TOLERANCE_MILLIS) {
-            return loop.wallMillis();
+        long millis = clock.earliestMillis();
+        if (millis != loop.wallMillis() && loop.wallMillis() != world.timeline().wallMillis()) {
+            world.coverage().reached(Situation.WRONG_CLOCK_OVERRULED);
         }
-        world.coverage().reached(Situation.WRONG_CLOCK_OVERRULED);
-        return brokers;
+        return millis;
     }
 
     @Override
@@ -55,15 +54,18 @@ final class SimLog implements Log {
         }
         world.timeline().observe(record);
         List<Entry> entries = List.of(new Entry(null, record, List.of()));
+        Moment sent = clock.moment();
+        long[] stampMillis = new long[1];
         Consumer<Result<Long>> settingTheClock = result -> {
-            knowsBrokersTime |= result instanceof Result.Ok;
+            if (result instanceof Result.Ok) {
+                clock.onStamp(stampMillis[0], sent);
+            }
             then.accept(result);
         };
-        call(
-                partition,
-                settingTheClock,
-                (leader, answer) -> leader.write(
-                        SimPartition.NO_PRODUCER, 0, entries, world.timeline().wallMillis(), answer));
+        call(partition, settingTheClock, (leader, answer) -> {
+            stampMillis[0] = world.timeline().wallMillis();
+            leader.write(SimPartition.NO_PRODUCER, 0, entries, stampMillis[0], answer);
+        });
     }
 
     @Override
@@ -125,11 +127,18 @@ final class SimLog implements Log {
         while (entries.size() < count) {
             entries.add(OutputRecords.read(in));
         }
-        long millis = Math.max(nowMillis(), notBeforeMillis);
-        Consumer<Result<Long>> withoutOffset = result -> then.accept(
-                result instanceof Result.Failed<Long>(Result.Fault fault, String detail)
-                        ? Result.failed(fault, detail)
-                        : Result.ok(Done.DONE));
+        long millis = Math.max(clock.latestMillis(), notBeforeMillis);
+        Moment sent = clock.moment();
+        Consumer<Result<Long>> withoutOffset = result -> {
+            if (result instanceof Result.Failed<Long>(Result.Fault fault, String detail)) {
+                if (fault == Result.Fault.REFUSED) {
+                    clock.onStampRefused(sent);
+                }
+                then.accept(Result.failed(fault, detail));
+            } else {
+                then.accept(Result.ok(Done.DONE));
+            }
+        };
         call(
                 partition,
                 withoutOffset,

@@ -26,6 +26,9 @@ final class SimLoop implements Loop {
     private long clockNanos;
     private long wallSkewMillis;
     private int pauses;
+    private int suspensions;
+    private long suspendedAtNanos;
+    private long suspendedForNanos;
     private boolean alive = true;
 
     SimLoop(World world, String host) {
@@ -38,7 +41,7 @@ final class SimLoop implements Loop {
 
     @Override
     public long nanos() {
-        long now = world.timeline().now();
+        long now = steadyNanos();
         clockNanos = Math.clamp(clockNanos + readingNanos, now, now + MOST_LEAD_NANOS);
         return nanosOrigin + clockNanos;
     }
@@ -50,7 +53,23 @@ final class SimLoop implements Loop {
 
     @Override
     public void schedule(long delayNanos, Runnable action) {
-        world.timeline().after(Math.max(delayNanos, 0) + TURN_NANOS, () -> runOrHold(action, heldTimers));
+        runAt(steadyNanos() + Math.max(delayNanos, 0) + TURN_NANOS, action);
+    }
+
+    /** A timer does not count the time for which the machine was suspended. */
+    private void runAt(long dueNanos, Runnable action) {
+        Runnable ifDue = () -> {
+            if (steadyNanos() < dueNanos) {
+                runAt(dueNanos, action);
+            } else {
+                action.run();
+            }
+        };
+        world.timeline().after(dueNanos - steadyNanos(), () -> runOrHold(ifDue, heldTimers));
+    }
+
+    private long steadyNanos() {
+        return (suspensions > 0 ? suspendedAtNanos : world.timeline().now()) - suspendedForNanos;
     }
 
     /** Runs something in this process now, if it can run. */
@@ -78,6 +97,21 @@ final class SimLoop implements Loop {
     Runnable pause() {
         pauses++;
         return this::resume;
+    }
+
+    /** A pause of the whole machine, in which the monotonic clock stands still. Returns what wakes it. */
+    Runnable suspend() {
+        world.coverage().reached(Situation.MACHINE_SUSPENDED);
+        if (suspensions++ == 0) {
+            suspendedAtNanos = world.timeline().now();
+        }
+        Runnable wake = pause();
+        return () -> {
+            if (--suspensions == 0) {
+                suspendedForNanos += world.timeline().now() - suspendedAtNanos;
+            }
+            wake.run();
+        };
     }
 
     /** The threads of a process wake in no particular order, so overdue timers may or may not see what came meanwhile. */

@@ -7,6 +7,7 @@ import dev.tidewater.engine.commit.JournalRecord.Commit;
 import dev.tidewater.engine.commit.JournalRecord.OutputBatch;
 import dev.tidewater.engine.commit.Publisher;
 import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.Moment;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
@@ -50,7 +51,7 @@ class SequenceWrapTest {
         List<Commit> commits = new ArrayList<>();
         for (int number = 0; number < COMMITS; number++) {
             commits.add(commit(number, world.timeline().wallMillis()));
-            zombie.wasUnfencedAt(zombiePorts.loop().nanos());
+            zombie.wasUnfencedAt(Moment.now(zombiePorts.loop()));
             zombie.add(commits.getLast());
             world.timeline().runFor(10 * Timeline.MILLIS);
         }

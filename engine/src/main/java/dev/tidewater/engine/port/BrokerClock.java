@@ -1,0 +1,77 @@
+package dev.tidewater.engine.port;
+
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The time of day as the brokers have it, learnt from the stamps that they put on appends. A broker refuses a record
+ * stamped an hour ahead, and forgets the producer of one stamped a day behind, so this machine's clock is used only while
+ * it agrees. Every {@link Log} with clocks other than the brokers' keeps one. One thread sets it, and any may read it.
+ *
+ * <p>When the time of day leaps ahead of the monotonic clock, either it was set wrong or the machine was suspended, and
+ * only a broker can say which. Until one does there are two answers, and each use takes the one that is safe if wrong.
+ */
+public final class BrokerClock {
+    private static final long TOLERANCE_MILLIS = 1_000;
+
+    /** The brokers' time was this at some point between two moments. */
+    private record Sighting(long millis, Moment from, Moment until) {
+        long earliestAt(Moment now) {
+            return millis + now.leastMillisSince(until);
+        }
+
+        long latestAt(Moment now) {
+            return millis + now.mostMillisSince(from);
+        }
+    }
+
+    private final Supplier<Moment> ownClocks;
+    private volatile @Nullable Sighting sighting;
+
+    public BrokerClock(Supplier<Moment> ownClocks) {
+        this.ownClocks = ownClocks;
+    }
+
+    public Moment moment() {
+        return ownClocks.get();
+    }
+
+    /** For dating a commit. Too early a date only lengthens a search, but too late a one holds up its outputs. */
+    public long earliestMillis() {
+        Sighting last = sighting;
+        Moment now = moment();
+        return last == null ? now.wallMillis() : ownIfNear(now, last.earliestAt(now));
+    }
+
+    /** For stamping a batch. Too late a stamp is at worst refused, but too early a one has its producer forgotten. */
+    public long latestMillis() {
+        Sighting last = sighting;
+        Moment now = moment();
+        if (last == null) {
+            return now.wallMillis();
+        }
+        long earliest = last.earliestAt(now);
+        long latest = last.latestAt(now);
+        return ownIfNear(now, latest - earliest < TOLERANCE_MILLIS ? earliest : latest);
+    }
+
+    /** A stamp may be as old as its round trip was long, so a slow one is better only than none. */
+    public void onStamp(long stampMillis, Moment sent) {
+        Moment now = moment();
+        if (now.leastMillisSince(sent) < TOLERANCE_MILLIS || sighting == null) {
+            sighting = new Sighting(stampMillis, sent, now);
+        }
+    }
+
+    /** A broker found a batch's stamp too far ahead, so a leap before it was sent was no suspension. */
+    public void onStampRefused(Moment sent) {
+        Sighting last = sighting;
+        if (last != null && sent.nanos() - last.until().nanos() >= 0) {
+            sighting = new Sighting(last.earliestAt(sent), sent, sent);
+        }
+    }
+
+    private static long ownIfNear(Moment now, long brokersMillis) {
+        return Math.abs(now.wallMillis() - brokersMillis) < TOLERANCE_MILLIS ? now.wallMillis() : brokersMillis;
+    }
+}

@@ -1,0 +1,62 @@
+package dev.tidewater.engine.port;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class BrokerClockTest {
+    private static final long START_MILLIS = 1_800_000_000_000L;
+    private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
+
+    /** The monotonic clock stands still throughout, as in a suspension. */
+    private long wallMillis = START_MILLIS;
+
+    private final BrokerClock clock = new BrokerClock(() -> new Moment(0, wallMillis));
+
+    @Test
+    void afterASuspensionBatchesAreStampedByTheTimeOfDay() {
+        clock.onStamp(START_MILLIS, clock.moment());
+        wallMillis += DAY_MILLIS;
+
+        assertThat(clock.latestMillis()).isEqualTo(START_MILLIS + DAY_MILLIS);
+    }
+
+    @Test
+    void aStampFromBeforeASuspensionThatArrivesAfterItDoesNotSetTheClockBack() {
+        Moment sent = clock.moment();
+        wallMillis += DAY_MILLIS;
+        clock.onStamp(START_MILLIS, sent);
+
+        assertThat(clock.latestMillis()).isEqualTo(START_MILLIS + DAY_MILLIS);
+    }
+
+    @Test
+    void aClockSetAheadDatesNoCommitAndStampsOnlyUntilABrokerRefuses() {
+        clock.onStamp(START_MILLIS, clock.moment());
+        wallMillis += DAY_MILLIS;
+        assertThat(clock.earliestMillis()).isEqualTo(START_MILLIS);
+
+        clock.onStampRefused(clock.moment());
+        assertThat(clock.latestMillis()).isEqualTo(START_MILLIS);
+    }
+
+    @Test
+    void aRefusalFromBeforeASuspensionSaysNothingAboutIt() {
+        clock.onStamp(START_MILLIS, clock.moment());
+        Moment sent = clock.moment();
+        wallMillis += DAY_MILLIS;
+        clock.onStampRefused(sent);
+
+        assertThat(clock.latestMillis()).isEqualTo(START_MILLIS + DAY_MILLIS);
+    }
+
+    @Test
+    void aClockSetBackIsOverruled() {
+        clock.onStamp(START_MILLIS, clock.moment());
+        wallMillis -= DAY_MILLIS;
+
+        assertThat(clock.earliestMillis()).isEqualTo(START_MILLIS);
+        assertThat(clock.latestMillis()).isEqualTo(START_MILLIS);
+    }
+}
