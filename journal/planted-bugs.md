@@ -40,14 +40,15 @@ One run, which took 107 s on two cores. Any edit to the engine changes the last 
 | collect an unsettled run | `TwinChecker` | 2 |
 | collect what a successor needs | `TwinChecker` | 3 |
 
-Five came later, with [forgotten producers](forgotten-producers.md). The first two are caught seldom.
+Six came later, with [forgotten producers](forgotten-producers.md). The first three are caught seldom.
 
 | bug | caught by | at seed |
 | --- | --- | ---: |
-| stamp before the commit | `ExactlyOnceChecker` | 385 |
-| send on old evidence | `ExactlyOnceChecker` | 285 |
-| compare sequences without wrapping | `ExactlyOnceChecker` | 63 |
-| date a commit by its own clock | `ProgressChecker` | 38 |
+| stamp before the commit | `ExactlyOnceChecker` | 125 |
+| send on old evidence | `ExactlyOnceChecker` | 299 |
+| age evidence by one clock | `ExactlyOnceChecker` | 135 |
+| compare sequences without wrapping | `ExactlyOnceChecker` | 12 |
+| date a commit by its own clock | `ProgressChecker` | 113 |
 | fence for a sick broker | `OwnershipChecker` | 2 |
 
 Two are caught by the engine's own assertions, which stop the node and so fail the seed; they show that the simulator
