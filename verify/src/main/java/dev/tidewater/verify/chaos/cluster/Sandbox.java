@@ -118,11 +118,16 @@ public final class Sandbox {
         Shell.run("umount \"$1\"", directory);
     }
 
-    /** Shrinks a disk to what it holds. That is refused if it has grown since it was measured, hence the loop. */
+    /**
+     * Shrinks a disk to what it holds. That is refused if it has grown since it was measured. A writer that keeps winning
+     * that race is given a little room, which it fills at once, and the disk is then shrunk to what it holds after all.
+     */
     Repair fill(Path disk) throws IOException {
         Shell.run("""
+                shrink() { mount -o remount,size=$(($(df -k --output=used "$1" | tail -n 1) + $2))k "$1"; }
                 for attempt in $(seq 50); do
-                  mount -o remount,size=$(($(df -k --output=used "$1" | tail -n 1) + 1))k "$1" && exit 0
+                  shrink "$1" 1 && exit 0
+                  shrink "$1" $((attempt * 256)) || true
                 done
                 exit 1
                 """, disk);
