@@ -32,8 +32,13 @@ wrong time of day can cost.
 `BrokerClock` had the same flaw: it carried the brokers' time forward by the monotonic clock, overruled a time of day that was
 right, and so stamped batches a day behind. From inside, a suspension looks just like a clock set ahead, and trusting the time of day
 would date a commit in the future and hold up its outputs. So until the next append is answered it keeps both readings: commits
-take the earlier, batches the later, and a refused stamp settles it. The simulator had a perfect stand-in for this class, and now
-runs the real one.
+take the earlier, and batches the later. The simulator had a perfect stand-in for this class, and now runs the real one.
+
+**Waking with a wrong time of day.** That was not enough, since both readings can be too early. A node that woke with its time of day
+behind by the expiry stamped batches that were forgotten at once. So did one over an hour ahead, because we took a refused stamp to
+mean that there had been no suspension. A resend was then a second copy. Now a jump or a refusal only puts the time in doubt, and
+nothing is published until an append made after it is answered (`WakingTest`). A finisher may have no append coming, so the publisher
+makes its own, a `Probe` in the term's journal; and a slow answer ends the doubt too, or slow brokers would hold up outputs for ever.
 
 **What remains.** A pause that freezes both clocks for a day cannot be seen from inside. Looking and sending are two steps, so a batch that spends a day between them, or unreplicated, can still be
 repeated. And the brokers' clocks are trusted. All three are in [the guarantees](../docs/guarantees.md).

@@ -77,6 +77,11 @@ public final class KafkaLog implements Log, AutoCloseable {
     }
 
     @Override
+    public boolean isTimeInDoubt() {
+        return clock.isInDoubt();
+    }
+
+    @Override
     public void append(Partition partition, byte[] record, Consumer<Result<Long>> then) {
         io.submit(() -> appends.add(partition, record.length, now -> Batches.ofOne(record, now), io.onLoop(then)));
     }

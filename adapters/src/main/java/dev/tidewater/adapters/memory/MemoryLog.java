@@ -64,6 +64,11 @@ public final class MemoryLog implements Log {
     }
 
     @Override
+    public boolean isTimeInDoubt() {
+        return false;
+    }
+
+    @Override
     public void append(Partition partition, byte[] record, Consumer<Result<Long>> then) {
         answer(then, add(partition, null, record));
     }

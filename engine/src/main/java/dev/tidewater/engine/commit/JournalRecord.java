@@ -32,7 +32,7 @@ public sealed interface JournalRecord {
     /** Voids all later records of a term. */
     record Fence(Term term) implements JournalRecord {}
 
-    /** Means nothing. The controller appends one to learn whether a partition is well. */
+    /** Means nothing. The controller appends one to learn whether a partition is well, and a publisher to learn the time. */
     record Probe() implements JournalRecord {}
 
     /** One range's part of a commit: its next input offset, and groups of changed cells, oldest first. */

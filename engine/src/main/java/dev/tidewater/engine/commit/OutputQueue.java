@@ -22,7 +22,8 @@ import java.util.OptionalInt;
  *
  * <p>A broker that has forgotten the producer also takes a batch twice. So a batch leaves only on recent evidence that the
  * partition lacks it: any copy is then too young to be forgotten. The evidence is a commit that counted, or a search. A
- * search misses nothing, because no batch is stamped before the commits whose records it holds.
+ * search misses nothing, because no batch is stamped before the commits whose records it holds. And a batch waits
+ * while the brokers' time is in doubt, since one that is stamped too early is forgotten however young it is.
  */
 final class OutputQueue {
     /** Just under Kafka's default limit on a batch. */
@@ -46,6 +47,7 @@ final class OutputQueue {
     private final Ports ports;
     private final Partition partition;
     private final long producerId;
+    private final TimeInquiry time;
     private final Backoff backoff;
     private final Deque<Entry> entries = new ArrayDeque<>();
     private long nextSequence;
@@ -56,10 +58,11 @@ final class OutputQueue {
     private boolean everAcknowledged;
     private boolean busy;
 
-    OutputQueue(Ports ports, Partition partition, long producerId) {
+    OutputQueue(Ports ports, Partition partition, long producerId, TimeInquiry time) {
         this.ports = ports;
         this.partition = partition;
         this.producerId = producerId;
+        this.time = time;
         this.widenedNanos = ports.loop().nanos();
         this.backoff = new Backoff(ports.loop());
     }
@@ -127,6 +130,10 @@ final class OutputQueue {
         if (isStale(request.evidence())) {
             ports.witness().saw(Rare.OUTPUT_SOUGHT_AFTER_A_LONG_WAIT);
             search();
+            return;
+        }
+        if (ports.log().isTimeInDoubt()) {
+            time.whenLearnt(() -> send(request));
             return;
         }
         OutputBatch batch = request.batch();

@@ -31,6 +31,7 @@ public final class Publisher {
 
     private final Ports ports;
     private final long producerId;
+    private final TimeInquiry time;
     private final Runnable onProgress;
     private final Map<Partition, OutputQueue> queues = new LinkedHashMap<>();
     private final Deque<Unpublished> unpublished = new ArrayDeque<>();
@@ -38,20 +39,21 @@ public final class Publisher {
     private long publishedThrough;
     private long backlogBytes;
 
-    private Publisher(Ports ports, long producerId, Runnable onProgress) {
+    private Publisher(Ports ports, Partition journal, long producerId, Runnable onProgress) {
         this.ports = ports;
         this.producerId = producerId;
+        this.time = new TimeInquiry(ports, journal);
         this.onProgress = onProgress;
     }
 
     /** For the term itself. */
-    public static Publisher ofOwnTerm(Ports ports, long producerId, Runnable onProgress) {
-        return new Publisher(ports, producerId, onProgress);
+    public static Publisher ofOwnTerm(Ports ports, Partition journal, long producerId, Runnable onProgress) {
+        return new Publisher(ports, journal, producerId, onProgress);
     }
 
     /** For a fenced term, which may have published any prefix of the commits that it is given. */
-    public static Publisher ofFencedTerm(Ports ports, long producerId) {
-        return new Publisher(ports, producerId, () -> {});
+    public static Publisher ofFencedTerm(Ports ports, Partition journal, long producerId) {
+        return new Publisher(ports, journal, producerId, () -> {});
     }
 
     /** Says that nobody else had published for the term by a time, which spares the commits added next a search. */
@@ -65,7 +67,7 @@ public final class Publisher {
         for (OutputBatch batch : commit.outputs()) {
             int bytes = batch.records().length;
             backlogBytes += bytes;
-            queues.computeIfAbsent(batch.partition(), partition -> new OutputQueue(ports, partition, producerId))
+            queues.computeIfAbsent(batch.partition(), partition -> new OutputQueue(ports, partition, producerId, time))
                     .add(batch, commit.wallMillis(), unfenced, () -> {
                         backlogBytes -= bytes;
                         entry.batchesLeft--;
@@ -93,9 +95,10 @@ public final class Publisher {
     }
 
     public Optional<String> problem() {
-        return queues.values().stream()
-                .flatMap(queue -> queue.problem().stream())
-                .findFirst();
+        return time.problem()
+                .or(() -> queues.values().stream()
+                        .flatMap(queue -> queue.problem().stream())
+                        .findFirst());
     }
 
     private void advance() {

@@ -33,6 +33,7 @@ final class TermCloser implements LogScan.Visitor<JournalRecord> {
     }
 
     private final Ports ports;
+    private final Partition journal;
     private final Admission admission;
     private final JournalRecord.Fence fence;
     private final long ownFenceOffset;
@@ -41,8 +42,15 @@ final class TermCloser implements LogScan.Visitor<JournalRecord> {
     private final Map<Epoch, Checkpoint> checkpoints = new TreeMap<>();
     private final Deque<Commit> unpublished = new ArrayDeque<>();
 
-    private TermCloser(Ports ports, Admission admission, RecoveryPoint from, long ownFenceOffset, Sequel sequel) {
+    private TermCloser(
+            Ports ports,
+            Partition journal,
+            Admission admission,
+            RecoveryPoint from,
+            long ownFenceOffset,
+            Sequel sequel) {
         this.ports = ports;
+        this.journal = journal;
         this.admission = admission;
         this.fence = new JournalRecord.Fence(admission.term());
         this.ownFenceOffset = ownFenceOffset;
@@ -62,7 +70,7 @@ final class TermCloser implements LogScan.Visitor<JournalRecord> {
                                 journal,
                                 JournalRecord.FORMAT,
                                 from.seekOffset(),
-                                new TermCloser(ports, admission, from, offset, sequel)));
+                                new TermCloser(ports, journal, admission, from, offset, sequel)));
     }
 
     /** The term ends at its first fence, which need not be this closer's: a commit between two fences is void. */
@@ -75,7 +83,7 @@ final class TermCloser implements LogScan.Visitor<JournalRecord> {
         if (offset < ownFenceOffset) {
             ports.witness().saw(Rare.SECOND_FENCE);
         }
-        Publisher publisher = Publisher.ofFencedTerm(ports, admission.producerId());
+        Publisher publisher = Publisher.ofFencedTerm(ports, journal, admission.producerId());
         unpublished.forEach(publisher::add);
         if (publisher.backlogBytes() > 0) {
             ports.witness().saw(Rare.OUTPUTS_FINISHED_FOR_DEAD_TERM);

@@ -8,14 +8,19 @@ import org.jspecify.annotations.Nullable;
  * stamped an hour ahead, and forgets the producer of one stamped a day behind, so this machine's clock is used only while
  * it agrees. Every {@link Log} with clocks other than the brokers' keeps one. One thread sets it, and any may read it.
  *
- * <p>When the time of day leaps ahead of the monotonic clock, either it was set wrong or the machine was suspended, and
- * only a broker can say which. Until one does there are two answers, and each use takes the one that is safe if wrong.
+ * <p>When the two clocks part, the time of day was set, or the machine was suspended, or both, and only a broker can say
+ * how much time has passed. Until one does the time is in doubt, and no batch should be sent. For commits, and batches
+ * already handed over, there are two answers, and each use takes the one that is safer if wrong.
  */
 public final class BrokerClock {
     private static final long TOLERANCE_MILLIS = 1_000;
 
     /** The brokers' time was this at some point between two moments. */
-    private record Sighting(long millis, Moment from, Moment until) {
+    private record Sighting(long millis, Moment from, Moment until, boolean refuted) {
+        boolean isInDoubtAt(Moment now) {
+            return refuted || now.clockJumpedSince(from);
+        }
+
         long earliestAt(Moment now) {
             return millis + now.leastMillisSince(until);
         }
@@ -34,6 +39,12 @@ public final class BrokerClock {
 
     public Moment moment() {
         return ownClocks.get();
+    }
+
+    /** Whether a clock has jumped, or a stamp been refused, since the brokers last told their time. */
+    public boolean isInDoubt() {
+        Sighting last = sighting;
+        return last != null && last.isInDoubtAt(moment());
     }
 
     /** For dating a commit. Too early a date only lengthens a search, but too late a one holds up its outputs. */
@@ -55,19 +66,19 @@ public final class BrokerClock {
         return ownIfNear(now, latest - earliest < TOLERANCE_MILLIS ? earliest : latest);
     }
 
-    /** A stamp may be as old as its round trip was long, so a slow one is better only than none. */
+    /** A stamp may be as old as its round trip was long, so a slow one is better only than none, or one in doubt. */
     public void onStamp(long stampMillis, Moment sent) {
         Moment now = moment();
-        if (now.leastMillisSince(sent) < TOLERANCE_MILLIS || sighting == null) {
-            sighting = new Sighting(stampMillis, sent, now);
+        if (now.leastMillisSince(sent) < TOLERANCE_MILLIS || sighting == null || isInDoubt()) {
+            sighting = new Sighting(stampMillis, sent, now, false);
         }
     }
 
-    /** A broker found a batch's stamp too far ahead, so a leap before it was sent was no suspension. */
+    /** A broker found a batch's stamp too far ahead, which does not say by how much. */
     public void onStampRefused(Moment sent) {
         Sighting last = sighting;
         if (last != null && sent.nanos() - last.until().nanos() >= 0) {
-            sighting = new Sighting(last.earliestAt(sent), sent, sent);
+            sighting = new Sighting(last.millis(), last.from(), last.until(), true);
         }
     }
 

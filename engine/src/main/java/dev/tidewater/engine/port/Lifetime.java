@@ -114,6 +114,11 @@ public final class Lifetime {
         }
 
         @Override
+        public boolean isTimeInDoubt() {
+            return outer.log().isTimeInDoubt();
+        }
+
+        @Override
         public void append(Partition partition, byte[] record, Consumer<Result<Long>> then) {
             outer.log().append(partition, record, whileAlive(then));
         }

@@ -19,6 +19,13 @@ public interface Log {
      */
     long nowMillis();
 
+    /**
+     * Whether a batch published now might be stamped so early that its producer is forgotten at once. It is so from a
+     * jump of this machine's clocks, or a refused stamp, until an append made after that to a job's own topics has been
+     * acknowledged.
+     */
+    boolean isTimeInDoubt();
+
     /** Appends one record of up to {@link #MAX_APPEND_BYTES}, with no key, and answers with its offset. */
     void append(Partition partition, byte[] record, Consumer<Result<Long>> then);
 

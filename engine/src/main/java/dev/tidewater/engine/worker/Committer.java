@@ -69,14 +69,15 @@ final class Committer {
         this.ranges = ranges;
         this.wake = wake;
         Admission admission = facilities.admission();
+        Partition partition = new Partition(topics.journal(), admission.journal());
         this.journal = new FencedAppender<>(
                 facilities.ports(),
-                new Partition(topics.journal(), admission.journal()),
+                partition,
                 JournalRecord.FORMAT,
                 admission.startOffset(),
                 new JournalRecord.Fence(admission.term())::equals,
                 onFenced);
-        this.publisher = Publisher.ofOwnTerm(facilities.ports(), admission.producerId(), wake);
+        this.publisher = Publisher.ofOwnTerm(facilities.ports(), partition, admission.producerId(), wake);
         this.recoveryPoint = new RecoveryPoint(1, admission.startOffset());
         this.cadence = new Cadence(settings.commitInterval(), loop.nanos());
         this.restatedNanos = loop.nanos();

@@ -32,13 +32,36 @@ class BrokerClockTest {
     }
 
     @Test
-    void aClockSetAheadDatesNoCommitAndStampsOnlyUntilABrokerRefuses() {
+    void aClockSetAheadDatesNoCommitAndIsInDoubtUntilABrokerTellsTheTime() {
         clock.onStamp(START_MILLIS, clock.moment());
         wallMillis += DAY_MILLIS;
         assertThat(clock.earliestMillis()).isEqualTo(START_MILLIS);
 
         clock.onStampRefused(clock.moment());
+        assertThat(clock.isInDoubt()).isTrue();
+
+        clock.onStamp(START_MILLIS, clock.moment());
+        assertThat(clock.isInDoubt()).isFalse();
         assertThat(clock.latestMillis()).isEqualTo(START_MILLIS);
+    }
+
+    @Test
+    void anAppendFromBeforeAJumpLeavesTheTimeInDoubt() {
+        Moment sent = clock.moment();
+        wallMillis += DAY_MILLIS;
+        clock.onStamp(START_MILLIS, sent);
+
+        assertThat(clock.isInDoubt()).isTrue();
+    }
+
+    @Test
+    void aRefusalRaisesDoubtWhichEvenASlowAnswerEnds() {
+        clock.onStamp(START_MILLIS, clock.moment());
+        clock.onStampRefused(clock.moment());
+        assertThat(clock.isInDoubt()).isTrue();
+
+        clock.onStamp(START_MILLIS, new Moment(-Duration.ofSeconds(3).toNanos(), START_MILLIS - 3_000));
+        assertThat(clock.isInDoubt()).isFalse();
     }
 
     @Test

@@ -48,6 +48,11 @@ final class SimLog implements Log {
     }
 
     @Override
+    public boolean isTimeInDoubt() {
+        return clock.isInDoubt();
+    }
+
+    @Override
     public void append(Partition partition, byte[] record, Consumer<Result<Long>> then) {
         if (record.length > MAX_APPEND_BYTES) {
             throw new Violation("I6", loop.host() + " appended " + record.length + " bytes to " + partition);

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 /** No simulated term lives for 2^31 outputs, so this starts the journal's own count just short of them. */
 class SequenceWrapTest {
     private static final Partition OUTPUT = new Partition("output", 0);
+    private static final Partition JOURNAL = new Partition("journal", 0);
     private static final long FIRST_SEQUENCE = (1L << 31) - 20;
     private static final int COMMITS = 15;
     private static final int RECORDS_PER_COMMIT = 3;
@@ -46,8 +47,8 @@ class SequenceWrapTest {
         world.weather().raise(Mishap.ANSWER_LOST, 0.1);
 
         Ports zombiePorts = ports(world, kafka);
-        Publisher zombie = Publisher.ofOwnTerm(zombiePorts, 1, () -> {});
-        Publisher finisher = Publisher.ofFencedTerm(ports(world, kafka), 1);
+        Publisher zombie = Publisher.ofOwnTerm(zombiePorts, JOURNAL, 1, () -> {});
+        Publisher finisher = Publisher.ofFencedTerm(ports(world, kafka), JOURNAL, 1);
         List<Commit> commits = new ArrayList<>();
         for (int number = 0; number < COMMITS; number++) {
             commits.add(commit(number, world.timeline().wallMillis()));
