@@ -21,6 +21,10 @@ One run each, with 800 slots of history. The changes add up.
 The second row was a wrong guess: that what was written lately is in small runs. Merging had mixed the values into runs of
 20 to 100 MB of history, so "the working set" was 2 GB a worker, and fetching it took the cores from the events.
 
+With the full history the same kill still cost 5.1 s, and 2.5, 2.6 and 3.3 s at 1 GB a worker. The values came quickly, but the backlog then stood
+still: the move's deadline kept the big runs coming at 40 MB/s, which is half of such a machine. They now stand aside for a few seconds while events
+are far behind (`546900c`). At 1 GB that gave 1.4, 1.9 and 2.3 s, on other machines. It has not been run again at 10 GB.
+
 ## Two families of runs
 A snapshot now writes two files, one of cells that are a whole state and one of cells with a sub-key. Each family is merged by itself.
 A name is in one family only, so reads need not know, and the order of layers matters only within a family.

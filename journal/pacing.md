@@ -7,7 +7,8 @@ slow and released workers cannot be switched off. The right rate differs from on
 ## What we do
 Each node has one budget for what it sends and receives. Every 100 ms it looks at its *quickest* commit, since chance slows
 some commits and a standing queue slows all, and at how long input has waited for the loop. It raises the rate by 12% or cuts it
-by a fifth or more, and never goes below what the move's deadline needs.
+by a fifth or more, and never goes below what the move's deadline needs. Two things were added later: a limit on
+[bytes in flight](#a-limit-on-bytes-in-flight), and runs stand aside altogether, for 7.5 s at most, while events are 200 ms behind.
 
 ## Measured
 `bench everyday --meters 60000 --traffic zipf:0.8`, shortened, at 75,000 events/s. Eight 2-core workers on separate machines, each
@@ -24,6 +25,20 @@ Pacing is worth a factor of twelve against none. Against a fixed rate that was c
 about as gentle. **At this link speed it is on the edge of the promise**, and the worst second often comes in the middle of the
 transfer, so the pacer still overshoots.
 
+## A limit on bytes in flight
+A rate that is too high builds a queue until it is noticed, and eight ranges could have 8 MB asked for: a third of a second of this link.
+A node now has at most 20 ms of its rate outstanding, and two pieces at least. In `PacerTest`'s model of a link, that cuts the longest queue
+from 47 to 100 ms to 18 to 38, for at most a tenth of the speed. The same trial again, at `6553726`, on two to four clusters:
+
+| added p99, ms | grow | shrink | no rescale | grow took, s |
+| --- | --- | --- | --- | --- |
+| paced | 109, 201, 290 | 27, 55, 77 | -4, 12, 2 | 27 to 32 |
+| fixed at 12 MiB/s | 244, 330, 350 | 24, 942, 215 | 12, -9, 518 | 36 to 39 |
+| unpaced | 5,420, 2,099, 2,364 | 836, 724, 671 | -2, -3, -6 | 18 to 19 |
+
+Much else changed between the two trials, so the gain is not the limit's alone. The unpaced runs show what the link can do, and pacing gets
+about two thirds of that when growing and 75 to 100% when shrinking. The target is 70%.
+
 ## Wrong guesses
 - **"Usual" can be learnt between moves.** A new worker's usual commit was an idle one, so under load every window looked
   delayed, and 1.8 GB crawled at the floor for 93 s. The pacer now pauses when backing off has not helped, and relearns.
@@ -33,8 +48,7 @@ transfer, so the pacer still overshoots.
 - **A window with no commit is quiet.** In the worst queues none finishes, and the rate rose. It now counts as slow.
 - **Overshoot can be cured by care.** Commit `2473c5b` rose by 2.5% near the rate that last gave trouble, and kept two pieces in
   flight a range in place of four. Two runs added 71 and 600 ms growing and 695 and 113 shrinking, one of them with 455 ms in its
-  control: no gain that we could see. On one machine moves took twice as long, so it was taken out. A limit on a node's bytes in
-  flight, tied to its rate, is what we would try next.
+  control: no gain that we could see. On one machine moves took twice as long, so it was taken out.
 - **A late fetch means that the source is gone.** At 10 GB a worker, new owners saturated their cores and one was fenced in
   mid-move, while the sources were half idle. From the thread counts we inferred that a fetch had timed out and sent every miss to
   S3, which costs far more. A source that is answering anything is now waited for, and store reads run at low priority.
