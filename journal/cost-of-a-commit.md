@@ -16,7 +16,7 @@ and so do reads of the input. That is all the adaptation there is. `bench everyd
 | 50 ms | 78.3, 79.4, 78.8 | 0.45, 0.50, 0.47 | 0.41, 0.46, 0.45 | 12, 46, 22 |
 
 Fully adaptive saves 9 ms for twice the processor time. 50 ms halves the cost again and makes the *added* latency look best, but
-mostly because the steady latency has been raised to meet it, to the very edge of our 80 ms target. We keep 10 ms. At these rates
+mostly because the steady latency has been raised to meet it, to the very edge of our 80 ms target. We kept 10 ms, and [later chose 25](cost-of-an-event.md). At these rates
 the cost is in requests and not in events, so a job that does not need 20 ms should raise the interval.
 
 ## How much to journal
