@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -179,7 +180,11 @@ final class RunCopy {
             Request.ReadRun request = new Request.ReadRun(layer, piece.position(), piece.length());
             sources.askInBulk(source, request, Response.Bytes.class, answered, answer -> {
                 if (answer.isPresent() && answer.get().bytes().length == piece.length()) {
-                    write(piece, sequel, () -> answer.get().bytes(), () -> lacking.add(source));
+                    // Another copy may be good, and there is no reason to wait before asking for it.
+                    write(piece, sequel, () -> answer.get().bytes(), why -> {
+                        lacking.add(source);
+                        attempt(piece, sequel);
+                    });
                     return;
                 }
                 if (sources.usable().anyMatch(source::equals)) {
@@ -192,14 +197,13 @@ final class RunCopy {
         private void fromStore(Extent piece, Sequel sequel) {
             facilities.ports().witness().saw(Rare.RUN_COPIED_FROM_STORE);
             facilities.tally().twinReads++;
-            write(
-                    piece,
-                    sequel,
-                    () -> facilities.ports().store().read(name, piece.position(), piece.length()),
-                    lacking::clear);
+            write(piece, sequel, () -> facilities.ports().store().read(name, piece.position(), piece.length()), why -> {
+                lacking.clear();
+                backoff.retry(why, () -> attempt(piece, sequel));
+            });
         }
 
-        private void write(Extent piece, Sequel sequel, Tasks.Task<byte[]> content, Runnable onFailure) {
+        private void write(Extent piece, Sequel sequel, Tasks.Task<byte[]> content, Consumer<String> onFailure) {
             if (ended) {
                 return;
             }
@@ -214,10 +218,7 @@ final class RunCopy {
             facilities.ports().tasks().submit(kind, task, result -> {
                 switch (result) {
                     case Result.Ok<List<Extent>>(List<Extent> more) -> written(piece, more);
-                    case Result.Failed<List<Extent>> failed -> {
-                        onFailure.run();
-                        backoff.retry(failed.detail(), () -> attempt(piece, sequel));
-                    }
+                    case Result.Failed<List<Extent>> failed -> onFailure.accept(failed.detail());
                 }
                 facilities.shelf().release(name);
             });

@@ -36,11 +36,12 @@ import dev.tidewater.engine.run.Run;
 import dev.tidewater.engine.run.RunFiles;
 import dev.tidewater.engine.wire.ByteWriter;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The test plays the loop, the tasks, and a network with one old owner on it. */
@@ -53,29 +54,15 @@ class RunCopyTest implements Loop, Tasks, Network {
     private final MemoryDisk sourceDisk = new MemoryDisk();
     private final MemoryStore store = new MemoryStore();
     private Listener listener;
+    private Facilities facilities;
+    private Lineage lineage;
     private long now;
+    private long landedAt;
 
     @Test
     void aRunThatArrivedDamagedIsCopiedAgainFromTheStoreAndNotFromItsSource() throws IOException {
-        Layer layer = runDamagedAtTheSource();
-        Range range = Range.whole(0);
-        Admission admission = new Admission(new Term(2), 0, null, 0, 0, 0);
-        Ports ports = new Ports(this, null, this, this, new MemoryDisk(), store, new Random(1));
-        Facilities facilities = Facilities.open(
-                ports,
-                Settings.DEFAULTS,
-                new Topics("job"),
-                new Layout("job", 1, List.of()),
-                admission,
-                new Exchange(this, this, ports.random()));
-        Grant.Source source = new Grant.Source(new Epoch(1), range, new Address("old:1"));
-        Sources sources = new Sources(
-                facilities, new Grant(new Epoch(2), range, List.of(), -1, List.of(source), List.of(), false));
-        Lineage lineage = new Lineage(
-                Checkpoint.empty(new Epoch(2), range, 0).withLineage(List.of(layer), List.of()),
-                admission,
-                facilities.shelf());
-        RunCopy copy = new RunCopy(facilities, sources, lineage);
+        Layer layer = runDamagedAtTheSource(false);
+        RunCopy copy = copyOf(layer, 1);
         RunFiles files = facilities.shelf().files();
 
         finish(copy);
@@ -88,7 +75,37 @@ class RunCopyTest implements Loop, Tasks, Network {
         assertThat(lineage.isLocal()).isTrue();
     }
 
-    private Layer runDamagedAtTheSource() throws IOException {
+    @Test
+    void aDamagedRootCostsNoPauseForEachEpochThatOffersIt() throws IOException {
+        finish(copyOf(runDamagedAtTheSource(true), 30));
+        assertThat(lineage.isLocal()).isTrue();
+        assertThat(landedAt).isLessThan(Duration.ofMillis(100).toNanos());
+    }
+
+    private RunCopy copyOf(Layer layer, int earlierEpochs) {
+        Range range = Range.whole(0);
+        Admission admission = new Admission(new Term(2), 0, null, 0, 0, 0);
+        Ports ports = new Ports(this, null, this, this, new MemoryDisk(), store, new Random(1));
+        facilities = Facilities.open(
+                ports,
+                Settings.DEFAULTS,
+                new Topics("job"),
+                new Layout("job", 1, List.of()),
+                admission,
+                new Exchange(this, this, ports.random()));
+        List<Grant.Source> earlier = IntStream.rangeClosed(1, earlierEpochs)
+                .mapToObj(epoch -> new Grant.Source(new Epoch(epoch), range, new Address("old:1")))
+                .toList();
+        Sources sources =
+                new Sources(facilities, new Grant(new Epoch(100), range, List.of(), -1, earlier, List.of(), false));
+        lineage = new Lineage(
+                Checkpoint.empty(new Epoch(100), range, 0).withLineage(List.of(layer), List.of()),
+                admission,
+                facilities.shelf());
+        return new RunCopy(facilities, sources, lineage);
+    }
+
+    private Layer runDamagedAtTheSource(boolean inItsRoot) throws IOException {
         CellWriter cells = new CellWriter();
         cells.add(NAME, NAME.length, KEY, 0, 1);
         ByteWriter groups = new ByteWriter(64);
@@ -97,7 +114,8 @@ class RunCopyTest implements Loop, Tasks, Network {
                 .fold("run", Family.VALUES, Slice.ALL, List.of(groups.toArray()))
                 .orElseThrow();
         store.upload("run", sourceDisk, run.size());
-        sourceDisk.write("run", 5, new byte[] {(byte) ~sourceDisk.read("run", 5, 1)[0]}, 1);
+        long at = inItsRoot ? run.size() - 1 : 5;
+        sourceDisk.write("run", at, new byte[] {(byte) ~sourceDisk.read("run", at, 1)[0]}, 1);
         return new Layer(run, Slice.ALL);
     }
 
@@ -105,6 +123,7 @@ class RunCopyTest implements Loop, Tasks, Network {
         copy.resume();
         while (!due.isEmpty()) {
             now = due.firstKey();
+            landedAt = lineage.isLocal() ? landedAt : now;
             due.remove(now).run();
         }
     }
@@ -126,7 +145,7 @@ class RunCopyTest implements Loop, Tasks, Network {
             try {
                 then.accept(Result.ok(task.run()));
             } catch (IOException e) {
-                throw new UncheckedIOException(e);
+                then.accept(Result.failed(Result.Fault.UNAVAILABLE, e.toString()));
             }
         });
     }
