@@ -77,3 +77,9 @@ copy of it has proved damaged". Regression test: `RunCopyTest`, which fails with
 ## What it cannot see
 A task runs in one step, so races inside one are left to the unit tests. Half the seeds start Kafka's sequences just short of the
 wrap, but no term lives until the journal's own count passes 2^31, so `SequenceWrapTest` starts one there.
+
+## Against 4b92bcb
+**A move that took over a minute** (seed 46184; no wrong answer). After forty plans in nine seconds, a range had many earlier epochs, and bits had flipped in their
+files. Each epoch offered the same damaged root, and the pause after each grew to 400 ms, so every run took 6 s. The pause is meant for the store and the disk;
+a bad copy now leads straight to the next. We first doubted this cause, because the first pause is only 10 ms, and suspected that runs were being copied again
+and again; a trace of the copies showed that they were not. The fix changes the seed's schedule, so the evidence is `RunCopyTest`, which fails without it.

@@ -8,6 +8,8 @@ The test command runs 2,000 simulated seeds and a short chaos check. These are t
 | `8f3a759` | 100,000 | all passed |
 | `f3ea733` | 100,800 | one failed: [a move that never ended](bugs-found-by-the-simulator.md#against-f3ea733) |
 | `191952f` | the same 100,800 | all passed, in about 600 simulated hours; each share of 4,200 reached all 115 faults and rare paths |
+| `4b92bcb` | 100,800 | one failed: [a move that took over a minute](bugs-found-by-the-simulator.md#against-4b92bcb) |
+| `99f383e` | the same 100,800 | all passed; each share of 2,520 reached all 132 |
 
 We had taken the first clean run to mean that the rare cases were found. But a seed's schedule changes with every change to the
 engine, so each long run is a new sample, and the second one found a bug that 2,000 seeds would miss 98 times in 100. Repeat it
@@ -32,6 +34,9 @@ The hour was fifteen storms of four minutes. Once a storm's last fault was undon
 | store, MB | 26 | 34 | 35 |
 | workers' disks, MB | 34 | 48 | 40 |
 | memory, MB | 299 | 298 | 301 |
+
+Independent checks at the default size, of ten and nine minutes, passed at `003fc13` and `8739297`, by the checker and by a second script. A 25-minute run at `4ff2ad6`
+(seed 945093) has **no verdict**: the checker failed to fill a disk, and broke off after 23 minutes and before the final bills. `c596725` mends that.
 
 State here is tens of megabytes, so these runs say little about large merges or long moves under faults. The hour has not been
 repeated on the later commits. An earlier and harsher run did fail: see [the bugs found by chaos](bugs-found-by-chaos.md).
