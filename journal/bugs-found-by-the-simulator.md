@@ -83,3 +83,4 @@ wrap, but no term lives until the journal's own count passes 2^31, so `SequenceW
 files. Each epoch offered the same damaged root, and the pause after each grew to 400 ms, so every run took 6 s. The pause is meant for the store and the disk;
 a bad copy now leads straight to the next. We first doubted this cause, because the first pause is only 10 ms, and suspected that runs were being copied again
 and again; a trace of the copies showed that they were not. The fix changes the seed's schedule, so the evidence is `RunCopyTest`, which fails without it.
+The price: while a disk is full, each round of attempts now asks every source, where it asked one.

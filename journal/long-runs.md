@@ -35,7 +35,7 @@ The hour was fifteen storms of four minutes. Once a storm's last fault was undon
 | workers' disks, MB | 34 | 48 | 40 |
 | memory, MB | 299 | 298 | 301 |
 
-Independent checks at the default size, of ten and nine minutes, passed at `003fc13` and `8739297`, by the checker and by a second script. A 25-minute run at `4ff2ad6`
+Independent checks at the default size, of ten, nine, seven and four minutes, passed at `003fc13`, `8739297`, `4b92bcb` and `99f383e`, by the checker and by a second script. A 25-minute run at `4ff2ad6`
 (seed 945093) has **no verdict**: the checker failed to fill a disk, and broke off after 23 minutes and before the final bills. `c596725` mends that.
 
 State here is tens of megabytes, so these runs say little about large merges or long moves under faults. The hour has not been

@@ -58,6 +58,7 @@ class RunCopyTest implements Loop, Tasks, Network {
     private Lineage lineage;
     private long now;
     private long landedAt;
+    private int failedTasks;
 
     @Test
     void aRunThatArrivedDamagedIsCopiedAgainFromTheStoreAndNotFromItsSource() throws IOException {
@@ -72,6 +73,7 @@ class RunCopyTest implements Loop, Tasks, Network {
 
         finish(copy);
         assertThat(files.read(List.of(layer), QUERY).cells()).isNotEmpty();
+        assertThat(failedTasks).isZero();
         assertThat(lineage.isLocal()).isTrue();
     }
 
@@ -145,6 +147,7 @@ class RunCopyTest implements Loop, Tasks, Network {
             try {
                 then.accept(Result.ok(task.run()));
             } catch (IOException e) {
+                failedTasks++;
                 then.accept(Result.failed(Result.Fault.UNAVAILABLE, e.toString()));
             }
         });
