@@ -15,6 +15,7 @@ import dev.tidewater.engine.protocol.WorkerInfo;
 import dev.tidewater.engine.worker.Worker;
 import dev.tidewater.node.drill.Drill;
 import dev.tidewater.node.http.ApiServer;
+import dev.tidewater.node.http.Guard;
 import dev.tidewater.node.problem.ProblemException;
 import dev.tidewater.node.setup.Endpoint;
 import java.io.IOException;
@@ -146,7 +147,7 @@ public final class Nodes {
         Endpoint http = config.http();
         boolean everywhere = http.resolve().getAddress().isAnyLocalAddress();
         try {
-            return ApiServer.bind(http.resolve(), everywhere ? config.advertisedHost() : http.host());
+            return ApiServer.bind(http.resolve(), everywhere ? config.advertisedHost() : http.host(), Guard.NONE);
         } catch (IOException e) {
             throw cannotListen("--http", http, e);
         }

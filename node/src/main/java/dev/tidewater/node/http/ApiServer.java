@@ -1,19 +1,29 @@
 package dev.tidewater.node.http;
 
+import static java.net.HttpURLConnection.HTTP_BAD_METHOD;
+import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_ENTITY_TOO_LARGE;
 import static java.net.HttpURLConnection.HTTP_INTERNAL_ERROR;
+import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The JDK's HTTP server, with a virtual thread for each request. Until it has a job to ask, it answers 503. */
+/**
+ * The JDK's HTTP server, with a virtual thread for each request and a table of routes. Until it has a job to ask, it answers
+ * 503 for any path that is not in the table yet.
+ */
 public final class ApiServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ApiServer.class);
     private static final int MAX_BODY_BYTES = 4096;
@@ -30,17 +40,20 @@ public final class ApiServer implements AutoCloseable {
 
     private final HttpServer server;
     private final String url;
-    private volatile @Nullable Routes routes;
+    private final Guard guard;
+    private final List<Route> routes = new CopyOnWriteArrayList<>();
+    private volatile boolean serving;
 
-    private ApiServer(HttpServer server, String advertisedHost) {
+    private ApiServer(HttpServer server, String advertisedHost, Guard guard) {
         this.server = server;
+        this.guard = guard;
         String host = advertisedHost.contains(":") ? "[" + advertisedHost + "]" : advertisedHost;
         this.url = "http://" + host + ":" + server.getAddress().getPort();
     }
 
-    public static ApiServer bind(InetSocketAddress address, String advertisedHost) throws IOException {
+    public static ApiServer bind(InetSocketAddress address, String advertisedHost, Guard guard) throws IOException {
         HttpServer server = HttpServer.create(address, MAX_CONNECTIONS);
-        ApiServer api = new ApiServer(server, advertisedHost);
+        ApiServer api = new ApiServer(server, advertisedHost, guard);
         server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
         server.createContext("/", api::handle);
         server.start();
@@ -51,8 +64,19 @@ public final class ApiServer implements AutoCloseable {
         return url;
     }
 
+    /** Adds the routes that need a running engine. */
     public void serve(JobAccess job, String bootstrap) {
-        routes = new Routes(job, bootstrap, url);
+        add(new JobRoutes(job, bootstrap, url).routes());
+        serving = true;
+    }
+
+    /** They answer from now on, even while the node is starting. Where two cover a path, the earlier has it. */
+    public void add(List<Route> more) {
+        routes.addAll(more);
+    }
+
+    List<Route> routes() {
+        return List.copyOf(routes);
     }
 
     @Override
@@ -62,7 +86,9 @@ public final class ApiServer implements AutoCloseable {
 
     private void handle(HttpExchange exchange) throws IOException {
         try (exchange) {
-            Response response = answer(exchange, exchange.getRequestBody().readNBytes(MAX_BODY_BYTES + 1));
+            byte[] body = exchange.getRequestBody().readNBytes(MAX_BODY_BYTES + 1);
+            Response response = answer(new Request(
+                    exchange.getRequestMethod(), exchange.getRequestURI(), exchange.getRequestHeaders(), body));
             exchange.getResponseHeaders().set("Content-Type", "application/json");
             exchange.getResponseHeaders().set("Cache-Control", "no-store");
             response.headers().forEach(exchange.getResponseHeaders()::set);
@@ -75,19 +101,39 @@ public final class ApiServer implements AutoCloseable {
         }
     }
 
-    private Response answer(HttpExchange exchange, byte[] body) {
-        Routes current = routes;
-        if (current == null) {
-            return Response.error(HTTP_UNAVAILABLE, "this node is starting; its log says what it waits for");
-        }
-        if (body.length > MAX_BODY_BYTES) {
-            return Response.error(HTTP_ENTITY_TOO_LARGE, "the body is over " + MAX_BODY_BYTES + " bytes");
-        }
+    private Response answer(Request request) {
+        boolean complete = serving;
+        List<Route> atPath =
+                routes.stream().filter(route -> route.covers(request.rawPath())).toList();
+        Optional<Route> route = atPath.stream()
+                .filter(it -> it.method().equals(request.method()))
+                .findFirst();
         try {
-            return current.answer(exchange.getRequestMethod(), exchange.getRequestURI(), body);
+            return guard.refusal(request, route.map(Route::access).orElse(Route.Access.READ))
+                    .or(() -> route.map(found -> follow(found, request)))
+                    .orElseGet(() -> noRoute(request, atPath, complete));
+        } catch (IllegalArgumentException e) {
+            return Response.error(HTTP_BAD_REQUEST, String.valueOf(e.getMessage()));
         } catch (RuntimeException e) {
-            LOG.error("Could not answer {} {}", exchange.getRequestMethod(), exchange.getRequestURI(), e);
+            LOG.error("Could not answer {} {}", request.method(), request.rawPath(), e);
             return Response.error(HTTP_INTERNAL_ERROR, "this is a bug in Tidewater; the node's log has the details");
         }
+    }
+
+    private static Response follow(Route route, Request request) {
+        return request.body().length > MAX_BODY_BYTES
+                ? Response.error(HTTP_ENTITY_TOO_LARGE, "the body is over " + MAX_BODY_BYTES + " bytes")
+                : route.handler().apply(request);
+    }
+
+    private static Response noRoute(Request request, List<Route> atPath, boolean complete) {
+        if (!complete) {
+            return Response.error(HTTP_UNAVAILABLE, "this node is starting; its log says what it waits for");
+        }
+        if (atPath.isEmpty()) {
+            return Response.error(HTTP_NOT_FOUND, "there is nothing at " + request.rawPath() + "; try /v1/status");
+        }
+        String allowed = atPath.stream().map(Route::method).distinct().collect(Collectors.joining(", "));
+        return Response.error(HTTP_BAD_METHOD, "use " + allowed + " here").withHeaders(Map.of("Allow", allowed));
     }
 }

@@ -1,0 +1,91 @@
+package dev.tidewater.node.http;
+
+import static dev.tidewater.node.http.Response.unlessFailed;
+import static dev.tidewater.node.http.Route.Access.OPEN;
+import static dev.tidewater.node.http.Route.Access.OPERATE;
+import static dev.tidewater.node.http.Route.Access.READ;
+import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
+import static java.net.HttpURLConnection.HTTP_CONFLICT;
+import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
+import static java.net.HttpURLConnection.HTTP_OK;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.ReadAnswer;
+import dev.tidewater.engine.protocol.Verdict;
+import dev.tidewater.node.document.KeyPath;
+import dev.tidewater.node.document.Planned;
+import dev.tidewater.node.document.Repartition;
+import dev.tidewater.node.document.Rescale;
+import dev.tidewater.node.document.Status;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Reads, the status and commands. Only an owner's word that a key is absent is a 404. */
+final class JobRoutes {
+    private final JobAccess job;
+    private final String bootstrap;
+    private final String ownUrl;
+
+    JobRoutes(JobAccess job, String bootstrap, String ownUrl) {
+        this.job = job;
+        this.bootstrap = bootstrap;
+        this.ownUrl = ownUrl;
+    }
+
+    List<Route> routes() {
+        return List.of(
+                Route.get(KeyPath.PREFIX + "{key}", READ, this::read),
+                Route.get("/v1/status", READ, _ -> status()),
+                Route.get("/v1/ready", OPEN, _ -> readiness()),
+                Route.post("/v1/rescale", OPERATE, this::rescale),
+                Route.post("/v1/repartition", OPERATE, this::repartition));
+    }
+
+    private Response read(Request request) {
+        byte[] key = KeyPath.keyIn(request.rawPath());
+        if (key.length == 0) {
+            return Response.error(HTTP_BAD_REQUEST, "name a key after " + KeyPath.PREFIX);
+        }
+        boolean allowStale = request.parameter("stale").equals(Optional.of("true"));
+        return unlessFailed(job.read(key, allowStale), JobRoutes::view);
+    }
+
+    private static Response view(ReadAnswer answer) {
+        Map<String, String> position = Map.of(
+                "Tidewater-Epoch", Long.toString(answer.epoch().number()),
+                "Tidewater-Offset", Long.toString(answer.offset()));
+        return answer.view()
+                .map(view -> new Response(HTTP_OK, position, view))
+                .orElseGet(() -> Response.error(HTTP_NOT_FOUND, "the job has no state for this key")
+                        .withHeaders(position));
+    }
+
+    private Response status() {
+        return unlessFailed(job.status(), status -> Response.ok(Status.of(status, bootstrap, ownUrl)));
+    }
+
+    private Response readiness() {
+        return job.isWarm()
+                ? new Response(HTTP_OK, Map.of(), "{}".getBytes(UTF_8))
+                : Response.error(
+                        HTTP_UNAVAILABLE, "this worker is still warming up; a move to it now would be felt more");
+    }
+
+    private Response rescale(Request request) {
+        return command(request.bodyAs(Rescale.class).toCommand());
+    }
+
+    private Response repartition(Request request) {
+        return command(request.bodyAs(Repartition.class).toCommand());
+    }
+
+    private Response command(Command command) {
+        return unlessFailed(job.command(command), verdict -> switch (verdict) {
+            case Verdict.Planned plan -> Response.ok(new Planned(plan.plan(), plan.movedRanges(), plan.movedBytes()));
+            case Verdict.Refused refused -> Response.error(HTTP_CONFLICT, refused.reason());
+        });
+    }
+}

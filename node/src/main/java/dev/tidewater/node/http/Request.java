@@ -1,0 +1,36 @@
+package dev.tidewater.node.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.Headers;
+import dev.tidewater.node.document.Json;
+import java.net.URI;
+import java.net.URLDecoder;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** A request, with its whole body. */
+public record Request(String method, URI uri, Headers headers, byte[] body) {
+    /** The path as it came off the wire, with its percent escapes. */
+    public String rawPath() {
+        return uri.getRawPath();
+    }
+
+    public Optional<String> header(String name) {
+        return Optional.ofNullable(headers.getFirst(name));
+    }
+
+    /** The first value of a parameter in the query. */
+    public Optional<String> parameter(String name) {
+        return Stream.ofNullable(uri.getRawQuery())
+                .flatMap(query -> Stream.of(query.split("&", -1)))
+                .filter(pair -> pair.startsWith(name + "="))
+                .map(pair -> URLDecoder.decode(pair.substring(name.length() + 1), UTF_8))
+                .findFirst();
+    }
+
+    /** Throws {@link IllegalArgumentException} if the body is not such a document. */
+    public <T extends Record> T bodyAs(Class<T> type) {
+        return Json.read(body, type);
+    }
+}

@@ -1,0 +1,32 @@
+package dev.tidewater.node.http;
+
+import java.util.function.Function;
+
+/**
+ * One row of the API's table.
+ *
+ * @param path as OpenAPI writes it; it may end in one {@code {parameter}}, which stands for all the rest of a path
+ * @param handler runs on a thread of its own and may block; an {@link IllegalArgumentException} becomes a 400
+ */
+public record Route(String method, String path, Access access, Function<Request, Response> handler) {
+    /** What a caller must be allowed to do. */
+    public enum Access {
+        /** It tells nothing about the job, so probes need no credentials. */
+        OPEN,
+        READ,
+        OPERATE
+    }
+
+    public static Route get(String path, Access access, Function<Request, Response> handler) {
+        return new Route("GET", path, access, handler);
+    }
+
+    public static Route post(String path, Access access, Function<Request, Response> handler) {
+        return new Route("POST", path, access, handler);
+    }
+
+    boolean covers(String rawPath) {
+        int parameter = path.indexOf('{');
+        return parameter < 0 ? rawPath.equals(path) : rawPath.startsWith(path.substring(0, parameter));
+    }
+}
