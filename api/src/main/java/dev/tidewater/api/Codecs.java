@@ -5,7 +5,7 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
-/** Codecs for common types. All of them keep order: a smaller value has bytes that sort first. */
+/** Codecs for common types. Unless one says otherwise, it keeps order: a smaller value has bytes that sort first. */
 public final class Codecs {
     /** UTF-8, strictly: malformed bytes are a bad record. */
     public static final Codec<String> STRING = new Utf8();
@@ -13,9 +13,58 @@ public final class Codecs {
     /** Eight bytes, big-endian, with the sign bit flipped so that negative numbers sort first. */
     public static final Codec<Long> LONG = new OrderedLong();
 
+    /** Four bytes, like {@link #LONG}. */
+    public static final Codec<Integer> INT = new FixedWidth<>(
+            "an int", Integer.BYTES, value -> value ^ Integer.MIN_VALUE, bits -> (int) bits ^ Integer.MIN_VALUE);
+
+    /** Two bytes, like {@link #LONG}. */
+    public static final Codec<Short> SHORT = new FixedWidth<>(
+            "a short", Short.BYTES, value -> value ^ Short.MIN_VALUE, bits -> (short) (bits ^ Short.MIN_VALUE));
+
+    /** Eight bytes, in the order of {@link Double#compare}. */
+    public static final Codec<Double> DOUBLE = new FixedWidth<>(
+            "a double",
+            Double.BYTES,
+            value -> flipIfNegative(Double.doubleToLongBits(value)) ^ Long.MIN_VALUE,
+            bits -> Double.longBitsToDouble(flipIfNegative(bits ^ Long.MIN_VALUE)));
+
+    /** Four bytes, in the order of {@link Float#compare}. */
+    public static final Codec<Float> FLOAT = new FixedWidth<>(
+            "a float",
+            Float.BYTES,
+            value -> flipIfNegative(Float.floatToIntBits(value)) ^ Integer.MIN_VALUE,
+            bits -> Float.intBitsToFloat(flipIfNegative((int) bits ^ Integer.MIN_VALUE)));
+
+    /** One byte: 0 or 1. */
+    public static final Codec<Boolean> BOOLEAN =
+            new FixedWidth<>("a boolean", 1, value -> value ? 1 : 0, Codecs::toBoolean);
+
+    /** Eight bytes as Kafka's {@code LongSerializer} writes them. Unlike the others, it sorts negative numbers last. */
+    public static final Codec<Long> KAFKA_LONG = new FixedWidth<>("a long", Long.BYTES, value -> value, bits -> bits);
+
+    /** Four bytes as Kafka's {@code IntegerSerializer} writes them. Unlike the others, it sorts negative numbers last. */
+    public static final Codec<Integer> KAFKA_INT =
+            new FixedWidth<>("an int", Integer.BYTES, value -> value, bits -> (int) bits);
+
     public static final Codec<byte[]> BYTES = new Raw();
 
     private Codecs() {}
+
+    /** A negative floating-point number's bits grow as it falls. This undoes itself. */
+    private static long flipIfNegative(long bits) {
+        return bits < 0 ? bits ^ Long.MAX_VALUE : bits;
+    }
+
+    private static int flipIfNegative(int bits) {
+        return bits < 0 ? bits ^ Integer.MAX_VALUE : bits;
+    }
+
+    private static boolean toBoolean(long bits) {
+        if (bits > 1) {
+            throw new BadRecordException("a boolean is 0 or 1, not " + bits);
+        }
+        return bits == 1;
+    }
 
     private static final class Utf8 implements Codec<String> {
         @Override

@@ -1,8 +1,19 @@
 package dev.tidewater.api;
 
+import java.util.Map;
+
 /** Names a job so that nodes can find it. Register it as a service, in {@code META-INF/services}. */
 public interface JobProvider {
     String name();
 
-    Job<?, ?> job();
+    /** Every node calls this for itself, so the same parameters must always give the same job. */
+    Job<?, ?> job(Parameters parameters);
+
+    /** Builds the job as a node does, which refuses any parameter that the job does not ask for. */
+    default Job<?, ?> jobWith(Map<String, String> values) {
+        Parameters parameters = Parameters.of(values);
+        Job<?, ?> job = job(parameters);
+        parameters.refuseUnasked();
+        return job;
+    }
 }

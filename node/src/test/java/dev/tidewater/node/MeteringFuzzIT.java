@@ -9,11 +9,12 @@ import dev.tidewater.engine.fuzz.FuzzTarget;
 import dev.tidewater.examples.metering.Metering;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** An input is a record's key and its value at once. It is here because the examples build without the engine. */
 class MeteringFuzzIT extends FuzzTarget {
-    private final Job<?, ?> job = new Metering().job();
+    private final Job<?, ?> job = new Metering().jobWith(Map.of());
 
     @Override
     protected List<byte[]> seeds() {

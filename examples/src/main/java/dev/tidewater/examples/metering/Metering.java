@@ -8,6 +8,7 @@ import dev.tidewater.api.JobProvider;
 import dev.tidewater.api.KeyState;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.Output;
+import dev.tidewater.api.Parameters;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.examples.metering.Event.Profile;
@@ -36,7 +37,7 @@ public final class Metering implements JobProvider {
     }
 
     @Override
-    public Job<?, ?> job() {
+    public Job<?, ?> job(Parameters parameters) {
         return Job.reading("readings", METER_ID, new EventCodec())
                 .writing(USAGE, NOTICES)
                 .deadLetters("rejects")

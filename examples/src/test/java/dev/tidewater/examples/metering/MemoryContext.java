@@ -34,7 +34,7 @@ final class MemoryContext implements Context {
     int mapReads;
     int mapWrites;
 
-    private final Job<?, ?> job = new Metering().job();
+    private final Job<?, ?> job = new Metering().jobWith(Map.of());
     private final Map<String, List<JsonNode>> emitted = new HashMap<>();
     private final byte[] key;
 

@@ -5,6 +5,7 @@ import dev.tidewater.api.JobProvider;
 import dev.tidewater.node.problem.ProblemException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.ServiceLoader;
 import java.util.stream.Stream;
 
@@ -16,7 +17,7 @@ public final class Jobs {
         List<String> known = new ArrayList<>();
         for (JobProvider provider : ServiceLoader.load(JobProvider.class)) {
             if (provider.name().equals(name)) {
-                return provider.job();
+                return provider.jobWith(Map.of());
             }
             known.add(provider.name());
         }

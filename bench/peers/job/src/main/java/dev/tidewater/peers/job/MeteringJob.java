@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The metering example as a pure function, from a record and stored bytes to effects. */
 public final class MeteringJob {
-    private static final Job<?, ?> JOB = new Metering().job();
+    private static final Job<?, ?> JOB = new Metering().jobWith(Map.of());
 
     public static final String INPUT_TOPIC = JOB.inputTopic();
     public static final List<String> OUTPUT_TOPICS = JOB.outputTopics();
