@@ -3,7 +3,7 @@ package dev.tidewater.engine.lineage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
-import dev.tidewater.engine.run.MemoryDisk;
+import dev.tidewater.engine.memory.MemoryDisk;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Random;

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.tidewater.engine.cell.CellNames;
 import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.memory.MemoryDisk;
+import dev.tidewater.engine.memory.MemoryStore;
 import dev.tidewater.engine.run.RunFiles.Extent;
 import dev.tidewater.engine.wire.ByteWriter;
 import java.io.IOException;

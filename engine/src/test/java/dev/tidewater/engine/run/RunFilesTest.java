@@ -8,6 +8,8 @@ import dev.tidewater.engine.cell.Page;
 import dev.tidewater.engine.cell.PageQuery;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.memory.MemoryDisk;
+import dev.tidewater.engine.memory.MemoryStore;
 import dev.tidewater.engine.run.RunFiles.Extent;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -7,6 +7,8 @@ import dev.tidewater.engine.cell.PageQuery;
 import dev.tidewater.engine.fuzz.FuzzTarget;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.memory.MemoryDisk;
+import dev.tidewater.engine.memory.MemoryStore;
 import dev.tidewater.engine.wire.ByteReader;
 import dev.tidewater.engine.wire.ByteWriter;
 import dev.tidewater.engine.wire.MalformedException;

@@ -1,7 +1,6 @@
 package dev.tidewater.node.drill;
 
 import dev.tidewater.adapters.disk.LocalDisk;
-import dev.tidewater.adapters.memory.MemoryLog;
 import dev.tidewater.adapters.runtime.EventLoop;
 import dev.tidewater.adapters.runtime.TaskPools;
 import dev.tidewater.adapters.snapshots.OpenStore;
@@ -10,6 +9,7 @@ import dev.tidewater.adapters.transport.TcpNetwork;
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.client.Client;
 import dev.tidewater.engine.control.Controller;
+import dev.tidewater.engine.memory.MemoryLog;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Lifetime;
 import dev.tidewater.engine.port.Ports;

@@ -1,6 +1,5 @@
 package dev.tidewater.node.drill;
 
-import dev.tidewater.adapters.memory.MemoryLog;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
@@ -9,6 +8,7 @@ import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.memory.MemoryLog;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.JobStatus;

@@ -1,4 +1,4 @@
-package dev.tidewater.engine.run;
+package dev.tidewater.engine.memory;
 
 import dev.tidewater.engine.port.Disk;
 import dev.tidewater.engine.port.Store;

@@ -1,4 +1,4 @@
-package dev.tidewater.adapters.memory;
+package dev.tidewater.engine.memory;
 
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Loop;
