@@ -77,9 +77,17 @@ public final class Client {
 
     /** If this fails, the command may or may not have been carried out. */
     public void command(Command command, Consumer<Result<Verdict>> then) {
-        Request.Order order = new Request.Order(random.nextLong(), command);
+        askVerdict(new Request.Order(random.nextLong(), command), then);
+    }
+
+    /** Finds out what a command would do, and changes nothing. */
+    public void preview(Command command, Consumer<Result<Verdict>> then) {
+        askVerdict(new Request.Preview(command), then);
+    }
+
+    private void askVerdict(Request request, Consumer<Result<Verdict>> then) {
         this.<Response.Decided>persist(
-                attempt -> tryController(order, Response.Decided.class, attempt),
+                attempt -> tryController(request, Response.Decided.class, attempt),
                 deadline(),
                 result -> then.accept(result.map(Response.Decided::verdict)));
     }

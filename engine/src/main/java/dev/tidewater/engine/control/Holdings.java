@@ -4,6 +4,7 @@ import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.placement.Holding;
+import dev.tidewater.engine.placement.Placement;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.run.Layer;
 import java.util.Arrays;
@@ -35,6 +36,21 @@ final class Holdings {
                 .toList();
     }
 
+    /** Whether it is so already, and needs no new epoch. */
+    boolean has(Placement placement) {
+        return state.overlapping(placement.range())
+                .anyMatch(tenure -> tenure.isCurrent()
+                        && tenure.range().equals(placement.range())
+                        && tenure.owner().equals(placement.owner()));
+    }
+
+    /** About how much of a current epoch's state lies in a slice. */
+    long bytesOf(Tenure tenure, Slice slice) {
+        Slice whole = tenure.range().slice();
+        return (long)
+                ((double) holdingOf(tenure).bytes() * whole.intersect(slice).width() / whole.width());
+    }
+
     /** Estimates a new epoch from those that it is about to succeed, and returns the bytes that change worker. */
     long expect(ControlEvent.Move move) {
         Slice slice = move.range().slice();
@@ -45,8 +61,7 @@ final class Holdings {
                 state.overlapping(move.range()).filter(Tenure::isCurrent).toList()) {
             Holding earlier = holdingOf(tenure);
             Slice from = earlier.range().slice();
-            long share =
-                    (long) ((double) earlier.bytes() * from.intersect(slice).width() / from.width());
+            long share = bytesOf(tenure, slice);
             bytes += share;
             movedBytes += tenure.owner().equals(move.owner()) ? 0 : share;
             for (int bucket = 0; bucket < earlier.load().size(); bucket++) {

@@ -5,6 +5,7 @@ import dev.tidewater.engine.checkpoint.RecoveryPoint;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Rare;
+import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.Exchange;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Report;
@@ -76,6 +77,7 @@ final class Leader implements Exchange.Handler {
                 Response status = new Response.Status(overview.status());
                 decisions.whenDurable(() -> reply.accept(status));
             }
+            case Request.Preview(Command command) -> reply.accept(new Response.Decided(plans.preview(command)));
             case Request.Order order ->
                 orders.take(order, verdict -> decisions.whenDurable(() -> reply.accept(new Response.Decided(verdict))));
             case Request.OfSource _, Request.BeforeMove _, Request.Read _ ->

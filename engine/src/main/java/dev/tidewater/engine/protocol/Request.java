@@ -50,6 +50,9 @@ public sealed interface Request {
     /** Answered with {@link Response.Status}. */
     record Describe() implements OfController {}
 
+    /** A dry run. Answered with {@link Response.Decided}. */
+    record Preview(Command command) implements OfController {}
+
     /** Answered with {@link Response.Decided}. A repeat has the same nonce, and is not carried out again. */
     record Order(long nonce, Command command) implements OfController {}
 }

@@ -84,7 +84,7 @@ public final class Json {
             case Map<?, ?> fields when type instanceof Class<?> kind && kind.isRecord() -> recordOf(fields, kind);
             case Integer number when type == int.class || type == long.class -> number;
             case Long number when type == long.class -> number;
-            case Boolean flag when type == boolean.class -> flag;
+            case Boolean flag when type == boolean.class || type == Boolean.class -> flag;
             case String text when type == String.class -> text;
             default -> throw new IllegalArgumentException(name + " cannot be " + value);
         };

@@ -4,7 +4,11 @@ import dev.tidewater.engine.protocol.Command;
 import java.util.Optional;
 
 /** The body of {@code POST /v1/repartition}. */
-public record Repartition(String action, Optional<String> target) {
+public record Repartition(String action, Optional<String> target, Optional<Boolean> dryRun) {
+    public Repartition(String action, Optional<String> target) {
+        this(action, target, Optional.empty());
+    }
+
     /** Throws {@link IllegalArgumentException} if it makes no sense. */
     public Command toCommand() {
         return switch (action) {

@@ -1,9 +1,10 @@
 package dev.tidewater.node.document;
 
 import dev.tidewater.engine.protocol.Command;
+import java.util.Optional;
 
 /** The body of {@code POST /v1/rescale}. */
-public record Rescale(int workers) {
+public record Rescale(int workers, Optional<Boolean> dryRun) {
     /** Throws {@link IllegalArgumentException} if it makes no sense. */
     public Command toCommand() {
         if (workers < 1) {

@@ -48,6 +48,11 @@ final class LoopAccess implements JobAccess {
         return ask(then -> client.command(command, then));
     }
 
+    @Override
+    public Result<Verdict> preview(Command command) {
+        return ask(then -> client.preview(command, then));
+    }
+
     private <T> Result<T> ask(Consumer<Consumer<Result<T>>> call) {
         CompletableFuture<Result<T>> answer = new CompletableFuture<>();
         loop.execute(() -> call.accept(answer::complete));

@@ -14,6 +14,8 @@ public interface JobAccess {
 
     Result<Verdict> command(Command command);
 
+    Result<Verdict> preview(Command command);
+
     /** Whether this node has finished compiling its code, or has given that up for real work. */
     boolean isWarm();
 }

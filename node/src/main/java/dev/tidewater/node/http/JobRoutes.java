@@ -16,6 +16,7 @@ import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.protocol.Verdict;
 import dev.tidewater.node.document.KeyPath;
 import dev.tidewater.node.document.Planned;
+import dev.tidewater.node.document.Preview;
 import dev.tidewater.node.document.Repartition;
 import dev.tidewater.node.document.Rescale;
 import dev.tidewater.node.document.Status;
@@ -75,16 +76,19 @@ final class JobRoutes {
     }
 
     private Response rescale(Request request) {
-        return command(request.bodyAs(Rescale.class).toCommand());
+        Rescale body = request.bodyAs(Rescale.class);
+        return command(body.toCommand(), body.dryRun().orElse(false));
     }
 
     private Response repartition(Request request) {
-        return command(request.bodyAs(Repartition.class).toCommand());
+        Repartition body = request.bodyAs(Repartition.class);
+        return command(body.toCommand(), body.dryRun().orElse(false));
     }
 
-    private Response command(Command command) {
-        return unlessFailed(job.command(command), verdict -> switch (verdict) {
+    private Response command(Command command, boolean dryRun) {
+        return unlessFailed(dryRun ? job.preview(command) : job.command(command), verdict -> switch (verdict) {
             case Verdict.Planned plan -> Response.ok(new Planned(plan.plan(), plan.movedRanges(), plan.movedBytes()));
+            case Verdict.Foreseen plan -> Response.ok(Preview.of(plan));
             case Verdict.Refused refused -> Response.error(HTTP_CONFLICT, refused.reason());
         });
     }

@@ -9,6 +9,7 @@ import dev.tidewater.node.document.Failure;
 import dev.tidewater.node.document.Json;
 import dev.tidewater.node.document.KeyPath;
 import dev.tidewater.node.document.Planned;
+import dev.tidewater.node.document.Preview;
 import dev.tidewater.node.document.Repartition;
 import dev.tidewater.node.document.Rescale;
 import dev.tidewater.node.document.Status;
@@ -62,7 +63,18 @@ public final class RemoteJob {
     }
 
     public Planned rescale(int workers) {
-        return call("/v1/rescale", Json.write(new Rescale(workers))).as(Planned.class);
+        return call("/v1/rescale", Json.write(new Rescale(workers, Optional.empty())))
+                .as(Planned.class);
+    }
+
+    public Preview previewRescale(int workers) {
+        return call("/v1/rescale", Json.write(new Rescale(workers, Optional.of(true))))
+                .as(Preview.class);
+    }
+
+    public Preview previewRepartition(Repartition request) {
+        Repartition dryRun = new Repartition(request.action(), request.target(), Optional.of(true));
+        return call("/v1/repartition", Json.write(dryRun)).as(Preview.class);
     }
 
     public Planned repartition(Repartition request) {

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.protocol.Verdict;
 import dev.tidewater.node.document.Planned;
+import dev.tidewater.node.document.Preview;
 import dev.tidewater.node.document.Repartition;
 import dev.tidewater.node.problem.ProblemException;
 import dev.tidewater.node.remote.RemoteJob;
@@ -110,6 +112,17 @@ class ApiServerTest {
     }
 
     @Test
+    void answersADryRunWithItsMovesAndGivesNoCommand() {
+        Preview.Move move = new Preview.Move(Range.whole(3).toString(), Optional.of("w1"), "w2", 70);
+
+        assertThat(remote.previewRescale(2)).isEqualTo(new Preview(2, 0, 1, 70, List.of(move)));
+        assertThat(remote.previewRepartition(new Repartition("split", Optional.empty()))
+                        .moves())
+                .containsExactly(move);
+        assertThat(asked).isEmpty();
+    }
+
+    @Test
     void reportsARefusalAsAConflict() throws Exception {
         verdict = new Verdict.Refused("no such worker");
 
@@ -194,6 +207,12 @@ class ApiServerTest {
         @Override
         public Result<JobStatus> status() {
             return Result.failed(Result.Fault.UNAVAILABLE, "no controller");
+        }
+
+        @Override
+        public Result<Verdict> preview(Command command) {
+            Verdict.Move move = new Verdict.Move(Range.whole(3), Optional.of("w1"), "w2", 70);
+            return Result.ok(new Verdict.Foreseen(2, 0, 1, List.of(move)));
         }
 
         @Override

@@ -1,0 +1,14 @@
+package dev.tidewater.engine.control;
+
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.placement.Placement;
+import java.util.List;
+
+/** What a command would do. Nothing has happened until {@link Plans} enacts it. */
+sealed interface Draft {
+    /** @param workers those who are to be active; any other that is active now is released */
+    record Change(String reason, int wanted, List<Term> workers, List<Term> alsoReleased, List<Placement> layout)
+            implements Draft {}
+
+    record Impossible(String reason) implements Draft {}
+}

@@ -1,0 +1,128 @@
+package dev.tidewater.engine.control;
+
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.placement.Holding;
+import dev.tidewater.engine.placement.Placement;
+import dev.tidewater.engine.placement.Planner;
+import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.JobStatus.Role;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Works out what each command would do, and changes nothing. */
+final class Drafts {
+    private final ControlState state;
+    private final Roster roster;
+    private final Staff staff;
+    private final Holdings holdings;
+    private @Nullable Forecast forecast;
+
+    /** A layout that new owners have prepared for. Planned again a moment later, it could come out quite differently. */
+    private record Forecast(long afterPlan, List<Term> workers, List<Placement> layout) {}
+
+    Drafts(ControlState state, Roster roster, Staff staff, Holdings holdings) {
+        this.state = state;
+        this.roster = roster;
+        this.staff = staff;
+        this.holdings = holdings;
+    }
+
+    Draft of(Command command) {
+        return switch (command) {
+            case Command.Rescale(int workers) -> rescale(workers);
+            case Command _
+            when staff.active().isEmpty() || staff.hasOrphans() ->
+                new Draft.Impossible("some ranges have no owner just now; try again when the job is running");
+            case Command.Drain(String worker) -> drain(worker);
+            case Command.Split(Optional<String> range) -> split(range);
+            case Command.Merge(Optional<Long> partition) -> merge(partition);
+            case Command.Rebalance _ -> balance("rebalance", staff.wanted(), staff.active());
+        };
+    }
+
+    /** The layout that these workers will have, unless they or the plan change first. */
+    List<Placement> foresee(List<Term> workers) {
+        List<Placement> layout = layoutFor(workers);
+        forecast = new Forecast(state.plan().number(), workers, layout);
+        return layout;
+    }
+
+    Draft.Change balance(String reason, int wanted, List<Term> workers) {
+        return new Draft.Change(reason, wanted, workers, List.of(), layoutFor(workers));
+    }
+
+    private Draft rescale(int wanted) {
+        if (wanted < 1) {
+            return new Draft.Impossible("a job needs at least one worker");
+        }
+        return balance("rescale to " + wanted, wanted, staff.forRescale(wanted));
+    }
+
+    private Draft drain(String id) {
+        Optional<Member> member = state.members().stream()
+                .filter(it -> it.id().equals(id) && roster.isAlive(it.term()))
+                .findFirst();
+        if (member.isEmpty()) {
+            return new Draft.Impossible("no worker is called " + id + "; the status lists them");
+        }
+        Term drained = member.get().term();
+        List<Term> active = staff.active();
+        if (!active.contains(drained)) {
+            return new Draft.Change("drain " + id, staff.wanted(), active, List.of(drained), List.of());
+        }
+        List<Term> workers = staff.fill(active, active.size() + 1, List.of(Role.SPARE)).stream()
+                .filter(term -> !term.equals(drained))
+                .toList();
+        if (workers.isEmpty()) {
+            return new Draft.Impossible(id + " is the only worker; start another first");
+        }
+        int wanted = workers.size() < active.size() ? Math.max(workers.size(), staff.wanted() - 1) : staff.wanted();
+        return balance("drain " + id, wanted, workers);
+    }
+
+    private Draft split(Optional<String> name) {
+        List<Holding> current = holdings.current();
+        Optional<Holding> chosen = current.stream()
+                .filter(holding -> name.map(holding.range().toString()::equals).orElse(true))
+                .max(Comparator.comparingLong(holding ->
+                        holding.load().stream().mapToLong(Long::longValue).sum()));
+        if (chosen.isEmpty()) {
+            return new Draft.Impossible("no range is called " + name.orElse("") + "; the status lists them");
+        }
+        Range range = chosen.get().range();
+        List<Placement> layout;
+        try {
+            layout = Planner.split(current, staff.active(), range);
+        } catch (IllegalArgumentException e) {
+            return new Draft.Impossible(String.valueOf(e.getMessage()));
+        }
+        return new Draft.Change("split " + range, staff.wanted(), staff.active(), List.of(), layout);
+    }
+
+    private Draft merge(Optional<Long> partition) {
+        int partitions = state.layout().inputPartitions();
+        if (partition.filter(index -> index < 0 || index >= partitions).isPresent()) {
+            return new Draft.Impossible("the partitions are 0 to " + (partitions - 1));
+        }
+        List<Placement> layout = Planner.merge(
+                holdings.current(), partition.stream().mapToInt(Long::intValue).findFirst());
+        return new Draft.Change(
+                partition.map(index -> "merge p" + index).orElse("merge"),
+                staff.wanted(),
+                staff.active(),
+                List.of(),
+                layout);
+    }
+
+    private List<Placement> layoutFor(List<Term> workers) {
+        if (forecast != null
+                && forecast.afterPlan() == state.plan().number()
+                && forecast.workers().equals(workers)) {
+            return forecast.layout();
+        }
+        return workers.isEmpty() ? List.of() : Planner.balance(holdings.current(), workers);
+    }
+}
