@@ -10,6 +10,7 @@ import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.Exchange;
 import dev.tidewater.engine.protocol.Grant;
 import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.engine.protocol.Observation;
 import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
@@ -73,6 +74,14 @@ public final class Client {
                 attempt -> tryController(new Request.Describe(), Response.Status.class, attempt),
                 deadline(),
                 result -> then.accept(result.map(Response.Status::status)));
+    }
+
+    /** The status and more, with samples that go this far back. */
+    public void observe(long lastMillis, Consumer<Result<Observation>> then) {
+        this.<Response.Observed>persist(
+                attempt -> tryController(new Request.Observe(lastMillis), Response.Observed.class, attempt),
+                deadline(),
+                result -> then.accept(result.map(Response.Observed::observation)));
     }
 
     /** If this fails, the command may or may not have been carried out. */

@@ -43,7 +43,11 @@ final class Assignments {
                 changed(state.tenure(epoch).range());
             case ControlEvent.TermEnded ended ->
                 state.tenuresOf(ended.term()).forEach(tenure -> changed(tenure.range()));
-            case ControlEvent.Created _, ControlEvent.Adopted _, ControlEvent.Advanced _, ControlEvent.Restated _ -> {}
+            case ControlEvent.Created _,
+                    ControlEvent.Adopted _,
+                    ControlEvent.Advanced _,
+                    ControlEvent.Concluded _,
+                    ControlEvent.Restated _ -> {}
         }
     }
 

@@ -7,6 +7,7 @@ import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.Admission;
 import dev.tidewater.engine.protocol.Layout;
+import dev.tidewater.engine.protocol.PastPlan;
 import java.util.List;
 import java.util.Optional;
 
@@ -36,6 +37,9 @@ public sealed interface ControlEvent {
     /** Closing this term will start here or later, so its journal may be trimmed to here. */
     record Advanced(Term term, RecoveryPoint point) implements ControlEvent {}
 
+    /** A plan is over. This is only for the record. */
+    record Concluded(PastPlan plan) implements ControlEvent {}
+
     /** Everything, so that the log before it can be trimmed. */
     record Restated(
             long version,
@@ -45,7 +49,8 @@ public sealed interface ControlEvent {
             long nextEpoch,
             List<Member> members,
             List<Tenure> tenures,
-            List<Long> journalEnds)
+            List<Long> journalEnds,
+            List<PastPlan> history)
             implements ControlEvent {}
 
     /** @param order the nonce of the last order carried out, so that a new leader does not carry out its repeat */

@@ -8,6 +8,7 @@ import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.Admission;
 import dev.tidewater.engine.protocol.JobStatus.Role;
 import dev.tidewater.engine.protocol.Layout;
+import dev.tidewater.engine.protocol.PastPlan;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -25,11 +26,14 @@ final class ControlState {
     /** Owns the closed, empty epochs that a job starts from. */
     private static final Term NOBODY = new Term(0);
 
+    private static final int PLANS_KEPT = 50;
+
     private final TreeMap<Term, Member> members = new TreeMap<>();
     private final TreeMap<Epoch, Tenure> tenures = new TreeMap<>();
     private final Map<Integer, Set<Epoch>> byPartition = new HashMap<>();
     private final Map<Term, Set<Epoch>> byOwner = new HashMap<>();
     private final List<Long> journalEnds = new ArrayList<>();
+    private final List<PastPlan> history = new ArrayList<>();
     private long version;
     private Optional<Layout> layout = Optional.empty();
     private ControlEvent.Plan plan = new ControlEvent.Plan(0, "no plan yet", 0, 0, 0);
@@ -66,6 +70,10 @@ final class ControlState {
             case ControlEvent.Advanced(Term term, RecoveryPoint point) ->
                 members.put(
                         term, new Member(member(term).admission(), member(term).role(), point));
+            case ControlEvent.Concluded(PastPlan past) -> {
+                history.add(past);
+                history.subList(0, Math.max(0, history.size() - PLANS_KEPT)).clear();
+            }
             case ControlEvent.Restated restated -> restore(restated);
         }
     }
@@ -79,7 +87,8 @@ final class ControlState {
                 nextEpoch,
                 List.copyOf(members.values()),
                 List.copyOf(tenures.values()),
-                List.copyOf(journalEnds));
+                List.copyOf(journalEnds),
+                List.copyOf(history));
     }
 
     /** Counts events, across all leaders. */
@@ -97,6 +106,11 @@ final class ControlState {
 
     ControlEvent.Plan plan() {
         return plan;
+    }
+
+    /** Oldest first. */
+    List<PastPlan> history() {
+        return history;
     }
 
     Term nextTerm() {
@@ -228,6 +242,8 @@ final class ControlState {
         restated.members().forEach(member -> members.put(member.term(), member));
         List.copyOf(tenures.values()).forEach(this::remove);
         restated.tenures().forEach(this::put);
+        history.clear();
+        history.addAll(restated.history());
         journalEnds.clear();
         journalEnds.addAll(restated.journalEnds());
     }

@@ -8,12 +8,15 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.protocol.Exchange;
+import dev.tidewater.engine.protocol.Observation;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Topics;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +30,7 @@ public final class Controller {
     private final Job<?, ?> job;
     private final Exchange exchange;
     private final Client client;
+    private @Nullable Leader leader;
 
     private Controller(Ports ports, Settings settings, String jobName, Job<?, ?> job, List<Address> controllers) {
         this.ports = ports;
@@ -48,7 +52,13 @@ public final class Controller {
         return client;
     }
 
+    /** Empty unless this controller leads. */
+    public Optional<Observation> observe(long lastMillis) {
+        return Optional.ofNullable(leader).map(it -> it.observe(lastMillis));
+    }
+
     private void standBy() {
+        leader = null;
         exchange.handleWith(new Exchange.Handler() {
             @Override
             public void onRequest(Request request, Consumer<Response> reply) {
@@ -71,6 +81,6 @@ public final class Controller {
                     standBy();
                 });
         Council council = new Council(lifetime.ports(), settings, topics, job, exchange, state, decisions);
-        Creation.ensure(council, () -> Leader.start(council));
+        Creation.ensure(council, () -> leader = Leader.start(council));
     }
 }

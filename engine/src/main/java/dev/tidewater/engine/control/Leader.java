@@ -8,6 +8,7 @@ import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.Exchange;
 import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.Observation;
 import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
@@ -32,6 +33,8 @@ final class Leader implements Exchange.Handler {
     private final Plans plans;
     private final Orders orders;
     private final Collector collector;
+    private final Chronicle chronicle;
+    private final Trends trends;
     private final Overview overview;
 
     private Leader(Council council) {
@@ -45,16 +48,28 @@ final class Leader implements Exchange.Handler {
         this.plans = new Plans(council, roster, admissions);
         this.orders = new Orders(plans, new Introductions(council, roster));
         this.collector = new Collector(council, roster);
-        this.overview = new Overview(council, roster, admissions);
+        this.chronicle = new Chronicle(council, roster);
+        this.trends = new Trends(council, roster);
+        this.overview = new Overview(council, roster, admissions, chronicle);
     }
 
-    static void start(Council council) {
+    static Leader start(Council council) {
         Leader leader = new Leader(council);
-        council.decisions().beforeEach(leader.assignments::onEvent);
+        council.decisions().beforeEach(event -> {
+            leader.chronicle.onEvent(event);
+            leader.assignments.onEvent(event);
+        });
         council.exchange().handleWith(leader);
         leader.collector.start();
         leader.overview.watchInput();
+        leader.chronicle.start();
+        leader.trends.start();
         leader.tick();
+        return leader;
+    }
+
+    Observation observe(long lastMillis) {
+        return trends.observe(overview.status(), chronicle.moves(), lastMillis);
     }
 
     @Override
@@ -78,6 +93,10 @@ final class Leader implements Exchange.Handler {
                 decisions.whenDurable(() -> reply.accept(status));
             }
             case Request.Preview(Command command) -> reply.accept(new Response.Decided(plans.preview(command)));
+            case Request.Observe(long lastMillis) -> {
+                Response observed = new Response.Observed(observe(lastMillis));
+                decisions.whenDurable(() -> reply.accept(observed));
+            }
             case Request.Order order ->
                 orders.take(order, verdict -> decisions.whenDurable(() -> reply.accept(new Response.Decided(verdict))));
             case Request.OfSource _, Request.BeforeMove _, Request.Read _ ->
@@ -108,6 +127,7 @@ final class Leader implements Exchange.Handler {
                 }
             }
             report.released().forEach(this::close);
+            report.vitals().ifPresent(vitals -> trends.onVitals(term, vitals));
             assignments.acknowledge(member.get(), heartbeat.version());
         }
     }

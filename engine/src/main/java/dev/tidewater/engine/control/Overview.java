@@ -9,6 +9,7 @@ import dev.tidewater.engine.protocol.Grant;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.JobStatus.Role;
 import dev.tidewater.engine.protocol.Layout;
+import dev.tidewater.engine.protocol.Observation;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.Response;
@@ -22,13 +23,15 @@ final class Overview {
     private final ControlState state;
     private final Roster roster;
     private final Admissions admissions;
+    private final Chronicle chronicle;
     private int inputPartitions;
 
-    Overview(Council council, Roster roster, Admissions admissions) {
+    Overview(Council council, Roster roster, Admissions admissions, Chronicle chronicle) {
         this.council = council;
         this.state = council.state();
         this.roster = roster;
         this.admissions = admissions;
+        this.chronicle = chronicle;
         this.inputPartitions = state.layout().inputPartitions();
     }
 
@@ -68,10 +71,10 @@ final class Overview {
         boolean running = current.stream().allMatch(tenure -> tenure.adopted() && roster.isResponsive(tenure.owner()));
         int moving = (int)
                 current.stream().filter(tenure -> !roster.hasLanded(tenure)).count();
-        long bytesLeft = workers.stream()
-                .flatMap(worker -> worker.ranges().stream())
-                .mapToLong(RangeStatus::bytesLeft)
-                .sum();
+        List<Observation.Move> moves = chronicle.moves();
+        long bytesLanded =
+                moves.stream().mapToLong(Observation.Move::bytesLanded).sum();
+        long bytesLeft = moves.stream().mapToLong(Observation.Move::bytes).sum() - bytesLanded;
         long active = count(workers, Role.ACTIVE);
         ControlEvent.Plan plan = state.plan();
         boolean finished = running
@@ -85,9 +88,18 @@ final class Overview {
                 state.layout().inputPartitions(),
                 plan.wantedWorkers(),
                 running,
-                new JobStatus.Plan(plan.number(), plan.reason(), plan.startedMillis(), finished, moving, bytesLeft),
+                new JobStatus.Plan(
+                        plan.number(),
+                        plan.reason(),
+                        plan.startedMillis(),
+                        finished,
+                        moving,
+                        bytesLeft,
+                        Math.max(moving, moves.size()),
+                        bytesLanded),
                 workers,
-                problems(workers, active));
+                problems(workers, active),
+                List.copyOf(state.history()));
     }
 
     private JobStatus.Worker workerOf(Member member) {

@@ -9,6 +9,7 @@ import java.util.List;
  *
  * @param running whether every range has an owner that has taken it up
  * @param problems what an operator should know, one line each
+ * @param history the last plans that are over, oldest first
  */
 public record JobStatus(
         String job,
@@ -18,15 +19,25 @@ public record JobStatus(
         boolean running,
         Plan plan,
         List<Worker> workers,
-        List<String> problems) {
+        List<String> problems,
+        List<PastPlan> history) {
 
     /**
      * The latest plan.
      *
      * @param finished whether its last byte has moved and the workers that it released have been dismissed
+     * @param bytesLeft an estimate, until every moving range has begun
+     * @param ranges all that it moves, with those that it took over from the plan before; {@code movingRanges} have yet to land
      */
     public record Plan(
-            long number, String reason, long startedMillis, boolean finished, int movingRanges, long bytesLeft) {}
+            long number,
+            String reason,
+            long startedMillis,
+            boolean finished,
+            int movingRanges,
+            long bytesLeft,
+            int ranges,
+            long bytesLanded) {}
 
     /** What a worker is for. */
     public enum Role {

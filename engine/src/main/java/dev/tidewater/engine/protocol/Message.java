@@ -8,7 +8,7 @@ import java.util.List;
 
 /** Everything that crosses the network. */
 public sealed interface Message {
-    WireFormat<Message> FORMAT = new WireFormat<>(Message.class, 2);
+    WireFormat<Message> FORMAT = new WireFormat<>(Message.class, 3);
 
     /**
      * A request that wants one reply.

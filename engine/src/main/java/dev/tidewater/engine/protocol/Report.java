@@ -4,6 +4,7 @@ import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.checkpoint.RecoveryPoint;
 import dev.tidewater.engine.checkpoint.Restatement;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * What a worker tells the controller with each heartbeat.
@@ -11,6 +12,7 @@ import java.util.List;
  * @param restatement the last one that counted
  * @param released closing checkpoints whose outputs are published, until the controller has logged them
  * @param stalledMillis how long its commit in flight, or a release, has been waiting for Kafka
+ * @param vitals about once a second
  */
 public record Report(
         Restatement restatement,
@@ -19,4 +21,5 @@ public record Report(
         List<RangeStatus> ranges,
         long stalledMillis,
         Counters counters,
-        List<String> problems) {}
+        List<String> problems,
+        Optional<Vitals> vitals) {}

@@ -53,6 +53,9 @@ public sealed interface Request {
     /** A dry run. Answered with {@link Response.Decided}. */
     record Preview(Command command) implements OfController {}
 
+    /** Answered with {@link Response.Observed}, whose samples go this far back. */
+    record Observe(long lastMillis) implements OfController {}
+
     /** Answered with {@link Response.Decided}. A repeat has the same nonce, and is not carried out again. */
     record Order(long nonce, Command command) implements OfController {}
 }

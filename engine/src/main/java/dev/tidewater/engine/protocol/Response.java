@@ -28,5 +28,7 @@ public sealed interface Response {
 
     record Status(JobStatus status) implements Response {}
 
+    record Observed(Observation observation) implements Response {}
+
     record Decided(Verdict verdict) implements Response {}
 }

@@ -180,6 +180,7 @@ final class Committer {
                 restateIfDue(now),
                 sections,
                 draft.seal());
+        pulse.sampler().onSealed();
         List<Runnable> waiting = waiters;
         waiters = new ArrayList<>();
         wanted = false;
@@ -195,6 +196,7 @@ final class Committer {
             cadence.onCounted(latencyNanos);
             facilities.pacer().onCommit(latencyNanos);
             pulse.waited(Pulse.Stage.COMMIT, latencyNanos);
+            pulse.sampler().onCounted(latencyNanos);
             publisher.wasUnfencedAt(sent);
             onCounted(commit, here, released);
             waiting.forEach(Runnable::run);
@@ -231,6 +233,7 @@ final class Committer {
         publisher.add(commit);
         long countedNanos = loop.nanos();
         publisher.whenPublished(() -> pulse.waited(Pulse.Stage.PUBLISH, loop.nanos() - countedNanos));
+        publisher.whenPublished(pulse.sampler()::onPublished);
         commit.restatement().ifPresent(restated -> {
             restatement = restated;
             if (!released.isEmpty() && publisher.backlogBytes() > 0) {

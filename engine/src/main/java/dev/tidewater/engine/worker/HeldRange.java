@@ -103,6 +103,15 @@ final class HeldRange {
                 : input.headBatch().serial();
     }
 
+    /** The age of the record that is next in turn. */
+    long behindMillis(long nowMillis) {
+        if (phase != Phase.OPEN || input.isEmpty()) {
+            return 0;
+        }
+        long timestamp = input.headBatch().records().timestamps()[input.headIndex()];
+        return timestamp < 0 ? 0 : Math.max(0, nowMillis - timestamp);
+    }
+
     void tick() {
         if (processor != null) {
             processor.tick();

@@ -40,6 +40,7 @@ final class Processor {
     private final Workshop workshop;
     private final Loop loop;
     private final Tally tally;
+    private final Sampler sampler;
     private final InputQueue input;
     private final RangeState state;
     private final RangeCache cache;
@@ -63,6 +64,7 @@ final class Processor {
         this.workshop = workshop;
         this.loop = workshop.facilities().ports().loop();
         this.tally = workshop.facilities().tally();
+        this.sampler = workshop.pulse().sampler();
         this.input = input;
         this.state = state;
         this.cache = state.cache();
@@ -180,6 +182,9 @@ final class Processor {
                 return false;
             }
             load.count(input.headBatch().hashes()[input.headIndex()]);
+            if (sampler.wantsThisEvent()) {
+                sampler.sample(sealed.range(), input.headBatch(), input.headIndex());
+            }
             input.removeHead();
             hold = "";
             eventsSinceMiss++;
@@ -228,6 +233,7 @@ final class Processor {
                     batch, index, "a bad record (" + reason + ") has no dead-letter topic that can take it", null);
         }
         tally.deadLetters++;
+        sampler.onRejected(sealed.range(), batch.records(), index, reason);
         return true;
     }
 

@@ -33,6 +33,7 @@ final class Pulse {
 
     private final Facilities facilities;
     private final Loop loop;
+    private final Sampler sampler;
     private final long[] longestNanos = new long[Stage.values().length];
     private int missWaits;
     private long startNanos;
@@ -42,7 +43,12 @@ final class Pulse {
     Pulse(Facilities facilities) {
         this.facilities = facilities;
         this.loop = facilities.ports().loop();
+        this.sampler = new Sampler(loop, facilities.tally());
         this.startNanos = loop.nanos();
+    }
+
+    Sampler sampler() {
+        return sampler;
     }
 
     void waited(Stage stage, long nanos) {

@@ -12,10 +12,12 @@ import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.Exchange;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.protocol.TermFigures;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.protocol.WorkerInfo;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,6 +73,11 @@ public final class Worker {
 
     public Client client() {
         return client;
+    }
+
+    /** Empty between terms. */
+    public Optional<TermFigures> figures() {
+        return Optional.ofNullable(current).map(WorkerTerm::figures);
     }
 
     /** The action runs whenever the worker is told of ranges that it is to hold, so first when it stops being a spare. */

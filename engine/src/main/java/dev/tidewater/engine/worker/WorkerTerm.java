@@ -17,7 +17,9 @@ import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.protocol.TermFigures;
 import dev.tidewater.engine.protocol.Topics;
+import dev.tidewater.engine.protocol.Vitals;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -76,7 +78,7 @@ final class WorkerTerm implements Exchange.Handler {
         this.onEnded = onEnded;
         Layout layout = first.layout();
         this.facilities = Facilities.open(ports, settings, topics, layout, first.admission(), exchange);
-        this.link = new ControllerLink(facilities, controllers, this::report);
+        this.link = new ControllerLink(facilities, controllers, this::heartbeatReport);
         CommitDraft draft = new CommitDraft(job, layout);
         Pulse pulse = new Pulse(facilities);
         Committer committer =
@@ -157,6 +159,16 @@ final class WorkerTerm implements Exchange.Handler {
         }
     }
 
+    TermFigures figures() {
+        Sampler sampler = workshop.pulse().sampler();
+        return new TermFigures(
+                facilities.admission().term(),
+                report(Optional.empty()),
+                behindMillis(),
+                sampler.latency(),
+                sampler.commitLatency());
+    }
+
     void exercise() {
         if (ranges.isEmpty()) {
             workshop.committer().commitSoon();
@@ -235,7 +247,19 @@ final class WorkerTerm implements Exchange.Handler {
         });
     }
 
-    private Report report() {
+    private long behindMillis() {
+        long now = ports.loop().wallMillis();
+        return ranges.values().stream()
+                .mapToLong(range -> range.behindMillis(now))
+                .max()
+                .orElse(0);
+    }
+
+    private Report heartbeatReport() {
+        return report(workshop.pulse().sampler().takeVitals(behindMillis()));
+    }
+
+    private Report report(Optional<Vitals> vitals) {
         Committer committer = workshop.committer();
         return new Report(
                 committer.restatement(),
@@ -248,7 +272,8 @@ final class WorkerTerm implements Exchange.Handler {
                         .toList(),
                 Duration.ofNanos(committer.stalledNanos()).toMillis(),
                 facilities.tally().toCounters(facilities.memory().usedBytes()),
-                committer.problems());
+                committer.problems(),
+                vitals);
     }
 
     private void end(Ending ending) {

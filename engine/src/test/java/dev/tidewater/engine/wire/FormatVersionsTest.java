@@ -21,12 +21,12 @@ class FormatVersionsTest {
 
     @Test
     void theControlLogsFormatHasNotChangedUnderItsVersion() {
-        requireUnchanged(ControlRecord.FORMAT, ControlRecord.class, "version 2, shape 1438c022");
+        requireUnchanged(ControlRecord.FORMAT, ControlRecord.class, "version 3, shape 0bb12ce0");
     }
 
     @Test
     void theMessagesFormatHasNotChangedUnderItsVersion() {
-        requireUnchanged(Message.FORMAT, Message.class, "version 2, shape 14a5203c");
+        requireUnchanged(Message.FORMAT, Message.class, "version 3, shape 16008d94");
     }
 
     private static <T> void requireUnchanged(WireFormat<T> format, Class<T> type, String recorded) {

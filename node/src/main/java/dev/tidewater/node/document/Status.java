@@ -2,6 +2,7 @@ package dev.tidewater.node.document;
 
 import dev.tidewater.engine.protocol.Counters;
 import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.engine.protocol.PastPlan;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.WorkerInfo;
 import java.util.Comparator;
@@ -27,6 +28,7 @@ public record Status(
         int partitions,
         List<String> problems,
         JobStatus.Plan plan,
+        List<PastPlan> history,
         List<Worker> workers,
         List<Worker> spares) {
 
@@ -46,6 +48,7 @@ public record Status(
                 status.partitions(),
                 status.problems(),
                 status.plan(),
+                status.history(),
                 all.stream().filter(worker -> !worker.is(JobStatus.Role.SPARE)).toList(),
                 all.stream().filter(worker -> worker.is(JobStatus.Role.SPARE)).toList());
     }
@@ -63,7 +66,18 @@ public record Status(
     public Status withProblems(List<String> more) {
         List<String> all = Stream.concat(problems.stream(), more.stream()).toList();
         return new Status(
-                job, bootstrap, http, controller, running, wantedWorkers, partitions, all, plan, workers, spares);
+                job,
+                bootstrap,
+                http,
+                controller,
+                running,
+                wantedWorkers,
+                partitions,
+                all,
+                plan,
+                history,
+                workers,
+                spares);
     }
 
     private static String lowerCase(Enum<?> value) {

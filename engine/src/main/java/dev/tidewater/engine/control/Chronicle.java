@@ -1,0 +1,213 @@
+package dev.tidewater.engine.control;
+
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.protocol.JobStatus.Role;
+import dev.tidewater.engine.protocol.Observation;
+import dev.tidewater.engine.protocol.PastPlan;
+import dev.tidewater.engine.protocol.RangeStatus;
+import dev.tidewater.engine.run.Layer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Follows each plan's moves as their bytes land, and logs how the plan ended. It decides nothing about ranges. A new leader
+ * does not know how much had landed before it, so it counts from what is left.
+ */
+final class Chronicle {
+    private static final Logger LOG = LoggerFactory.getLogger(Chronicle.class);
+
+    /** A larger plan would bury the rest of the log, so its other moves are for the debug level and the workers' logs. */
+    private static final int MOST_MOVES_LOGGED = 64;
+
+    private static final class Moving {
+        final String from;
+        long bytes;
+        long bytesLeft;
+        boolean landed;
+
+        Moving(String from, long bytes) {
+            this.from = from;
+            this.bytes = bytes;
+            this.bytesLeft = bytes;
+        }
+    }
+
+    private final Council council;
+    private final ControlState state;
+    private final Roster roster;
+    private final Map<Epoch, Moving> moves = new TreeMap<>();
+
+    /** The ids of terms that have ended, until their ranges have new owners. */
+    private final Map<Epoch, String> lastOwners = new TreeMap<>();
+
+    private final List<PastPlan> overtaken = new ArrayList<>();
+
+    Chronicle(Council council, Roster roster) {
+        this.council = council;
+        this.state = council.state();
+        this.roster = roster;
+    }
+
+    void start() {
+        state.tenures().stream()
+                .filter(tenure -> tenure.isCurrent() && isUnderWay())
+                .forEach(tenure -> moves.put(tenure.epoch(), new Moving("", 0)));
+        follow();
+    }
+
+    /** Sees an event before it is applied. */
+    void onEvent(ControlEvent event) {
+        if (event instanceof ControlEvent.Planned planned) {
+            onPlanned(planned);
+        } else if (event instanceof ControlEvent.TermEnded ended) {
+            String id = state.member(ended.term()).id();
+            state.tenuresOf(ended.term()).filter(Tenure::isCurrent).forEach(it -> lastOwners.put(it.epoch(), id));
+        }
+    }
+
+    /** Those of the latest plan, and those that it took over, until the next plan. */
+    List<Observation.Move> moves() {
+        refresh();
+        return moves.entrySet().stream()
+                .map(move -> new Observation.Move(
+                        move.getKey(),
+                        move.getValue().from,
+                        move.getValue().bytes,
+                        move.getValue().bytes - move.getValue().bytesLeft))
+                .toList();
+    }
+
+    private void onPlanned(ControlEvent.Planned planned) {
+        refresh();
+        if (isUnderWay()) {
+            overtaken.add(outcome());
+            // Deciding here would put the conclusion inside the decision that is being taken.
+            council.ports().loop().schedule(0, this::concludeOvertaken);
+        }
+        moves.values().removeIf(moving -> moving.landed);
+        int logged = 0;
+        for (ControlEvent.Move move : planned.moves()) {
+            Moving moving = estimate(move);
+            moves.put(move.epoch(), moving);
+            if (logged++ < MOST_MOVES_LOGGED || LOG.isDebugEnabled()) {
+                LOG.info(
+                        "Plan {}: {} {} goes to {}{}",
+                        planned.plan().number(),
+                        move.range(),
+                        move.epoch(),
+                        state.member(move.owner()).id(),
+                        moving.from.isEmpty() ? "" : " from " + moving.from);
+            }
+        }
+        lastOwners.keySet().removeIf(epoch -> !isCurrent(epoch));
+    }
+
+    private Moving estimate(ControlEvent.Move move) {
+        List<Tenure> earlier =
+                state.overlapping(move.range()).filter(Tenure::isCurrent).toList();
+        long bytes = earlier.stream()
+                .filter(tenure -> !tenure.owner().equals(move.owner()))
+                .mapToLong(tenure -> bytesWithin(tenure, move.range()))
+                .sum();
+        String from = earlier.stream()
+                .max(Comparator.comparingInt(
+                        tenure -> common(tenure, move.range()).width()))
+                .map(tenure -> state.findMember(tenure.owner())
+                        .map(Member::id)
+                        .orElseGet(() -> lastOwners.getOrDefault(tenure.epoch(), "")))
+                .orElse("");
+        return new Moving(from, bytes);
+    }
+
+    private long bytesWithin(Tenure tenure, Range range) {
+        long reported = roster.statusOf(tenure).map(RangeStatus::bytes).orElse(0L);
+        long closed = tenure.closing().stream()
+                .flatMap(closing -> closing.layers().stream())
+                .mapToLong(Layer::bytes)
+                .sum();
+        Moving moving = moves.get(tenure.epoch());
+        long bytes = Math.max(Math.max(reported, closed), moving == null ? 0 : moving.bytes);
+        return (long) ((double) bytes
+                * common(tenure, range).width()
+                / tenure.range().slice().width());
+    }
+
+    private static Slice common(Tenure tenure, Range range) {
+        return tenure.range().slice().intersect(range.slice());
+    }
+
+    private void follow() {
+        refresh();
+        if (isUnderWay() && overtaken.isEmpty() && allHaveLanded()) {
+            conclude(outcome());
+        }
+        council.ports().loop().schedule(council.settings().tickInterval().multipliedBy(2), this::follow);
+    }
+
+    /** Looks only at moves that have not landed, so it costs nothing between plans. */
+    private void refresh() {
+        moves.entrySet().removeIf(move -> !move.getValue().landed && !isCurrent(move.getKey()));
+        moves.forEach((epoch, moving) -> {
+            if (!moving.landed) {
+                Tenure tenure = state.tenure(epoch);
+                roster.statusOf(tenure)
+                        .filter(status -> status.phase() != RangeStatus.Phase.WAITING)
+                        .ifPresent(status -> moving.bytesLeft = status.bytesLeft());
+                moving.bytes = Math.max(moving.bytes, moving.bytesLeft);
+                moving.landed = roster.hasLanded(tenure);
+                moving.bytesLeft = moving.landed ? 0 : moving.bytesLeft;
+            }
+        });
+    }
+
+    private PastPlan outcome() {
+        ControlEvent.Plan plan = state.plan();
+        return new PastPlan(
+                plan.number(),
+                plan.reason(),
+                plan.startedMillis(),
+                (int) state.members().stream()
+                        .filter(member -> member.role() == Role.ACTIVE)
+                        .count(),
+                moves.size(),
+                moves.values().stream().mapToLong(moving -> moving.bytes).sum(),
+                Math.max(0, council.ports().loop().wallMillis() - plan.startedMillis()),
+                !allHaveLanded());
+    }
+
+    private void concludeOvertaken() {
+        overtaken.forEach(this::conclude);
+        overtaken.clear();
+    }
+
+    private void conclude(PastPlan plan) {
+        LOG.info(
+                "Plan {} ({}) {} after {} s",
+                plan.number(),
+                plan.reason(),
+                plan.overtaken() ? "was overtaken by the next" : "has landed",
+                plan.millis() / 1000.0);
+        council.decisions().decide(new ControlEvent.Concluded(plan));
+    }
+
+    private boolean allHaveLanded() {
+        return moves.values().stream().allMatch(moving -> moving.landed);
+    }
+
+    private boolean isUnderWay() {
+        List<PastPlan> history = state.history();
+        return state.plan().number()
+                > (history.isEmpty() ? 0 : history.getLast().number());
+    }
+
+    private boolean isCurrent(Epoch epoch) {
+        return state.findTenure(epoch).filter(Tenure::isCurrent).isPresent();
+    }
+}
