@@ -1,10 +1,16 @@
 package dev.tidewater.api;
 
-/** What a keyed function may do with one event. */
+/** What a keyed function may do with one event or timer. */
 public interface Context extends KeyState {
     /** Writes a record, exactly once, to the partition that Kafka's default partitioner gives its key. */
     <K, V> void emit(Output<K, V> output, K key, V value);
 
-    /** The Kafka timestamp of the event's record. */
+    /**
+     * The event's time: by the stage's {@link EventTime}, or else its Kafka record's, or behind an internal topic that of the
+     * call which emitted it. For an event-time timer it is the timer's time, and for a processing-time timer the earliest
+     * time that is not late, or the timer's own if the stage has no event time.
+     */
     long timestampMillis();
+
+    Timers timers();
 }

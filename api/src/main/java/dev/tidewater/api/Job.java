@@ -1,112 +1,98 @@
 package dev.tidewater.api;
 
-import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.function.LongFunction;
+import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * A keyed function with its input and outputs. Start with {@link #reading}.
+ * One or more stages, each a keyed function over one topic. Start with {@link #reading}, and join stages with
+ * {@link #then}.
  *
- * @param deadLetterTopic where bad records go; without one, a bad record holds its range
+ * @param stages in an order in which each {@linkplain Output#internal internal topic} is written before it is read
  */
-public record Job<K, V>(
-        String inputTopic,
-        Codec<K> keyCodec,
-        Codec<V> valueCodec,
-        Partitioner partitioner,
-        List<Output<?, ?>> outputs,
-        @Nullable String deadLetterTopic,
-        OnFailure onFailure,
-        @Nullable View<K> view,
-        @Nullable LongFunction<Map.Entry<K, V>> samples,
-        KeyedFunction<K, V> function) {
-
+public record Job(List<Stage<?, ?>> stages) {
     public Job {
-        outputs = List.copyOf(outputs);
-        if (onFailure == OnFailure.DEAD_LETTER && deadLetterTopic == null) {
-            throw new IllegalArgumentException("failures go to dead letters, but the job names no topic for them");
+        stages = List.copyOf(stages);
+        if (stages.isEmpty()) {
+            throw new IllegalArgumentException("a job needs a stage");
+        }
+        Set<String> names = new HashSet<>();
+        for (Stage<?, ?> stage : stages) {
+            if (!names.add(stage.name())) {
+                throw new IllegalArgumentException(
+                        "two stages are called " + stage.name() + "; tell them apart with named(...)");
+            }
         }
     }
 
-    public static <K, V> Builder<K, V> reading(String topic, Codec<K> keyCodec, Codec<V> valueCodec) {
-        return new Builder<>(topic, keyCodec, valueCodec);
+    /** Begins a stage that reads a Kafka topic. */
+    public static <K, V> Stage.Builder<K, V> reading(String topic, Codec<K> keyCodec, Codec<V> valueCodec) {
+        return new Stage.Builder<>(topic, false, keyCodec, valueCodec);
     }
 
-    /** Every topic that the job writes, dead letters included. */
-    public List<String> outputTopics() {
-        return Stream.concat(outputs.stream().map(Output::topic), Stream.ofNullable(deadLetterTopic))
+    /** Begins a stage that reads what earlier stages emit to an {@linkplain Output#internal internal topic}. */
+    public static <K, V> Stage.Builder<K, V> reading(Output<K, V> internal) {
+        if (!internal.isInternal()) {
+            throw new IllegalArgumentException(
+                    internal.topic() + " is not internal; declare it with Output.internal, or read it by its name");
+        }
+        return new Stage.Builder<>(internal.topic(), true, internal.keyCodec(), internal.valueCodec());
+    }
+
+    /** This job's stages followed by another's. */
+    public Job then(Job next) {
+        return new Job(Stream.concat(stages.stream(), next.stages.stream()).toList());
+    }
+
+    /** The outputs of all stages, each once. */
+    public List<Output<?, ?>> outputs() {
+        return stages.stream()
+                .flatMap(stage -> stage.outputs().stream())
                 .distinct()
                 .toList();
     }
 
-    /** Collects the parts of a job; {@link #process} finishes it. */
-    public static final class Builder<K, V> {
-        private final String topic;
-        private final Codec<K> keyCodec;
-        private final Codec<V> valueCodec;
-        private final List<Output<?, ?>> outputs = new ArrayList<>();
-        private Partitioner partitioner = Partitioner.MURMUR2;
-        private OnFailure onFailure = OnFailure.HOLD;
-        private @Nullable String deadLetterTopic;
-        private @Nullable View<K> view;
-        private @Nullable LongFunction<Map.Entry<K, V>> samples;
+    /** Every topic that the job writes for others to read, those for dead letters and late events included. */
+    public List<String> outputTopics() {
+        return stages.stream()
+                .flatMap(stage -> Stream.concat(
+                        stage.outputs().stream()
+                                .filter(output -> !output.isInternal())
+                                .map(Output::topic),
+                        Stream.of(stage.deadLetterTopic(), stage.lateTopic()).filter(Objects::nonNull)))
+                .distinct()
+                .toList();
+    }
 
-        private Builder(String topic, Codec<K> keyCodec, Codec<V> valueCodec) {
-            this.topic = topic;
-            this.keyCodec = keyCodec;
-            this.valueCodec = valueCodec;
-        }
+    /** The stages that emit to a stage's input. */
+    public List<Stage<?, ?>> sendersTo(Stage<?, ?> reader) {
+        return stages.stream()
+                .filter(stage -> reader.isInternal() && stage.sendsTo(reader.input()))
+                .toList();
+    }
 
-        public Builder<K, V> partitionedBy(Partitioner partitioner) {
-            this.partitioner = partitioner;
-            return this;
-        }
+    /** Whether a stage has a watermark: its own, or one from all its senders. */
+    public boolean hasEventTime(Stage<?, ?> stage) {
+        return stage.isInternal() ? sendersTo(stage).stream().allMatch(this::hasEventTime) : stage.eventTime() != null;
+    }
 
-        public Builder<K, V> writing(Output<?, ?>... outputs) {
-            this.outputs.addAll(List.of(outputs));
-            return this;
+    /** @throws IllegalArgumentException unless each internal topic is written by earlier stages and read by a later one */
+    public Job requireWhole() {
+        Set<String> unread = new HashSet<>();
+        Set<String> read = new HashSet<>();
+        for (Stage<?, ?> stage : stages) {
+            if (stage.isInternal() && !(unread.remove(stage.input()) && read.add(stage.input()))) {
+                throw new IllegalArgumentException("the internal topic " + stage.input()
+                        + " needs one stage that reads it, after all the stages that list it in writing(...)");
+            }
+            stage.outputs().stream().filter(Output::isInternal).forEach(output -> unread.add(output.topic()));
         }
-
-        /** Sends bad records to a topic unchanged, with the headers {@code reason}, {@code partition} and {@code offset}. */
-        public Builder<K, V> deadLetters(String topic) {
-            this.deadLetterTopic = topic;
-            return this;
+        if (!unread.isEmpty()) {
+            throw new IllegalArgumentException("no later stage reads the internal topic "
+                    + unread.iterator().next() + "; add one with then(Job.reading(...))");
         }
-
-        public Builder<K, V> onFailure(OnFailure onFailure) {
-            this.onFailure = onFailure;
-            return this;
-        }
-
-        public Builder<K, V> answering(View<K> view) {
-            this.view = view;
-            return this;
-        }
-
-        /**
-         * Gives made-up events, numbered 0, 1, 2 and on, that a worker runs against scratch state before it joins. The more
-         * they are like real ones, rare kinds included, the less a rescale is felt.
-         */
-        public Builder<K, V> warmingUpOn(LongFunction<Map.Entry<K, V>> samples) {
-            this.samples = samples;
-            return this;
-        }
-
-        public Job<K, V> process(KeyedFunction<K, V> function) {
-            return new Job<>(
-                    topic,
-                    keyCodec,
-                    valueCodec,
-                    partitioner,
-                    outputs,
-                    deadLetterTopic,
-                    onFailure,
-                    view,
-                    samples,
-                    function);
-        }
+        return this;
     }
 }

@@ -7,12 +7,12 @@ public interface JobProvider {
     String name();
 
     /** Every node calls this for itself, so the same parameters must always give the same job. */
-    Job<?, ?> job(Parameters parameters);
+    Job job(Parameters parameters);
 
     /** Builds the job as a node does, which refuses any parameter that the job does not ask for. */
-    default Job<?, ?> jobWith(Map<String, String> values) {
+    default Job jobWith(Map<String, String> values) {
         Parameters parameters = Parameters.of(values);
-        Job<?, ?> job = job(parameters);
+        Job job = job(parameters);
         parameters.refuseUnasked();
         return job;
     }

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Codec;
-import dev.tidewater.api.Job;
+import dev.tidewater.api.Stage;
 import dev.tidewater.engine.fuzz.FuzzTarget;
 import dev.tidewater.examples.metering.Metering;
 import java.util.Arrays;
@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 
 /** An input is a record's key and its value at once. It is here because the examples build without the engine. */
 class MeteringFuzzIT extends FuzzTarget {
-    private final Job<?, ?> job = new Metering().jobWith(Map.of());
+    private final Stage<?, ?> job = new Metering().jobWith(Map.of()).stages().get(0);
 
     @Override
     protected List<byte[]> seeds() {

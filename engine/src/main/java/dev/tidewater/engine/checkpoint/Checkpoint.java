@@ -9,19 +9,21 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
  * A range's state after an exact prefix of its partition: its layers, with its spans on top.
  *
  * @param offset the next input offset
+ * @param watermark that of its partition at that offset, as far as the range has learnt it
  * @param layers newest first
  * @param spans oldest first
  */
 public record Checkpoint(
-        Epoch epoch, Range range, long offset, List<Lead> leads, List<Layer> layers, List<Span> spans) {
+        Epoch epoch, Range range, long offset, long watermark, List<Lead> leads, List<Layer> layers, List<Span> spans) {
     public static Checkpoint empty(Epoch epoch, Range range, long offset) {
-        return new Checkpoint(epoch, range, offset, List.of(), List.of(), List.of());
+        return new Checkpoint(epoch, range, offset, Long.MIN_VALUE, List.of(), List.of(), List.of());
     }
 
     /** Where an epoch starts, given the closing checkpoints of the epochs that together held its keys. */
@@ -34,28 +36,34 @@ public record Checkpoint(
             throw new IllegalStateException(range + " " + epoch + " is not tiled by " + predecessors);
         }
         long offset = predecessors.stream().mapToLong(Checkpoint::offset).min().orElseThrow();
+        long watermark = predecessors.stream()
+                .filter(part -> part.offset == offset)
+                .mapToLong(Checkpoint::watermark)
+                .max()
+                .orElseThrow();
         List<Lead> leads = new ArrayList<>();
         List<Layer> layers = List.of();
         List<Span> spans = new ArrayList<>();
         for (Checkpoint part : predecessors.stream()
                 .sorted(Comparator.comparing(Checkpoint::range))
                 .toList()) {
-            Stream.concat(Stream.of(new Lead(part.range.slice(), part.offset)), part.leads.stream())
+            Stream.concat(Stream.of(new Lead(part.range.slice(), part.offset, part.watermark)), part.leads.stream())
                     .filter(lead -> lead.offset() > offset && lead.slice().overlaps(bounds))
-                    .forEach(lead -> leads.add(new Lead(lead.slice().intersect(bounds), lead.offset())));
+                    .forEach(lead ->
+                            leads.add(new Lead(lead.slice().intersect(bounds), lead.offset(), lead.watermark())));
             layers = interleave(layers, part.layersWithin(bounds));
             part.spans.stream()
                     .filter(span -> span.slice().overlaps(bounds))
                     .forEach(span -> spans.add(span.narrowedTo(bounds)));
         }
-        return new Checkpoint(epoch, range, offset, leads, layers, spans);
+        return new Checkpoint(epoch, range, offset, watermark, leads, layers, spans);
     }
 
     /** The same state, with more input behind it. */
-    public Checkpoint advancedTo(long newOffset) {
+    public Checkpoint advancedTo(long newOffset, long newWatermark) {
         List<Lead> ahead =
                 leads.stream().filter(lead -> lead.offset() > newOffset).toList();
-        return new Checkpoint(epoch, range, newOffset, ahead, layers, spans);
+        return new Checkpoint(epoch, range, newOffset, newWatermark, ahead, layers, spans);
     }
 
     /** Adds commits of this epoch to the lineage. */
@@ -67,7 +75,7 @@ public record Checkpoint(
     }
 
     public Checkpoint withLineage(List<Layer> newLayers, List<Span> newSpans) {
-        return new Checkpoint(epoch, range, offset, leads, List.copyOf(newLayers), List.copyOf(newSpans));
+        return new Checkpoint(epoch, range, offset, watermark, leads, List.copyOf(newLayers), List.copyOf(newSpans));
     }
 
     /** The next input offset for one key. */
@@ -79,6 +87,26 @@ public record Checkpoint(
             }
         }
         return next;
+    }
+
+    /** The least that the range's watermark is once it has come to an offset. */
+    public long watermarkAt(long laterOffset) {
+        return highestWatermark(lead -> lead.offset() <= laterOffset);
+    }
+
+    /** The least that one key's watermark is. */
+    public long watermarkOf(int hash) {
+        return highestWatermark(lead -> lead.slice().contains(hash));
+    }
+
+    private long highestWatermark(Predicate<Lead> counts) {
+        long highest = watermark;
+        for (Lead lead : leads) {
+            if (counts.test(lead)) {
+                highest = Math.max(highest, lead.watermark());
+            }
+        }
+        return highest;
     }
 
     private List<Layer> layersWithin(Slice bounds) {

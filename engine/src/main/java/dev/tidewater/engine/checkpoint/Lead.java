@@ -2,5 +2,9 @@ package dev.tidewater.engine.checkpoint;
 
 import dev.tidewater.engine.keyspace.Slice;
 
-/** Part of a joined range that is ahead of the rest: its records before this offset are already in the state. */
-public record Lead(Slice slice, long offset) {}
+/**
+ * Part of a joined range that is ahead of the rest: its records before this offset are already in the state.
+ *
+ * @param watermark that of its keys, and of the whole range once it has come this far
+ */
+public record Lead(Slice slice, long offset, long watermark) {}

@@ -10,7 +10,7 @@ import java.util.Optional;
 
 /** One record of a journal partition. Terms reuse partitions, and zombies write late, so each names its term. */
 public sealed interface JournalRecord {
-    WireFormat<JournalRecord> FORMAT = new WireFormat<>(JournalRecord.class, 2);
+    WireFormat<JournalRecord> FORMAT = new WireFormat<>(JournalRecord.class, 3);
 
     /**
      * A checkpoint of every range of a term that advanced.
@@ -35,8 +35,8 @@ public sealed interface JournalRecord {
     /** Means nothing. The controller appends one to learn whether a partition is well, and a publisher to learn the time. */
     record Probe() implements JournalRecord {}
 
-    /** One range's part of a commit: its next input offset, and groups of changed cells, oldest first. */
-    record Section(Epoch epoch, long offset, byte[] groups) {}
+    /** One range's part of a commit: its next input offset, its watermark, and groups of changed cells, oldest first. */
+    record Section(Epoch epoch, long offset, long watermark, byte[] groups) {}
 
     /** Output records for one partition. Sequences here never wrap; Kafka gets their low 31 bits. */
     record OutputBatch(Partition partition, long firstSequence, int count, byte[] records) {}

@@ -27,22 +27,21 @@ public final class Controller {
     private final Ports ports;
     private final Settings settings;
     private final Topics topics;
-    private final Job<?, ?> job;
+    private final Job job;
     private final Exchange exchange;
     private final Client client;
     private @Nullable Leader leader;
 
-    private Controller(Ports ports, Settings settings, String jobName, Job<?, ?> job, List<Address> controllers) {
+    private Controller(Ports ports, Settings settings, String jobName, Job job, List<Address> controllers) {
         this.ports = ports;
         this.settings = settings;
         this.topics = new Topics(jobName);
-        this.job = job;
+        this.job = job.requireWhole();
         this.exchange = new Exchange(ports.loop(), ports.network(), ports.random());
         this.client = new Client(ports.loop(), exchange, ports.random(), settings, controllers);
     }
 
-    public static Controller start(
-            Ports ports, Settings settings, String jobName, Job<?, ?> job, List<Address> controllers) {
+    public static Controller start(Ports ports, Settings settings, String jobName, Job job, List<Address> controllers) {
         Controller controller = new Controller(ports, settings, jobName, job, controllers);
         controller.standBy();
         return controller;

@@ -12,7 +12,7 @@ record Council(
         Ports ports,
         Settings settings,
         Topics topics,
-        Job<?, ?> job,
+        Job job,
         Exchange exchange,
         ControlState state,
         Decisions decisions) {

@@ -1,16 +1,18 @@
 package dev.tidewater.engine.control;
 
+import dev.tidewater.api.Stage;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.Log;
-import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Layout;
+import dev.tidewater.engine.protocol.Topics;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,36 +28,50 @@ final class Creation {
             return;
         }
         Log log = council.ports().log();
-        String input = council.job().inputTopic();
-        List<String> topics = Stream.concat(Stream.of(input), council.job().outputTopics().stream())
-                .toList();
+        List<String> topics = council.topics().usedBy(council.job());
         Creation.<Integer>askEach(
-                council,
-                topics.size(),
-                (i, answer) -> log.countPartitions(topics.get(i), answer),
-                counts -> Creation.<Log.Extent>askEach(
-                        council,
-                        counts.getFirst(),
-                        (i, answer) -> log.extent(new Partition(input, i), answer),
-                        extents -> {
-                            create(council, topics, counts, extents);
-                            then.run();
-                        }));
+                council, topics.size(), (i, answer) -> log.countPartitions(topics.get(i), answer), counts -> {
+                    Layout layout = layOut(council, topic -> counts.get(topics.indexOf(topic)));
+                    Creation.<Log.Extent>askEach(
+                            council,
+                            layout.inputPartitions(),
+                            (i, answer) -> log.extent(layout.locate(i), answer),
+                            extents -> {
+                                create(council, layout, extents);
+                                then.run();
+                            });
+                });
     }
 
-    private static void create(Council council, List<String> topics, List<Integer> counts, List<Log.Extent> extents) {
+    private static Layout layOut(Council council, ToIntFunction<String> partitions) {
+        Topics topics = council.topics();
         String instance = "%s-%016x"
                 .formatted(
-                        council.topics().job().replaceAll("[^A-Za-z0-9-]", "-"),
+                        topics.job().replaceAll("[^A-Za-z0-9-]", "-"),
                         council.ports().random().nextLong());
-        List<Layout.Topic> outputs = IntStream.range(1, topics.size())
-                .mapToObj(i -> new Layout.Topic(topics.get(i), counts.get(i)))
+        List<Layout.Input> inputs = new ArrayList<>();
+        for (Stage<?, ?> stage : council.job().stages()) {
+            String topic = topics.inputOf(stage);
+            inputs.add(new Layout.Input(stage.name(), topic, partitions.applyAsInt(topic), stage.onTimer() != null));
+        }
+        List<Layout.Topic> outputs = topics.outputsOf(council.job()).stream()
+                .map(topic -> new Layout.Topic(topic, partitions.applyAsInt(topic)))
                 .toList();
-        LOG.info("Creating {} on {} partitions of {}", instance, extents.size(), topics.getFirst());
-        council.decisions()
-                .decide(new ControlEvent.Created(
-                        new Layout(instance, extents.size(), outputs),
-                        extents.stream().map(Log.Extent::start).toList()));
+        return new Layout(instance, inputs, outputs);
+    }
+
+    private static void create(Council council, Layout layout, List<Log.Extent> extents) {
+        List<Long> offsets = new ArrayList<>();
+        for (Log.Extent extent : extents) {
+            // What an internal topic holds already was written by an earlier job of the same name.
+            boolean internal =
+                    council.job().stages().get(layout.stageOf(offsets.size())).isInternal();
+            offsets.add(internal ? extent.end() : extent.start());
+        }
+        layout.inputs()
+                .forEach(input -> LOG.info(
+                        "Creating {} on {} partitions of {}", layout.instance(), input.partitions(), input.topic()));
+        council.decisions().decide(new ControlEvent.Created(layout, offsets));
     }
 
     private static <T> void askEach(

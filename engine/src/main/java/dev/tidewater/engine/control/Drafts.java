@@ -2,6 +2,7 @@ package dev.tidewater.engine.control;
 
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.placement.Graining;
 import dev.tidewater.engine.placement.Holding;
 import dev.tidewater.engine.placement.Placement;
 import dev.tidewater.engine.placement.Planner;
@@ -95,7 +96,7 @@ final class Drafts {
         Range range = chosen.get().range();
         List<Placement> layout;
         try {
-            layout = Planner.split(current, staff.active(), range);
+            layout = grained(Planner.split(current, staff.active(), range));
         } catch (IllegalArgumentException e) {
             return new Draft.Impossible(String.valueOf(e.getMessage()));
         }
@@ -123,6 +124,10 @@ final class Drafts {
                 && forecast.workers().equals(workers)) {
             return forecast.layout();
         }
-        return workers.isEmpty() ? List.of() : Planner.balance(holdings.current(), workers);
+        return workers.isEmpty() ? List.of() : grained(Planner.balance(holdings.current(), workers));
+    }
+
+    private List<Placement> grained(List<Placement> layout) {
+        return Graining.of(layout, state.layout()::hasTimers);
     }
 }

@@ -16,6 +16,8 @@ import dev.tidewater.engine.protocol.Response;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** What the leader tells operators and readers. */
 final class Overview {
@@ -24,7 +26,9 @@ final class Overview {
     private final Roster roster;
     private final Admissions admissions;
     private final Chronicle chronicle;
-    private int inputPartitions;
+
+    /** What to say of each input that has gained partitions. */
+    private final Map<String, String> grownInputs = new TreeMap<>();
 
     Overview(Council council, Roster roster, Admissions admissions, Chronicle chronicle) {
         this.council = council;
@@ -32,24 +36,32 @@ final class Overview {
         this.roster = roster;
         this.admissions = admissions;
         this.chronicle = chronicle;
-        this.inputPartitions = state.layout().inputPartitions();
     }
 
     /** Records in partitions that were added later are never read, and no worker would notice. */
     void watchInput() {
-        council.ports().log().countPartitions(council.job().inputTopic(), result -> {
-            if (result instanceof Result.Ok<Integer>(Integer count)) {
-                inputPartitions = count;
+        state.layout().inputs().forEach(this::watch);
+    }
+
+    private void watch(Layout.Input input) {
+        council.ports().log().countPartitions(input.topic(), result -> {
+            if (result instanceof Result.Ok<Integer>(Integer count) && count > input.partitions()) {
+                grownInputs.put(input.topic(), Layout.repartitioned(input.topic(), input.partitions(), count));
             }
-            council.ports().loop().schedule(council.settings().collectionInterval(), this::watchInput);
+            council.ports().loop().schedule(council.settings().collectionInterval(), () -> watch(input));
         });
     }
 
     Response locate(byte[] key) {
-        int partitions = state.layout().inputPartitions();
-        Partitioner partitioner = council.job().partitioner();
-        List<Grant.Source> owners = state.overlapping(
-                        Range.whole(Keys.partition(partitioner, key, 0, key.length, partitions)))
+        int stage = Layout.answeringStage(council.job());
+        int partitions = state.layout().inputs().get(stage).partitions();
+        Partitioner partitioner = council.job().stages().get(stage).partitioner();
+        if (partitioner == Partitioner.NONE) {
+            return new Response.Declined("this job has no view, so it answers no reads");
+        }
+        int partition =
+                state.layout().firstPartitionOf(stage) + Keys.partition(partitioner, key, 0, key.length, partitions);
+        List<Grant.Source> owners = state.overlapping(Range.whole(partition))
                 .filter(tenure -> tenure.isCurrent() && roster.isAlive(tenure.owner()))
                 .map(tenure -> new Grant.Source(
                         tenure.epoch(),
@@ -118,11 +130,7 @@ final class Overview {
     }
 
     private List<String> problems(List<JobStatus.Worker> workers, long active) {
-        List<String> problems = new ArrayList<>();
-        int partitions = state.layout().inputPartitions();
-        if (inputPartitions > partitions) {
-            problems.add(Layout.repartitioned(council.job().inputTopic(), partitions, inputPartitions));
-        }
+        List<String> problems = new ArrayList<>(grownInputs.values());
         if (active < state.plan().wantedWorkers()) {
             problems.add(
                     state.plan().wantedWorkers() + " workers are wanted and " + active + " are at work; start more");

@@ -2,6 +2,7 @@ package dev.tidewater.engine.control;
 
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.placement.Graining;
 import dev.tidewater.engine.placement.Placement;
 import dev.tidewater.engine.placement.Planner;
 import dev.tidewater.engine.protocol.Command;
@@ -82,7 +83,8 @@ final class Plans {
             return;
         }
         if (orphans && !active.isEmpty()) {
-            List<Placement> layout = Planner.rehome(holdings.current(), workers);
+            List<Placement> layout =
+                    Graining.of(Planner.rehome(holdings.current(), workers), state.layout()::hasTimers);
             Set<Term> used = layout.stream().map(Placement::owner).collect(Collectors.toSet());
             enact(new Draft.Change(
                     "failover",

@@ -111,8 +111,8 @@ final class TermCloser implements LogScan.Visitor<JournalRecord> {
             return;
         }
         for (JournalRecord.Section section : commit.sections()) {
-            Checkpoint checkpoint =
-                    Objects.requireNonNull(checkpoints.get(section.epoch())).advancedTo(section.offset());
+            Checkpoint checkpoint = Objects.requireNonNull(checkpoints.get(section.epoch()))
+                    .advancedTo(section.offset(), section.watermark());
             Span span = new Span(
                     commit.term(),
                     section.epoch(),

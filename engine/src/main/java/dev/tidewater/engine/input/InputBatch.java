@@ -7,18 +7,20 @@ import dev.tidewater.engine.port.Records;
  * One read of a partition, with each key's hash. A record with no key has hash 0.
  *
  * @param serial counts this term's reads, in the order that they were answered
+ * @param askedMillis the time of day when the read began
  */
-public record InputBatch(long serial, long readNanos, long fromOffset, Records records, int[] hashes, int bytes) {
+public record InputBatch(
+        long serial, long askedMillis, long readNanos, long fromOffset, Records records, int[] hashes, int bytes) {
     private static final int BYTES_PER_RECORD = 48;
 
-    static InputBatch of(long serial, long readNanos, long fromOffset, Records records) {
+    static InputBatch of(long serial, long askedMillis, long readNanos, long fromOffset, Records records) {
         int[] hashes = new int[records.count()];
         int bytes = 0;
         for (int i = 0; i < hashes.length; i++) {
             int keyLength = records.keyLengths()[i];
-            hashes[i] = keyLength > 0 ? Keys.hash(records.data(), records.keyStarts()[i], keyLength) : 0;
+            hashes[i] = keyLength >= 0 ? Keys.hash(records.data(), records.keyStarts()[i], keyLength) : 0;
             bytes += BYTES_PER_RECORD + keyLength + records.valueLengths()[i];
         }
-        return new InputBatch(serial, readNanos, fromOffset, records, hashes, bytes);
+        return new InputBatch(serial, askedMillis, readNanos, fromOffset, records, hashes, bytes);
     }
 }

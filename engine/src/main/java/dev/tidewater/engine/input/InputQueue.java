@@ -3,6 +3,7 @@ package dev.tidewater.engine.input;
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.time.WatermarkRule;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -20,13 +21,18 @@ public final class InputQueue {
     private static final class Share {
         final InputBatch batch;
         final int[] indices;
+
+        /** The watermark before each, or null if the range has none. */
+        final long @Nullable [] watermarks;
+
         final int count;
         int taken;
         int seen;
 
-        Share(InputBatch batch, int[] indices, int count) {
+        Share(InputBatch batch, int[] indices, long @Nullable [] watermarks, int count) {
             this.batch = batch;
             this.indices = indices;
+            this.watermarks = watermarks;
             this.count = count;
         }
     }
@@ -36,7 +42,9 @@ public final class InputQueue {
     private final Range range;
     private final Deque<Share> shares = new ArrayDeque<>();
     private @Nullable Checkpoint start;
+    private @Nullable WatermarkRule rule;
     private long readOffset;
+    private long readWatermark = WatermarkRule.NONE;
     private long endOffset = UNSEEN;
     private long queuedBytes;
 
@@ -49,11 +57,13 @@ public final class InputQueue {
         this.readOffset = offsetHint;
     }
 
-    public void start(Checkpoint checkpoint) {
+    public void start(Checkpoint checkpoint, Optional<WatermarkRule> watermarkRule) {
         List<InputBatch> readEarly = shares.stream().map(share -> share.batch).toList();
         clear();
         start = checkpoint;
+        rule = watermarkRule.orElse(null);
         readOffset = checkpoint.offset();
+        readWatermark = checkpoint.watermark();
         problem = "";
         retryAtNanos = Long.MIN_VALUE;
         readEarly.forEach(this::offer);
@@ -92,6 +102,12 @@ public final class InputQueue {
     /** Every record of the range before this offset has been removed. */
     public long position() {
         return isEmpty() ? readOffset : headBatch().records().offsets()[headIndex()];
+    }
+
+    /** The watermark at that position. */
+    public long watermark() {
+        Share head = shares.peekFirst();
+        return head == null || head.watermarks == null ? readWatermark : head.watermarks[head.taken];
     }
 
     public long lag() {
@@ -147,24 +163,51 @@ public final class InputQueue {
             return;
         }
         problem = "";
-        if (readOffset == records.nextOffset()) {
-            return;
+        if (readOffset < records.nextOffset()) {
+            Share share = rule == null || start == null ? shareOf(batch) : timedShareOf(batch, rule, start);
+            readOffset = records.nextOffset();
+            if (share.count > 0 || start == null) {
+                shares.add(share);
+                queuedBytes += batch.bytes();
+            }
+        } else if (rule != null && records.count() == 0 && readOffset >= records.endOffset()) {
+            readWatermark = Math.max(readWatermark, rule.atEnd(batch.askedMillis()));
         }
-        int[] indices = new int[records.count()];
+    }
+
+    private Share shareOf(InputBatch batch) {
+        int[] indices = new int[batch.records().count()];
         int count = 0;
         for (int i = 0; i < indices.length; i++) {
-            int hash = batch.hashes()[i];
-            long offset = records.offsets()[i];
-            if (range.slice().contains(hash)
-                    && offset >= readOffset
-                    && (start == null || offset >= start.offsetOf(hash))) {
+            if (isOwn(batch.hashes()[i], batch.records().offsets()[i])) {
                 indices[count++] = i;
             }
         }
-        readOffset = records.nextOffset();
-        if (count > 0 || start == null) {
-            shares.add(new Share(batch, indices, count));
-            queuedBytes += batch.bytes();
+        return new Share(batch, indices, null, count);
+    }
+
+    private Share timedShareOf(InputBatch batch, WatermarkRule clock, Checkpoint from) {
+        Records records = batch.records();
+        int[] indices = new int[records.count()];
+        long[] watermarks = new long[indices.length];
+        int count = 0;
+        for (int i = 0; i < indices.length; i++) {
+            long offset = records.offsets()[i];
+            if (isOwn(batch.hashes()[i], offset) && clock.isEvent(records, i)) {
+                watermarks[count] = Math.max(readWatermark, from.watermarkAt(offset));
+                indices[count++] = i;
+            }
+            if (offset >= readOffset) {
+                readWatermark = Math.max(readWatermark, clock.after(records, i));
+            }
         }
+        readWatermark = Math.max(readWatermark, from.watermarkAt(records.nextOffset()));
+        return new Share(batch, indices, watermarks, count);
+    }
+
+    private boolean isOwn(int hash, long offset) {
+        return range.slice().contains(hash)
+                && offset >= readOffset
+                && (start == null || offset >= start.offsetOf(hash));
     }
 }

@@ -7,6 +7,7 @@ import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.Settings;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -28,15 +29,14 @@ public final class Inputs {
     private static final int SAMPLE_BYTES = 16 << 10;
 
     private final Ports ports;
-    private final String topic;
+    private final Layout layout;
     private final Runnable onInput;
-    private final int partitions;
     private final int queueBytes;
     private final LongSupplier roundNanos;
     private final long retryNanos;
     private final Map<Integer, List<InputQueue>> queues = new TreeMap<>();
     private final Map<Integer, List<Long>> readsInFlight = new HashMap<>();
-    private final PartitionCheck partitionCheck;
+    private final List<PartitionCheck> partitionChecks;
     private long serial;
     private long lastRoundNanos;
     private int roundReadsLeft;
@@ -45,16 +45,16 @@ public final class Inputs {
     private int sampled = -1;
 
     /** @param roundNanos the time between reads at the end of the log */
-    public Inputs(
-            Ports ports, Settings settings, String topic, int partitions, LongSupplier roundNanos, Runnable onInput) {
+    public Inputs(Ports ports, Settings settings, Layout layout, LongSupplier roundNanos, Runnable onInput) {
         this.ports = ports;
-        this.topic = topic;
-        this.partitions = partitions;
+        this.layout = layout;
         this.onInput = onInput;
         this.queueBytes = settings.commitBytes();
         this.roundNanos = roundNanos;
         this.retryNanos = settings.heartbeatInterval().toNanos();
-        this.partitionCheck = new PartitionCheck(ports, topic, partitions, () -> serial, onInput);
+        this.partitionChecks = layout.inputs().stream()
+                .map(input -> new PartitionCheck(ports, input.topic(), input.partitions(), () -> serial, onInput))
+                .toList();
         this.lastRoundNanos = ports.loop().nanos();
     }
 
@@ -71,8 +71,8 @@ public final class Inputs {
         queue.clear();
     }
 
-    public PartitionCheck partitionCheck() {
-        return partitionCheck;
+    public PartitionCheck partitionCheck(int partition) {
+        return partitionChecks.get(layout.stageOf(partition));
     }
 
     /** Whether records of the latest round are still to come, or to be processed. */
@@ -124,8 +124,8 @@ public final class Inputs {
         if (!sampling) {
             sampling = true;
             // Always the same one, or a spare would end up with connections to every broker.
-            sampled = sampled >= 0 ? sampled : ports.random().nextInt(partitions);
-            Partition partition = new Partition(topic, sampled);
+            sampled = sampled >= 0 ? sampled : ports.random().nextInt(layout.inputPartitions());
+            Partition partition = layout.locate(sampled);
             ports.log().extent(partition, extent -> sample(partition, extent.map(Log.Extent::end), SAMPLE_READS));
         }
     }
@@ -171,13 +171,16 @@ public final class Inputs {
         inFlight.add(offset);
         long round = lastRoundNanos;
         roundReadsLeft++;
-        ports.log().read(new Partition(topic, partition), offset, Math.max(1, queueBytes / 2), result -> {
+        // An idle watermark can never be taken back, so it goes by whichever clock is behind.
+        long askedMillis = Math.min(ports.loop().wallMillis(), ports.log().nowMillis());
+        ports.log().read(layout.locate(partition), offset, Math.max(1, queueBytes / 2), result -> {
             inFlight.remove(Long.valueOf(offset));
             roundReadsLeft -= round == lastRoundNanos ? 1 : 0;
             List<InputQueue> open = queues.getOrDefault(partition, List.of());
             switch (result) {
                 case Result.Ok<Records>(Records records) -> {
-                    InputBatch batch = InputBatch.of(++serial, ports.loop().nanos(), offset, records);
+                    InputBatch batch =
+                            InputBatch.of(++serial, askedMillis, ports.loop().nanos(), offset, records);
                     for (InputQueue queue : open) {
                         if (queue.queuedBytes() < 2L * queueBytes) {
                             queue.offer(batch);
@@ -194,7 +197,7 @@ public final class Inputs {
     }
 
     private void onFailure(InputQueue queue, Result.Failed<Records> failed) {
-        Partition partition = new Partition(topic, queue.partition());
+        Partition partition = layout.locate(queue.partition());
         boolean passing = failed.fault() == Result.Fault.UNAVAILABLE;
         long pauseNanos = passing ? retryNanos / 8 : retryNanos;
         queue.problem = failed.fault() == Result.Fault.TRIMMED

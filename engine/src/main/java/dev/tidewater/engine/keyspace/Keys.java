@@ -25,6 +25,7 @@ public final class Keys {
     public static int partition(Partitioner partitioner, byte[] bytes, int offset, int length, int partitions) {
         return switch (partitioner) {
             case MURMUR2 -> (murmur2(bytes, offset, length) & Integer.MAX_VALUE) % partitions;
+            case NONE -> throw new IllegalArgumentException("a key of this topic may be in any partition");
             case CRC32 -> {
                 CRC32 crc = new CRC32();
                 crc.update(bytes, offset, length);

@@ -1,13 +1,29 @@
 package dev.tidewater.engine.protocol;
 
+import dev.tidewater.api.Job;
+import dev.tidewater.engine.port.Partition;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
- * What is fixed when a job is created.
+ * What is fixed when a job is created. The job numbers the partitions of all its stages' inputs one after another, and a
+ * range's partition is such a number.
  *
  * @param instance starts the name of each of its runs
+ * @param inputs one for each stage
+ * @param outputs internal topics included
  */
-public record Layout(String instance, int inputPartitions, List<Topic> outputs) {
+public record Layout(String instance, List<Input> inputs, List<Topic> outputs) {
+    /** An output, with the number of partitions that its keys are spread over. */
+    public record Topic(String name, int partitions) {}
+
+    /**
+     * What a stage reads.
+     *
+     * @param timers whether its ranges are cut only between grains, so that it can have timers
+     */
+    public record Input(String stage, String topic, int partitions, boolean timers) {}
+
     /** What to tell an operator whose input topic has grown. */
     public static String repartitioned(String topic, int was, int now) {
         return "topic " + topic + " has " + now + " partitions but had " + was
@@ -15,6 +31,46 @@ public record Layout(String instance, int inputPartitions, List<Topic> outputs) 
                 + " and their order is unknown. The job is held; start a new one on the topic as it is";
     }
 
-    /** An output, with the number of partitions that its keys are spread over. */
-    public record Topic(String name, int partitions) {}
+    /** The stage that a read goes to: the first that has a view. */
+    public static int answeringStage(Job job) {
+        return IntStream.range(0, job.stages().size())
+                .filter(stage -> job.stages().get(stage).view() != null)
+                .findFirst()
+                .orElse(0);
+    }
+
+    /** Of all stages together. */
+    public int inputPartitions() {
+        return firstPartitionOf(inputs.size());
+    }
+
+    public int firstPartitionOf(int stage) {
+        int first = 0;
+        for (int i = 0; i < stage; i++) {
+            first += inputs.get(i).partitions();
+        }
+        return first;
+    }
+
+    public IntStream partitionsOf(int stage) {
+        return IntStream.range(firstPartitionOf(stage), firstPartitionOf(stage + 1));
+    }
+
+    public int stageOf(int partition) {
+        int stage = 0;
+        while (partition >= firstPartitionOf(stage + 1)) {
+            stage++;
+        }
+        return stage;
+    }
+
+    public boolean hasTimers(int partition) {
+        return inputs.get(stageOf(partition)).timers();
+    }
+
+    /** The partition as Kafka knows it. */
+    public Partition locate(int partition) {
+        int stage = stageOf(partition);
+        return new Partition(inputs.get(stage).topic(), partition - firstPartitionOf(stage));
+    }
 }

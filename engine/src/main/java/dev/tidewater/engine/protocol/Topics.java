@@ -1,5 +1,10 @@
 package dev.tidewater.engine.protocol;
 
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Stage;
+import java.util.List;
+import java.util.stream.Stream;
+
 /** A job's own topics. Whoever starts the job creates them, with no compaction and no expiry. */
 public record Topics(String job) {
     /** The largest record that they must accept. */
@@ -16,5 +21,28 @@ public record Topics(String job) {
     /** Has a partition for each worker. The controller adds more when they run out. */
     public String journal() {
         return "tidewater." + job + ".journal";
+    }
+
+    public String inputOf(Stage<?, ?> stage) {
+        return stage.isInternal() ? internal(stage.input()) : stage.input();
+    }
+
+    /** All that the job's stages write, their internal topics included. */
+    public List<String> outputsOf(Job definition) {
+        return Stream.concat(
+                        definition.outputTopics().stream(),
+                        definition.stages().stream().filter(Stage::isInternal).map(this::inputOf))
+                .toList();
+    }
+
+    /** All that the job's stages read and write, as opposed to the control log and the journal. */
+    public List<String> usedBy(Job definition) {
+        return Stream.concat(definition.stages().stream().map(this::inputOf), outputsOf(definition).stream())
+                .distinct()
+                .toList();
+    }
+
+    private String internal(String name) {
+        return "tidewater." + job + ".to." + name;
     }
 }

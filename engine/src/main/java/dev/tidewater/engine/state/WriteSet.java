@@ -76,7 +76,7 @@ public final class WriteSet {
         cells.add(name, name.length, value == null ? name : value, 0, value == null ? -1 : value.length);
     }
 
-    void clear() {
+    public void clear() {
         names.clear();
         values.clear();
         bytes = 0;
@@ -121,7 +121,8 @@ public final class WriteSet {
         return copy != null;
     }
 
-    void put(byte[] name, byte @Nullable [] value) {
+    /** A null value deletes. */
+    public void put(byte[] name, byte @Nullable [] value) {
         if (unencoded != null && unencoded.isOf(name)) {
             unencoded = null;
         }

@@ -37,6 +37,10 @@ final class ChangedCells {
         return heldBytes >= 0 || writes.isEmpty() ? key.groupPosition(draft.number()) : write(key, writes);
     }
 
+    boolean isEmpty() {
+        return groups.size() == 0 && holders.isEmpty();
+    }
+
     byte[] drain() {
         for (CachedKey key : holders) {
             if (key.isHolding()) {

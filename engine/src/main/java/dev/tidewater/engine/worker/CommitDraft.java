@@ -1,14 +1,15 @@
 package dev.tidewater.engine.worker;
 
 import dev.tidewater.api.Job;
+import dev.tidewater.api.Output;
 import dev.tidewater.api.Partitioner;
+import dev.tidewater.api.Stage;
 import dev.tidewater.engine.commit.JournalRecord.OutputBatch;
 import dev.tidewater.engine.commit.OutputBuffer;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.OutputRecords.Header;
 import dev.tidewater.engine.port.Partition;
-import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Topics;
@@ -16,7 +17,6 @@ import dev.tidewater.engine.state.CachedKey;
 import dev.tidewater.engine.state.Unencoded;
 import dev.tidewater.engine.worker.JobCall.Emitted;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +38,7 @@ final class CommitDraft {
     /** One topic's buffers, made when first used. They last for the term, because they count its sequences. */
     private record Topic(int id, String name, @Nullable OutputBuffer[] buffers) {}
 
-    private final Job<?, ?> job;
+    private final List<Output<?, ?>> outputs;
     private final Map<String, Topic> topics = new HashMap<>();
     private final List<Topic> topicOfOutput;
     private final List<OutputBuffer> used = new ArrayList<>();
@@ -47,14 +47,15 @@ final class CommitDraft {
     private long reservedBytes;
     private long bytes;
 
-    CommitDraft(Job<?, ?> job, Layout layout) {
-        this.job = job;
+    CommitDraft(Job job, Layout layout) {
+        this.outputs = job.outputs();
         for (Layout.Topic topic : layout.outputs()) {
             topics.put(topic.name(), new Topic(topics.size(), topic.name(), new OutputBuffer[topic.partitions()]));
         }
         job.outputTopics().forEach(this::topic);
-        this.topicOfOutput =
-                job.outputs().stream().map(output -> topic(output.topic())).toList();
+        this.topicOfOutput = outputs.stream()
+                .map(output -> topic(nameOf(output, job, layout)))
+                .toList();
     }
 
     long number() {
@@ -96,26 +97,34 @@ final class CommitDraft {
         return upsert;
     }
 
-    /** Returns false if the job has nowhere to put it. */
-    boolean addDeadLetter(int partition, Records records, int index, String reason) {
-        String name = job.deadLetterTopic();
-        if (name == null
-                || records.keyLengths()[index] + records.valueLengths()[index]
-                        > Topics.MAX_JOB_RECORD_BYTES - 8 * LONGEST_REASON) {
+    /**
+     * Adds a record that the job did not process, saying why and where it came from. Returns false if it is too large.
+     */
+    boolean addDeadLetter(
+            String topicName,
+            int partition,
+            long offset,
+            byte @Nullable [] key,
+            byte @Nullable [] value,
+            String reason) {
+        if ((key == null ? 0 : key.length) + (value == null ? 0 : value.length)
+                > Topics.MAX_JOB_RECORD_BYTES - 8 * LONGEST_REASON) {
             return false;
         }
-        Topic topic = topic(name);
-        OutputBuffer buffer = buffer(topic, partition % topic.buffers().length);
-        int before = buffer.size();
-        buffer.add(new OutputRecords.Entry(
-                copy(records.data(), records.keyStarts()[index], records.keyLengths()[index]),
-                copy(records.data(), records.valueStarts()[index], records.valueLengths()[index]),
-                List.of(
-                        new Header("reason", reason.substring(0, Math.min(reason.length(), LONGEST_REASON))),
-                        new Header("partition", Integer.toString(partition)),
-                        new Header("offset", Long.toString(records.offsets()[index])))));
-        bytes += buffer.size() - before;
+        Topic topic = topic(topicName);
+        List<Header> headers = List.of(
+                new Header("reason", reason.substring(0, Math.min(reason.length(), LONGEST_REASON))),
+                new Header("partition", Integer.toString(partition)),
+                new Header("offset", Long.toString(offset)));
+        add(topic, partition % topic.buffers().length, new OutputRecords.Entry(key, value, headers));
         return true;
+    }
+
+    void addToEveryPartition(String topicName, byte[] value) {
+        Topic topic = topic(topicName);
+        for (int partition = 0; partition < topic.buffers().length; partition++) {
+            add(topic, partition, new OutputRecords.Entry(null, value, List.of()));
+        }
     }
 
     /** Takes the outputs, and becomes the draft of the next commit. */
@@ -135,7 +144,7 @@ final class CommitDraft {
 
     private long add(int output, byte[] key, byte[] value, long upsert) {
         Topic topic = topicOfOutput.get(output);
-        boolean upserts = job.outputs().get(output).upserts();
+        boolean upserts = outputs.get(output).upserts();
         if (upserts && upsert >= 0 && replace(topic, upsert, key, value)) {
             return upsert;
         }
@@ -148,6 +157,13 @@ final class CommitDraft {
             return place | position;
         }
         return upsert >>> Integer.SIZE == place >>> Integer.SIZE ? -1 : upsert;
+    }
+
+    private void add(Topic topic, int partition, OutputRecords.Entry entry) {
+        OutputBuffer buffer = buffer(topic, partition);
+        int before = buffer.size();
+        buffer.add(entry);
+        bytes += buffer.size() - before;
     }
 
     private boolean replace(Topic topic, long upsert, byte[] key, byte[] value) {
@@ -174,7 +190,7 @@ final class CommitDraft {
     private boolean mayOvertake(int output, long upsert) {
         Held earlier = heldAt(upsert);
         return earlier == null
-                || (!job.outputs().get(output).upserts()
+                || (!outputs.get(output).upserts()
                         && topicOfOutput.get(output).id()
                                 != topicOfOutput.get(earlier.output()).id());
     }
@@ -215,7 +231,13 @@ final class CommitDraft {
         return buffer;
     }
 
-    private static byte @Nullable [] copy(byte[] data, int start, int length) {
-        return length < 0 ? null : Arrays.copyOfRange(data, start, start + length);
+    private static String nameOf(Output<?, ?> output, Job job, Layout layout) {
+        for (int i = 0; output.isInternal() && i < job.stages().size(); i++) {
+            Stage<?, ?> stage = job.stages().get(i);
+            if (stage.isInternal() && stage.input().equals(output.topic())) {
+                return layout.inputs().get(i).topic();
+            }
+        }
+        return output.topic();
     }
 }

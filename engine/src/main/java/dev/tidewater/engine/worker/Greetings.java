@@ -15,12 +15,10 @@ import java.util.stream.Stream;
 /** Before a move, makes one round trip over each path that the move will need. It changes nothing that a term holds. */
 final class Greetings {
     private final Facilities facilities;
-    private final String inputTopic;
     private final Layout layout;
 
-    Greetings(Facilities facilities, String inputTopic, Layout layout) {
+    Greetings(Facilities facilities, Layout layout) {
         this.facilities = facilities;
-        this.inputTopic = inputTopic;
         this.layout = layout;
     }
 
@@ -62,9 +60,10 @@ final class Greetings {
 
     /** An output that is keyed and partitioned like the input has the same number. For any other, this finds its leaders. */
     private Stream<Partition> partitionsOf(Range range) {
+        Partition input = layout.locate(range.partition());
         return Stream.concat(
-                Stream.of(new Partition(inputTopic, range.partition())),
+                Stream.of(input),
                 layout.outputs().stream()
-                        .map(output -> new Partition(output.name(), range.partition() % output.partitions())));
+                        .map(output -> new Partition(output.name(), input.index() % output.partitions())));
     }
 }

@@ -205,7 +205,7 @@ final class HeldRange {
         if (!start.leads().isEmpty()) {
             witness(Rare.JOINED_AT_DIFFERENT_OFFSETS);
         }
-        input.start(start);
+        input.start(start, workshop.stages().newWatermarkRule(start.range().partition()));
         RangeState state = new RangeState(workshop.facilities(), start, grant, workshop.committer()::restateSoon);
         processor = new Processor(workshop, start, input, state);
         phase = Phase.OPEN;

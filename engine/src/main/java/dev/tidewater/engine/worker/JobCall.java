@@ -1,14 +1,21 @@
 package dev.tidewater.engine.worker;
 
 import dev.tidewater.api.BadRecordException;
+import dev.tidewater.api.Codec;
 import dev.tidewater.api.Context;
+import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
+import dev.tidewater.api.KeyState;
 import dev.tidewater.api.ListSpec;
 import dev.tidewater.api.ListState;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.MapState;
 import dev.tidewater.api.OnFailure;
 import dev.tidewater.api.Output;
+import dev.tidewater.api.Partitioner;
+import dev.tidewater.api.Stage;
+import dev.tidewater.api.Timer;
+import dev.tidewater.api.TimerFunction;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.api.View;
@@ -23,10 +30,13 @@ import dev.tidewater.engine.state.RangeCache;
 import dev.tidewater.engine.state.StateAccess;
 import dev.tidewater.engine.state.Unencoded;
 import dev.tidewater.engine.state.WriteSet;
+import dev.tidewater.engine.time.Envelope;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 
 /** Calls the job's code for one key and keeps what it did apart, so that a call takes effect whole or not at all. */
 final class JobCall<K, V> implements Context {
@@ -40,6 +50,8 @@ final class JobCall<K, V> implements Context {
 
         record Rejected(String reason) implements Outcome {}
 
+        record Late() implements Outcome {}
+
         record Failed(Throwable error) implements Outcome {}
     }
 
@@ -50,51 +62,92 @@ final class JobCall<K, V> implements Context {
         record LateUpsert(int output, Unencoded<?> value) implements Emitted {}
     }
 
-    private final Job<K, V> job;
+    private final Stage<K, V> stage;
+    private final List<Output<?, ?>> outputs;
+
+    /** The place of each of the stage's outputs among the job's. */
+    private final int[] outputPlaces;
+
+    private final int firstPartition;
     private final int partitions;
+    private final boolean hasEventTime;
     private final StateAccess access = new StateAccess();
+    private final TimerChanges timers;
     private final List<Emitted> emitted = new ArrayList<>();
     private long emittedBytes;
     private long timestampMillis;
     private boolean rehearsing;
     private boolean keyIsHot;
 
-    JobCall(Job<K, V> job, Layout layout) {
-        this.job = job;
-        this.partitions = layout.inputPartitions();
+    JobCall(Job job, Stage<K, V> stage, Layout layout, LongSupplier wallMillis) {
+        int number = job.stages().indexOf(stage);
+        if (stage.onTimer() != null && !layout.inputs().get(number).timers()) {
+            throw new IllegalStateException("stage " + stage.name()
+                    + " had no timers when the job began, and cannot gain them; start a new job from a savepoint");
+        }
+        this.stage = stage;
+        this.outputs = stage.outputs();
+        this.outputPlaces = outputs.stream().mapToInt(job.outputs()::indexOf).toArray();
+        this.firstPartition = layout.firstPartitionOf(number);
+        this.partitions = layout.inputs().get(number).partitions();
+        this.hasEventTime = job.hasEventTime(stage);
+        this.timers = new TimerChanges(stage, hasEventTime, wallMillis);
     }
 
+    Stage<K, V> stage() {
+        return stage;
+    }
+
+    /** Whether its records are where their keys say. If not, it has no state. */
+    boolean isKeyed() {
+        return stage.partitioner() != Partitioner.NONE;
+    }
+
+    /** As the job numbers them. */
     int partitionOf(byte[] key) {
-        return Keys.partition(job.partitioner(), key, 0, key.length, partitions);
+        return partitionOf(key, 0, key.length);
     }
 
-    boolean belongsIn(int partition, Records records, int index) {
-        return partition
-                == Keys.partition(
-                        job.partitioner(),
-                        records.data(),
-                        records.keyStarts()[index],
-                        records.keyLengths()[index],
-                        partitions);
+    int partitionOf(byte[] bytes, int start, int length) {
+        return firstPartition + Keys.partition(stage.partitioner(), bytes, start, length, partitions);
     }
 
     /** @param hot whether more of the key's events are to be expected in this commit, so that encoding is best put off */
-    Outcome run(CachedKey key, Records records, int index, boolean hot) {
+    Outcome run(CachedKey key, Records records, int index, long watermark, boolean hot) {
         rehearsing = false;
         keyIsHot = hot;
-        return call(key, records, index);
+        return call(key, records, index, watermark);
     }
 
     /** Runs an event only to see whether it misses. */
-    Outcome rehearse(CachedKey key, Records records, int index) {
+    Outcome rehearse(CachedKey key, Records records, int index, long watermark) {
         rehearsing = true;
         keyIsHot = true;
-        return call(key, records, index);
+        return call(key, records, index, watermark);
+    }
+
+    Outcome fire(CachedKey key, Timer timer, long watermark, boolean onlyRehearse) {
+        TimerFunction<K> function = stage.onTimer();
+        rehearsing = onlyRehearse;
+        keyIsHot = false;
+        begin(key, RangeCache.NO_EVENT, watermark);
+        boolean ownTime = timer.domain() == Timer.Domain.EVENT_TIME || !hasEventTime;
+        timestampMillis = ownTime ? timer.atMillis() : watermark + 1;
+        try {
+            if (function == null) {
+                throw new IllegalStateException("a timer is due, but stage " + stage.name() + " has no onTimer(...)");
+            }
+            function.onTimer(stage.keyCodec().decode(key.bytes(), 0, key.bytes().length), timer, this);
+            requireSmallEnough(key);
+            return unlessMissed(Outcome.DONE);
+        } catch (Exception | StateAccess.Miss | AssertionError | LinkageError | StackOverflowError e) {
+            return outcomeOf(e);
+        }
     }
 
     /** Runs the job's view. If it is done, {@code then} has had the answer. */
     Outcome view(CachedKey key, Consumer<Optional<byte[]>> then) {
-        View<K> view = job.view();
+        View<K> view = stage.view();
         if (view == null) {
             return new Outcome.Failed(
                     new UnsupportedOperationException("this job has no view, so it answers no reads"));
@@ -102,7 +155,7 @@ final class JobCall<K, V> implements Context {
         access.begin(key, RangeCache.NO_EVENT);
         byte[] answer;
         try {
-            answer = view.read(job.keyCodec().decode(key.bytes(), 0, key.bytes().length), access);
+            answer = view.read(stage.keyCodec().decode(key.bytes(), 0, key.bytes().length), access);
         } catch (BadRecordException e) {
             answer = null;
         } catch (Exception | StateAccess.Miss | AssertionError | LinkageError | StackOverflowError e) {
@@ -127,19 +180,26 @@ final class JobCall<K, V> implements Context {
         if (rehearsing) {
             return;
         }
-        int index = job.outputs().indexOf(output);
-        if (index < 0) {
+        int place = outputs.indexOf(output);
+        if (place < 0) {
             throw new IllegalArgumentException(
-                    "the job emits to " + output.topic() + " but does not list it in writing(...)");
+                    "stage " + stage.name() + " emits to " + output.topic() + " but does not list it in writing(...)");
         }
+        int index = outputPlaces[place];
         byte[] keyBytes = output.keyCodec().encode(key);
         Unencoded<OV> late = keyIsHot && output.upserts() ? Unencoded.of(keyBytes, output.valueCodec(), value) : null;
         if (late != null && late.mostBytes() <= OutputBuffer.MAX_RECORD_BYTES) {
             keep(output, new Emitted.LateUpsert(index, late), late.mostBytes());
         } else {
-            byte[] valueBytes = output.valueCodec().encode(value);
+            byte[] encoded = output.valueCodec().encode(value);
+            byte[] valueBytes = output.isInternal() ? Envelope.ofEvent(timestampMillis, encoded) : encoded;
             keep(output, new Emitted.Encoded(index, keyBytes, valueBytes), keyBytes.length + valueBytes.length);
         }
+    }
+
+    @Override
+    public TimerChanges timers() {
+        return timers;
     }
 
     @Override
@@ -149,62 +209,113 @@ final class JobCall<K, V> implements Context {
 
     @Override
     public <T> ValueState<T> state(ValueSpec<T> spec) {
-        return access.state(spec);
+        return keyState().state(spec);
     }
 
     @Override
     public <MK, MV> MapState<MK, MV> state(MapSpec<MK, MV> spec) {
-        return access.state(spec);
+        return keyState().state(spec);
     }
 
     @Override
     public <T> ListState<T> state(ListSpec<T> spec) {
-        return access.state(spec);
+        return keyState().state(spec);
     }
 
-    private Outcome call(CachedKey key, Records records, int index) {
-        if (records.valueLengths()[index] < 0) {
-            return new Outcome.Rejected("no value");
+    private Outcome call(CachedKey key, Records records, int index, long watermark) {
+        begin(key, records.offsets()[index], watermark);
+        try {
+            K decodedKey =
+                    decode(stage.keyCodec(), records.data(), records.keyStarts()[index], records.keyLengths()[index]);
+            V value = stage.isInternal() ? unwrap(records, index) : decodeValue(records, index);
+            if (timestampMillis <= watermark && stage.lateTopic() != null) {
+                return new Outcome.Late();
+            }
+            stage.function().process(decodedKey, value, this);
+            if (keyIsHot && isTooLarge(key)) {
+                // Unencoded values were counted at their most. Only real sizes may fail an event, or its outcome
+                // would depend on where a commit happened to begin.
+                keyIsHot = false;
+                return call(key, records, index, watermark);
+            }
+            requireSmallEnough(key);
+            return unlessMissed(Outcome.DONE);
+        } catch (Exception | StateAccess.Miss | AssertionError | LinkageError | StackOverflowError e) {
+            return outcomeOf(e);
         }
-        access.begin(key, records.offsets()[index]);
+    }
+
+    private void begin(CachedKey key, long offset, long watermark) {
+        access.begin(key, offset);
         if (keyIsHot) {
             access.expectMoreEvents();
         }
+        timers.begin(watermark);
         emitted.clear();
         emittedBytes = 0;
-        timestampMillis = records.timestamps()[index];
-        try {
-            job.function()
-                    .process(
-                            job.keyCodec()
-                                    .decode(records.data(), records.keyStarts()[index], records.keyLengths()[index]),
-                            job.valueCodec()
-                                    .decode(
-                                            records.data(),
-                                            records.valueStarts()[index],
-                                            records.valueLengths()[index]),
-                            this);
-            if (key.bytes().length + emittedBytes + access.writes().bytes() > Settings.MOST_EVENT_BYTES) {
-                if (keyIsHot) {
-                    // Unencoded values were counted at their most. Only real sizes may fail an event, or its outcome
-                    // would depend on where a commit happened to begin.
-                    keyIsHot = false;
-                    return call(key, records, index);
-                }
-                throw new IllegalStateException(
-                        "one event wrote and emitted more than " + Settings.MOST_EVENT_BYTES + " bytes");
-            }
-            return unlessMissed(Outcome.DONE);
-        } catch (StateAccess.Miss e) {
-            return unlessMissed(Outcome.DONE);
-        } catch (BadRecordException e) {
-            return unlessMissed(new Outcome.Rejected(String.valueOf(e.getMessage())));
-        } catch (Exception | AssertionError | LinkageError | StackOverflowError e) {
-            return unlessMissed(
-                    job.onFailure() == OnFailure.DEAD_LETTER
-                            ? new Outcome.Rejected("the function threw " + e)
-                            : new Outcome.Failed(e));
+    }
+
+    private V decodeValue(Records records, int index) {
+        int length = records.valueLengths()[index];
+        if (length < 0 && !stage.takesTombstones()) {
+            throw new BadRecordException("no value");
         }
+        V value = decode(stage.valueCodec(), records.data(), records.valueStarts()[index], length);
+        EventTime<V> time = stage.eventTime();
+        ToLongFunction<V> timestamp = time == null || length < 0 ? null : time.timestamp();
+        timestampMillis = timestamp == null ? records.timestamps()[index] : timestamp.applyAsLong(value);
+        return value;
+    }
+
+    private V unwrap(Records records, int index) {
+        if (!Envelope.holdsEvent(records, index)) {
+            throw new BadRecordException("it is in an internal topic, but not in a format that this build writes");
+        }
+        timestampMillis = Envelope.timestampOf(records, index);
+        return stage.valueCodec()
+                .decode(
+                        records.data(),
+                        records.valueStarts()[index] + Envelope.HEADER_BYTES,
+                        records.valueLengths()[index] - Envelope.HEADER_BYTES);
+    }
+
+    @SuppressWarnings("NullAway") // Only a stage that has asked for them is given null keys or values.
+    private static <T> T decode(Codec<T> codec, byte[] bytes, int start, int length) {
+        return length < 0 ? null : codec.decode(bytes, start, length);
+    }
+
+    private boolean isTooLarge(CachedKey key) {
+        int keyLength = key.bytes().length;
+        return keyLength + emittedBytes + access.writes().bytes() + timers.bytes(keyLength) > Settings.MOST_EVENT_BYTES;
+    }
+
+    private void requireSmallEnough(CachedKey key) {
+        if (isTooLarge(key)) {
+            throw new IllegalStateException(
+                    "one event wrote and emitted more than " + Settings.MOST_EVENT_BYTES + " bytes");
+        }
+    }
+
+    private Outcome outcomeOf(Throwable thrown) {
+        PageQuery query = access.missed();
+        if (query != null) {
+            return new Outcome.Missed(query);
+        }
+        if (thrown instanceof BadRecordException) {
+            return new Outcome.Rejected(String.valueOf(thrown.getMessage()));
+        }
+        return stage.onFailure() == OnFailure.DEAD_LETTER
+                ? new Outcome.Rejected("the function threw " + thrown)
+                : new Outcome.Failed(thrown);
+    }
+
+    private KeyState keyState() {
+        if (!isKeyed()) {
+            throw new IllegalStateException(
+                    "stage " + stage.name() + " reads a topic that is not partitioned by key, so"
+                            + " it can keep no state; emit to an internal topic, and keep the state in the next stage");
+        }
+        return access;
     }
 
     private void keep(Output<?, ?> output, Emitted record, int bytes) {

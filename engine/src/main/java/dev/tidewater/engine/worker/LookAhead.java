@@ -7,6 +7,7 @@ import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.state.CachedKey;
 import dev.tidewater.engine.state.RangeCache;
+import dev.tidewater.engine.time.KeyedTimer;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -19,13 +20,15 @@ final class LookAhead {
     private static final int MOST_LOADS = 512;
 
     private final Workshop workshop;
+    private final JobCall<?, ?> call;
     private final Loop loop;
     private final InputQueue input;
     private final RangeCache cache;
     private boolean stopped;
 
-    LookAhead(Workshop workshop, InputQueue input, RangeCache cache) {
+    LookAhead(Workshop workshop, JobCall<?, ?> call, InputQueue input, RangeCache cache) {
         this.workshop = workshop;
+        this.call = call;
         this.loop = workshop.facilities().ports().loop();
         this.input = input;
         this.cache = cache;
@@ -44,12 +47,29 @@ final class LookAhead {
         return loop.nanos() > deadlineNanos;
     }
 
+    /** Does the same for the timers that are due behind one that has missed. */
+    void run(RangeTimers timers) {
+        if (cache.loadsInFlight() < MOST_LOADS) {
+            timers.foresee(input.watermark(), loop.wallMillis(), this::rehearse);
+        }
+    }
+
     void stop() {
         stopped = true;
     }
 
     private boolean hasRoom() {
         return cache.loadsInFlight() < MOST_LOADS && cache.hasRoomAhead();
+    }
+
+    private void rehearse(KeyedTimer due) {
+        if (stopped) {
+            return;
+        }
+        CachedKey key = cache.key(due.key());
+        if (call.fire(key, due.timer(), input.watermark(), true) instanceof JobCall.Outcome.Missed(PageQuery miss)) {
+            cache.load(key, miss, () -> rehearse(due));
+        }
     }
 
     /** Runs an event again after each load, until it has no more misses. */
@@ -64,7 +84,7 @@ final class LookAhead {
             cache.whenLoaded(key, () -> rehearse(batch, index, missesSoFar));
             return;
         }
-        if (!(workshop.call().rehearse(key, batch.records(), index)
+        if (!(call.rehearse(key, batch.records(), index, input.watermark())
                 instanceof JobCall.Outcome.Missed(PageQuery miss))) {
             if (!missesSoFar.isEmpty()) {
                 workshop.habits().learn(missesSoFar);

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker;
 
+import dev.tidewater.api.Timer;
 import dev.tidewater.engine.cell.PageQuery;
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.commit.JournalRecord;
@@ -10,12 +11,15 @@ import dev.tidewater.engine.lineage.Lineage;
 import dev.tidewater.engine.migration.RangeState;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.protocol.Tally;
 import dev.tidewater.engine.state.CachedKey;
 import dev.tidewater.engine.state.RangeCache;
+import dev.tidewater.engine.time.KeyedTimer;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +28,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Applies one epoch's events, strictly in order. When the next one misses, the range waits and the loop runs the others;
- * meanwhile the events behind it are rehearsed, so that their misses are loaded together rather than one by one.
+ * meanwhile the events behind it are rehearsed, so that their misses are loaded together rather than one by one. Timers
+ * that are due go before the next event, and wait and are rehearsed in the same way.
  */
 final class Processor {
     private static final Logger LOG = LoggerFactory.getLogger(Processor.class);
@@ -37,21 +42,28 @@ final class Processor {
 
     private static final long LONG_WAIT_NANOS = Duration.ofMillis(1).toNanos();
 
+    /** Stands for every key of a stage that keeps no state. */
+    private static final byte[] NO_KEY = {};
+
     private final Workshop workshop;
     private final Loop loop;
     private final Tally tally;
     private final Sampler sampler;
+    private final JobCall<?, ?> call;
+    private final Rejects rejects;
     private final InputQueue input;
     private final RangeState state;
     private final RangeCache cache;
     private final LookAhead lookAhead;
     private final LoadMeter load;
     private final ChangedCells changes;
+    private final @Nullable RangeTimers timers;
     private final int[] nextHashes = new int[EVENTS_PER_CLOCK_READING];
     private Checkpoint sealed;
     private Checkpoint counted;
     private boolean stopped;
     private long stopOffset;
+    private long stopWatermark;
 
     private boolean waiting;
     private long lookAheadAtNanos;
@@ -65,11 +77,18 @@ final class Processor {
         this.loop = workshop.facilities().ports().loop();
         this.tally = workshop.facilities().tally();
         this.sampler = workshop.pulse().sampler();
+        int partition = start.range().partition();
+        Layout layout = workshop.stages().layout();
+        this.call = workshop.stages().of(partition);
+        this.rejects = new Rejects(call.stage(), layout.locate(partition), workshop.draft(), tally);
         this.input = input;
         this.state = state;
         this.cache = state.cache();
         this.changes = new ChangedCells(cache, workshop.draft());
-        this.lookAhead = new LookAhead(workshop, input, cache);
+        this.timers = layout.hasTimers(partition)
+                ? new RangeTimers(workshop, start.range().slice(), cache, changes)
+                : null;
+        this.lookAhead = new LookAhead(workshop, call, input, cache);
         this.load = new LoadMeter(start.range().slice(), loop.nanos());
         this.sealed = start;
         this.counted = start;
@@ -90,7 +109,7 @@ final class Processor {
         }
         boolean more = applyEvents(deadlineNanos);
         cache.advanceTo(input.position());
-        if (input.position() != sealed.offset()) {
+        if (input.position() != sealed.offset() || !changes.isEmpty()) {
             workshop.committer().commitSoon();
         }
         if (waiting && loop.nanos() >= lookAheadAtNanos) {
@@ -111,6 +130,7 @@ final class Processor {
 
     void stop() {
         stopOffset = position();
+        stopWatermark = watermark();
         stopped = true;
         lookAhead.stop();
         cache.advanceTo(Long.MAX_VALUE);
@@ -118,10 +138,11 @@ final class Processor {
 
     Optional<JournalRecord.Section> seal(long commit, long seekOffset) {
         long offset = position();
-        if (offset == sealed.offset()) {
+        long watermark = watermark();
+        if (offset == sealed.offset() && watermark == sealed.watermark() && changes.isEmpty()) {
             return Optional.empty();
         }
-        sealed = sealed.advancedTo(offset);
+        sealed = sealed.advancedTo(offset, watermark);
         byte[] groups = changes.drain();
         if (groups.length > 0) {
             workshop.facilities().shelf().uploadPace().onChanges(groups.length);
@@ -129,15 +150,20 @@ final class Processor {
         }
         boolean beforeLanding = groups.length > 0 && !state.hasLanded();
         workshop.committer().afterNextCommit(() -> {
-            counted = counted.advancedTo(offset);
+            counted = counted.advancedTo(offset, watermark);
             tally.commitsBeforeLanding += beforeLanding ? 1 : 0;
         });
-        return Optional.of(new JournalRecord.Section(sealed.epoch(), offset, groups));
+        return Optional.of(new JournalRecord.Section(sealed.epoch(), offset, watermark, groups));
     }
 
     /** As of the last commit sealed. */
     Checkpoint checkpoint() {
         return sealed.withLineage(state.lineage().layers(), state.lineage().spans());
+    }
+
+    /** Nothing that it emits from now on will have a timestamp at or before this, unless the job asks for it. */
+    long firedThrough() {
+        return timers == null ? watermark() : timers.firedThrough(watermark());
     }
 
     /** Labels what a key's state gives now with the input that it reflects, or with the part of that which counts. */
@@ -165,80 +191,140 @@ final class Processor {
         return stopped ? stopOffset : input.position();
     }
 
+    private long watermark() {
+        return stopped ? stopWatermark : input.watermark();
+    }
+
     private boolean applyEvents(long deadlineNanos) {
         if (!hold.isEmpty() && loop.nanos() < holdUntilNanos) {
             return false;
         }
-        for (int events = 0; !waiting && !input.isEmpty(); events++) {
+        long nowMillis = timers == null ? 0 : loop.wallMillis();
+        for (int events = 0; !waiting; events++) {
+            boolean timersFirst = timers != null && timers.mayBeDue(input.watermark(), nowMillis);
+            if (!timersFirst && input.isEmpty()) {
+                break;
+            }
             boolean turnIsOver = events == EVENTS_PER_TURN
                     || (events % EVENTS_PER_CLOCK_READING == 0 && loop.nanos() > deadlineNanos);
             if (turnIsOver || !workshop.committer().hasRoom()) {
                 return turnIsOver;
             }
-            if (events % EVENTS_PER_CLOCK_READING == 0) {
+            if (events % EVENTS_PER_CLOCK_READING == 0 && !input.isEmpty()) {
                 cache.warm(nextHashes, input.peekHashes(nextHashes));
             }
-            if (!apply(input.headBatch(), input.headIndex())) {
+            if (!(timersFirst ? fireNext(nowMillis) : applyNext())) {
                 return false;
             }
-            load.count(input.headBatch().hashes()[input.headIndex()]);
-            if (sampler.wantsThisEvent()) {
-                sampler.sample(sealed.range(), input.headBatch(), input.headIndex());
-            }
-            input.removeHead();
             hold = "";
-            eventsSinceMiss++;
-            tally.events++;
         }
         return false;
     }
 
+    private boolean applyNext() {
+        if (!apply(input.headBatch(), input.headIndex())) {
+            return false;
+        }
+        load.count(input.headBatch().hashes()[input.headIndex()]);
+        if (sampler.wantsThisEvent()) {
+            sampler.sample(sealed.range(), input.headBatch(), input.headIndex());
+        }
+        input.removeHead();
+        eventsSinceMiss++;
+        tally.events++;
+        return true;
+    }
+
     /** Returns whether the event is done with. */
     private boolean apply(InputBatch batch, int index) {
-        JobCall<?, ?> call = workshop.call();
         Records records = batch.records();
-        if (records.keyLengths()[index] <= 0) {
-            return reject(batch, index, "no key");
-        }
-        if (!call.belongsIn(sealed.range().partition(), records, index)) {
-            PartitionCheck check = workshop.inputs().partitionCheck();
+        CachedKey key;
+        if (!call.isKeyed()) {
+            key = cache.key(NO_KEY);
+        } else if (records.keyLengths()[index] < (call.stage().isInternal() ? 0 : 1)) {
+            return reject(records, index, "no key");
+        } else if (isMisplaced(records, index)) {
+            PartitionCheck check =
+                    workshop.inputs().partitionCheck(sealed.range().partition());
             hold = check.problem().orElse("");
-            return check.isUnchangedAfter(batch) && reject(batch, index, "its key belongs in another partition");
+            return check.isUnchangedAfter(batch) && reject(records, index, "its key belongs in another partition");
+        } else {
+            key = keyOf(cache, batch, index);
         }
-        CachedKey key = keyOf(cache, batch, index);
-        return switch (call.run(key, records, index, workshop.draft().mayPutOffEncoding(key))) {
-            case JobCall.Outcome.Done _ -> {
-                accept(key, call);
-                yield true;
-            }
+        return switch (call.run(
+                key, records, index, input.watermark(), workshop.draft().mayPutOffEncoding(key))) {
+            case JobCall.Outcome.Done _ -> accept(key);
             case JobCall.Outcome.Missed(PageQuery query) -> {
                 await(key, query);
                 yield false;
             }
-            case JobCall.Outcome.Rejected(String reason) -> reject(batch, index, reason);
-            case JobCall.Outcome.Failed(Throwable error) -> holdAt(batch, index, "the function threw " + error, error);
+            case JobCall.Outcome.Late _ ->
+                rejects.addLate(records, index, input.watermark())
+                        || hold("a late event is too large to be passed on", null);
+            case JobCall.Outcome.Rejected(String reason) -> reject(records, index, reason);
+            case JobCall.Outcome.Failed(Throwable error) -> hold("the function threw " + error, error);
         };
     }
 
-    private void accept(CachedKey key, JobCall<?, ?> call) {
+    private boolean isMisplaced(Records records, int index) {
+        return call.partitionOf(records.data(), records.keyStarts()[index], records.keyLengths()[index])
+                != sealed.range().partition();
+    }
+
+    /** Returns whether to go on. */
+    private boolean fireNext(long nowMillis) {
+        RangeTimers own = Objects.requireNonNull(timers);
+        Optional<KeyedTimer> due = own.firstDue(input.watermark(), nowMillis);
+        if (due.isEmpty()) {
+            return !own.mayBeDue(input.watermark(), nowMillis);
+        }
+        Timer timer = due.get().timer();
+        CachedKey key = cache.key(due.get().key());
+        switch (call.fire(key, timer, Math.max(input.watermark(), sealed.watermarkOf(key.hash())), false)) {
+            case JobCall.Outcome.Done _, JobCall.Outcome.Late _ -> {
+                // First, since the call may have set the same timer again.
+                own.write(key, timer, false);
+                accept(key);
+            }
+            case JobCall.Outcome.Missed(PageQuery query) -> {
+                awaitForTimer(own, key, query);
+                return false;
+            }
+            case JobCall.Outcome.Rejected(String reason) -> {
+                if (!rejects.add(due.get(), input.position(), reason)) {
+                    return hold(timer + " failed (" + reason + ") and no dead-letter topic can take it", null);
+                }
+                own.write(key, timer, false);
+            }
+            case JobCall.Outcome.Failed(Throwable error) -> {
+                return hold("for " + timer + " the function threw " + error, error);
+            }
+        }
+        load.count(key.hash());
+        return true;
+    }
+
+    private boolean accept(CachedKey key) {
         CommitDraft draft = workshop.draft();
         long commit = draft.number();
         int group = changes.add(key, call.writes());
         key.mark(commit, group, draft.addOutputs(call.emitted(), key.upsertPosition(commit)));
-    }
-
-    private boolean reject(InputBatch batch, int index, String reason) {
-        if (!workshop.draft().addDeadLetter(sealed.range().partition(), batch.records(), index, reason)) {
-            return holdAt(
-                    batch, index, "a bad record (" + reason + ") has no dead-letter topic that can take it", null);
+        if (timers != null) {
+            timers.write(key, call.timers());
         }
-        tally.deadLetters++;
-        sampler.onRejected(sealed.range(), batch.records(), index, reason);
         return true;
     }
 
-    private boolean holdAt(InputBatch batch, int index, String why, @Nullable Throwable error) {
-        String message = "held at offset " + batch.records().offsets()[index] + ": " + why;
+    private boolean reject(Records records, int index, String reason) {
+        if (!rejects.add(records, index, reason)) {
+            return hold("a bad record (" + reason + ") has no dead-letter topic that can take it", null);
+        }
+        sampler.onRejected(sealed.range(), records, index, reason);
+        return true;
+    }
+
+    private boolean hold(String why, @Nullable Throwable error) {
+        String message = "held at offset " + input.position() + ": " + why;
         if (hold.isEmpty()) {
             LOG.error("{} {} is {}", sealed.range(), sealed.epoch(), message, error);
         }
@@ -246,6 +332,16 @@ final class Processor {
         holdUntilNanos =
                 loop.nanos() + workshop.facilities().settings().failureTimeout().toNanos();
         return false;
+    }
+
+    private void awaitForTimer(RangeTimers own, CachedKey key, PageQuery query) {
+        waiting = true;
+        tally.misses++;
+        cache.load(key, query, () -> {
+            waiting = false;
+            workshop.wake().run();
+        });
+        lookAhead.run(own);
     }
 
     private void await(CachedKey key, PageQuery query) {

@@ -27,7 +27,7 @@ final class Reads {
     }
 
     void serve(Request.Read read, Consumer<Response> reply) {
-        int partition = workshop.call().partitionOf(read.key());
+        int partition = workshop.stages().answering().partitionOf(read.key());
         int hash = Keys.hash(read.key());
         Optional<Processor> owner = ranges.stream()
                 .filter(range -> range.range().contains(partition, hash))
@@ -45,12 +45,12 @@ final class Reads {
     private void evaluate(Processor owner, Request.Read read, Consumer<Response> reply) {
         RangeCache cache = owner.state().cache();
         CachedKey key = cache.key(read.key());
-        switch (workshop.call().view(key, view -> answer(owner, key, view, read.allowStale(), reply))) {
+        switch (workshop.stages().answering().view(key, view -> answer(owner, key, view, read.allowStale(), reply))) {
             // Ownership is looked up afresh after the load, since the range may have been released meanwhile.
             case JobCall.Outcome.Missed(PageQuery query) -> cache.load(key, query, () -> serve(read, reply));
             case JobCall.Outcome.Failed(Throwable error) ->
                 reply.accept(new Response.Declined("the job's view threw " + error));
-            case JobCall.Outcome.Done _, JobCall.Outcome.Rejected _ -> {}
+            case JobCall.Outcome.Done _, JobCall.Outcome.Rejected _, JobCall.Outcome.Late _ -> {}
         }
     }
 

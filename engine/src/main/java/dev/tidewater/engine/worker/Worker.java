@@ -29,7 +29,7 @@ public final class Worker {
     private final Ports ports;
     private final Settings settings;
     private final Topics topics;
-    private final Job<?, ?> job;
+    private final Job job;
     private final WorkerInfo info;
     private final List<Address> controllers;
     private final Runnable onDismissed;
@@ -42,14 +42,14 @@ public final class Worker {
             Ports ports,
             Settings settings,
             String jobName,
-            Job<?, ?> job,
+            Job job,
             WorkerInfo info,
             List<Address> controllers,
             Runnable onDismissed) {
         this.ports = ports;
         this.settings = settings;
         this.topics = new Topics(jobName);
-        this.job = job;
+        this.job = job.requireWhole();
         this.info = info;
         this.controllers = List.copyOf(controllers);
         this.onDismissed = onDismissed;
@@ -62,7 +62,7 @@ public final class Worker {
             Ports ports,
             Settings settings,
             String jobName,
-            Job<?, ?> job,
+            Job job,
             WorkerInfo info,
             List<Address> controllers,
             Runnable onDismissed) {

@@ -54,6 +54,7 @@ final class WorkerTerm implements Exchange.Handler {
     private final Departures departures;
     private final Reads reads;
     private final Greetings greetings;
+    private final Marks marks;
     private final ControllerLink link;
 
     /** A handover can outrun the assignment that asks for it, but never begins an epoch by itself. */
@@ -66,7 +67,7 @@ final class WorkerTerm implements Exchange.Handler {
             Ports outer,
             Settings settings,
             Topics topics,
-            Job<?, ?> job,
+            Job job,
             Exchange exchange,
             List<Address> controllers,
             Message.Assignment first,
@@ -83,11 +84,10 @@ final class WorkerTerm implements Exchange.Handler {
         Pulse pulse = new Pulse(facilities);
         Committer committer =
                 new Committer(facilities, pulse, topics, draft, ranges.values(), this::wake, () -> end(Ending.FENCED));
-        Inputs inputs = new Inputs(
-                ports, settings, job.inputTopic(), layout.inputPartitions(), committer::roundNanos, this::wake);
+        Inputs inputs = new Inputs(ports, settings, layout, committer::roundNanos, this::wake);
         this.workshop = new Workshop(
                 facilities,
-                new JobCall<>(job, layout),
+                new Stages(job, layout, ports.loop()),
                 new MissHabits(),
                 pulse,
                 inputs,
@@ -98,7 +98,8 @@ final class WorkerTerm implements Exchange.Handler {
         this.snapshots = new Snapshots(facilities, ranges.values());
         this.departures = new Departures(
                 facilities, epoch -> Optional.ofNullable(ranges.get(epoch)).flatMap(HeldRange::frozenCopy));
-        this.greetings = new Greetings(facilities, job.inputTopic(), layout);
+        this.greetings = new Greetings(facilities, layout);
+        this.marks = new Marks(workshop, job, layout, ranges.values());
         this.reads = new Reads(workshop, ranges.values());
     }
 
@@ -106,7 +107,7 @@ final class WorkerTerm implements Exchange.Handler {
             Ports ports,
             Settings settings,
             Topics topics,
-            Job<?, ?> job,
+            Job job,
             Exchange exchange,
             List<Address> controllers,
             Message.Assignment first,
@@ -220,6 +221,7 @@ final class WorkerTerm implements Exchange.Handler {
                 more |= range.process(deadlineNanos);
             }
         }
+        marks.sendIfDue();
         Inputs inputs = workshop.inputs();
         workshop.committer().sealIfDue(new Cadence.Intake(inputs.isRoundUnfinished(), more ? inputs.lag() : 0));
         inputs.refill();

@@ -11,7 +11,7 @@ import dev.tidewater.engine.migration.Facilities;
  */
 record Workshop(
         Facilities facilities,
-        JobCall<?, ?> call,
+        Stages stages,
         MissHabits habits,
         Pulse pulse,
         Inputs inputs,

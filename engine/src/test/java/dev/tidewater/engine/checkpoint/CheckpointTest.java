@@ -21,7 +21,7 @@ class CheckpointTest {
     private static final Run BIG = new Run("big", 1_000_000, 10, Slice.ALL, Family.ENTRIES);
     private static final Span SPAN = new Span(new Term(1), new Epoch(1), Slice.ALL, 0, 40, 7, 9);
     private static final Checkpoint PARENT =
-            new Checkpoint(new Epoch(1), WHOLE, 100, List.of(), List.of(new Layer(BIG, Slice.ALL)), List.of(SPAN));
+            new Checkpoint(new Epoch(1), WHOLE, 100, 0, List.of(), List.of(new Layer(BIG, Slice.ALL)), List.of(SPAN));
 
     private final Checkpoint low = Checkpoint.inherit(new Epoch(2), LOW, List.of(PARENT));
     private final Checkpoint high = Checkpoint.inherit(new Epoch(3), HIGH, List.of(PARENT));
@@ -35,18 +35,37 @@ class CheckpointTest {
 
     @Test
     void aJoinStartsAtTheLowerOffsetAndSkipsWhatIsAheadUntilItCatchesUp() {
-        Checkpoint joined = Checkpoint.inherit(new Epoch(4), WHOLE, List.of(low.advancedTo(150), high.advancedTo(120)));
+        Checkpoint joined =
+                Checkpoint.inherit(new Epoch(4), WHOLE, List.of(low.advancedTo(150, 0), high.advancedTo(120, 0)));
 
         assertThat(joined.offset()).isEqualTo(120);
         assertThat(joined.offsetOf(999)).isEqualTo(150);
         assertThat(joined.offsetOf(1000)).isEqualTo(120);
-        assertThat(joined.advancedTo(149).offsetOf(999)).isEqualTo(150);
-        assertThat(joined.advancedTo(150).leads()).isEmpty();
+        assertThat(joined.advancedTo(149, 0).offsetOf(999)).isEqualTo(150);
+        assertThat(joined.advancedTo(150, 0).leads()).isEmpty();
+    }
+
+    @Test
+    void aJoinTakesUpTheWatermarkOfWhatIsAheadOnlyWhenItCatchesUp() {
+        Checkpoint joined =
+                Checkpoint.inherit(new Epoch(4), WHOLE, List.of(low.advancedTo(150, 9), high.advancedTo(120, 7)));
+
+        assertThat(joined.watermarkAt(149)).isEqualTo(7);
+        assertThat(joined.watermarkAt(150)).isEqualTo(9);
+        assertThat(joined.watermarkOf(999)).isEqualTo(9);
+        assertThat(joined.watermarkOf(1000)).isEqualTo(7);
+    }
+
+    @Test
+    void aJoinAtOneOffsetHasTheHigherWatermark() {
+        List<Checkpoint> parts = List.of(low.advancedTo(150, 7), high.advancedTo(150, 9));
+
+        assertThat(Checkpoint.inherit(new Epoch(4), WHOLE, parts).watermark()).isEqualTo(9);
     }
 
     @Test
     void aSliceStaysAheadWhenItsRangeMovesAgainBeforeCatchingUp() {
-        Checkpoint joined = Checkpoint.inherit(new Epoch(4), WHOLE, List.of(low.advancedTo(150), high));
+        Checkpoint joined = Checkpoint.inherit(new Epoch(4), WHOLE, List.of(low.advancedTo(150, 0), high));
 
         assertThat(Checkpoint.inherit(new Epoch(5), LOW, List.of(joined)).offsetOf(5))
                 .isEqualTo(150);

@@ -92,7 +92,7 @@ class RunCopyTest implements Loop, Tasks, Network {
                 ports,
                 Settings.DEFAULTS,
                 new Topics("job"),
-                new Layout("job", 1, List.of()),
+                new Layout("job", List.of(), List.of()),
                 admission,
                 new Exchange(this, this, ports.random()));
         List<Grant.Source> earlier = IntStream.rangeClosed(1, earlierEpochs)

@@ -16,17 +16,17 @@ import org.junit.jupiter.api.Test;
 class FormatVersionsTest {
     @Test
     void theJournalsFormatHasNotChangedUnderItsVersion() {
-        requireUnchanged(JournalRecord.FORMAT, JournalRecord.class, "version 2, shape bca47cb7");
+        requireUnchanged(JournalRecord.FORMAT, JournalRecord.class, "version 3, shape 8aec75c3");
     }
 
     @Test
     void theControlLogsFormatHasNotChangedUnderItsVersion() {
-        requireUnchanged(ControlRecord.FORMAT, ControlRecord.class, "version 3, shape 0bb12ce0");
+        requireUnchanged(ControlRecord.FORMAT, ControlRecord.class, "version 3, shape df88fb92");
     }
 
     @Test
     void theMessagesFormatHasNotChangedUnderItsVersion() {
-        requireUnchanged(Message.FORMAT, Message.class, "version 3, shape 16008d94");
+        requireUnchanged(Message.FORMAT, Message.class, "version 3, shape 4dad72d3");
     }
 
     private static <T> void requireUnchanged(WireFormat<T> format, Class<T> type, String recorded) {

@@ -68,11 +68,12 @@ class LateEncodingTest {
     private final Output<String, StringBuilder> appends = Output.appends("out", Codecs.STRING, codec);
 
     private Consumer<Context> function = _ -> {};
-    private final Job<String, byte[]> job = Job.reading("in", Codecs.STRING, Codecs.BYTES)
+    private final Job job = Job.reading("in", Codecs.STRING, Codecs.BYTES)
             .writing(upserts, appends)
             .process((_, _, context) -> function.accept(context));
-    private final Layout layout = new Layout("test", 1, List.of(new Layout.Topic("out", 1)));
-    private final JobCall<?, ?> call = new JobCall<>(job, layout);
+    private final Layout layout =
+            new Layout("test", List.of(new Layout.Input("in", "in", 1, false)), List.of(new Layout.Topic("out", 1)));
+    private final JobCall<?, ?> call = new JobCall<>(job, job.stages().getFirst(), layout, () -> 0);
     private final CommitDraft draft = new CommitDraft(job, layout);
     private final RangeCache cache = new RangeCache(new Memory(1 << 20), (_, _, _, _) -> {});
     private final ChangedCells changes = new ChangedCells(cache, draft);
@@ -158,7 +159,7 @@ class LateEncodingTest {
     private JobCall.Outcome run(CachedKey key) {
         int[] zero = {0};
         Records one = new Records(1, KEY, new long[1], new long[1], zero, new int[] {1}, zero, zero, 1, 1);
-        return call.run(key, one, 0, draft.mayPutOffEncoding(key));
+        return call.run(key, one, 0, Long.MIN_VALUE, draft.mayPutOffEncoding(key));
     }
 
     private Map<String, String> journaled() {

@@ -55,11 +55,12 @@ class SizeLimitsTest {
     private final Output<String, byte[]> appends = Output.appends("out", Codecs.STRING, Codecs.BYTES);
 
     private Consumer<Context> function = _ -> {};
-    private final Job<String, byte[]> job = Job.reading("in", Codecs.STRING, Codecs.BYTES)
+    private final Job job = Job.reading("in", Codecs.STRING, Codecs.BYTES)
             .writing(upserts, appends)
             .process((_, _, context) -> function.accept(context));
-    private final Layout layout = new Layout("test", 1, List.of(new Layout.Topic("out", 1)));
-    private final JobCall<?, ?> call = new JobCall<>(job, layout);
+    private final Layout layout =
+            new Layout("test", List.of(new Layout.Input("in", "in", 1, false)), List.of(new Layout.Topic("out", 1)));
+    private final JobCall<?, ?> call = new JobCall<>(job, job.stages().getFirst(), layout, () -> 0);
     private final CommitDraft draft = new CommitDraft(job, layout);
     private final RangeCache cache = new RangeCache(new Memory(1 << 30), (_, _, _, _) -> {});
     private final ChangedCells changes = new ChangedCells(cache, draft);
@@ -145,6 +146,6 @@ class SizeLimitsTest {
         int[] zero = {0};
         int[] keyLength = {key.bytes().length};
         Records one = new Records(1, key.bytes(), new long[1], new long[1], zero, keyLength, zero, zero, 1, 1);
-        return call.run(key, one, 0, hot);
+        return call.run(key, one, 0, Long.MIN_VALUE, hot);
     }
 }

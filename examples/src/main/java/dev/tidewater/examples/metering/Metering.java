@@ -37,7 +37,7 @@ public final class Metering implements JobProvider {
     }
 
     @Override
-    public Job<?, ?> job(Parameters parameters) {
+    public Job job(Parameters parameters) {
         return Job.reading("readings", METER_ID, new EventCodec())
                 .writing(USAGE, NOTICES)
                 .deadLetters("rejects")

@@ -7,12 +7,13 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
-import dev.tidewater.api.Job;
 import dev.tidewater.api.ListSpec;
 import dev.tidewater.api.ListState;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.MapState;
 import dev.tidewater.api.Output;
+import dev.tidewater.api.Stage;
+import dev.tidewater.api.Timers;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;
 import java.io.IOException;
@@ -34,7 +35,7 @@ final class MemoryContext implements Context {
     int mapReads;
     int mapWrites;
 
-    private final Job<?, ?> job = new Metering().jobWith(Map.of());
+    private final Stage<?, ?> job = new Metering().jobWith(Map.of()).stages().get(0);
     private final Map<String, List<JsonNode>> emitted = new HashMap<>();
     private final byte[] key;
 
@@ -143,11 +144,16 @@ final class MemoryContext implements Context {
         throw new AssertionError("metering goes by the meter's clock");
     }
 
-    private <K, V> void process(Job<K, V> typed, byte[] event) throws Exception {
+    @Override
+    public Timers timers() {
+        throw new AssertionError("metering has no timers");
+    }
+
+    private <K, V> void process(Stage<K, V> typed, byte[] event) throws Exception {
         typed.function().process(decode(typed.keyCodec(), key), decode(typed.valueCodec(), event), this);
     }
 
-    private <K> byte[] view(Job<K, ?> typed) {
+    private <K> byte[] view(Stage<K, ?> typed) {
         return typed.view().read(decode(typed.keyCodec(), key), this);
     }
 

@@ -40,7 +40,7 @@ class MeteringTest {
         assertThat(ServiceLoader.load(JobProvider.class))
                 .extracting(JobProvider::name)
                 .contains("metering");
-        Job<?, ?> job = new Metering().jobWith(Map.of());
+        Job job = new Metering().jobWith(Map.of());
         assertThat(job.outputTopics()).containsExactly("usage", "notices", "rejects");
         assertThat(job.outputs()).extracting(Output::upserts).containsExactly(true, false);
     }

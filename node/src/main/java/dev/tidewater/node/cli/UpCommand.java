@@ -73,7 +73,7 @@ final class UpCommand implements Runnable {
         LocalCluster cluster = new LocalCluster(directory);
         Optional<Blueprint> before = cluster.blueprint();
         Blueprint blueprint = blueprint(before);
-        Job<?, ?> definition = Jobs.named(blueprint.job());
+        Job definition = Jobs.named(blueprint.job());
         Overrides.apply(Settings.DEFAULTS, blueprint.settings());
         before.ifPresent(old -> requireSameData(old, blueprint));
         // Nodes would wait for these to come up. Somebody who has just named them wants to hear that they are not.
@@ -91,7 +91,7 @@ final class UpCommand implements Runnable {
         System.out.printf(
                 "Kafka: %s (topic %s, %s)%nHTTP:  %s%n",
                 status.bootstrap(),
-                definition.inputTopic(),
+                definition.stages().getFirst().input(),
                 Words.count(status.partitions(), "partition"),
                 status.http());
         status.problems().forEach(problem -> System.out.println("Problem: " + problem));

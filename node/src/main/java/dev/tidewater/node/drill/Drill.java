@@ -68,7 +68,7 @@ public final class Drill {
 
     private record Host(TcpNetwork network, Lifetime lifetime) {}
 
-    private final Job<?, ?> job;
+    private final Job job;
     private final Path directory;
     private final boolean storeIsS3;
     private final CompletableFuture<String> ended = new CompletableFuture<>();
@@ -83,7 +83,7 @@ public final class Drill {
     private volatile boolean storeIsWarm;
     private boolean lostAWorker;
 
-    private Drill(Job<?, ?> job, boolean storeIsS3, Path directory) {
+    private Drill(Job job, boolean storeIsS3, Path directory) {
         this.storeIsS3 = storeIsS3;
         this.job = SampleFeed.drillable(job);
         this.directory = directory;
@@ -97,7 +97,7 @@ public final class Drill {
      * @param store the job's store, which is not touched: only its kind matters
      * @param directory is used and then deleted
      */
-    public static Drill begin(Job<?, ?> job, String store, Path directory, Duration patience) {
+    public static Drill begin(Job job, String store, Path directory, Duration patience) {
         Drill drill = new Drill(job, store.startsWith("s3://"), directory);
         Thread thread = Thread.ofPlatform()
                 .name("warm-up")

@@ -6,12 +6,15 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.Output;
+import dev.tidewater.api.Partitioner;
+import dev.tidewater.api.Stage;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.memory.MemoryLog;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.engine.protocol.Topics;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
@@ -29,7 +32,7 @@ final class SampleFeed {
     /** Compiled code leaves out the handlers of exceptions that it has never seen, and is thrown away at the first. */
     private static final int SAMPLES_PER_SPOILT_ONE = 251;
 
-    private final Job<?, ?> job;
+    private final Job job;
     private final MemoryLog log;
     private final Loop loop;
     private final int partitions;
@@ -39,7 +42,7 @@ final class SampleFeed {
     private long limit;
     private byte[] lastKey = {1};
 
-    SampleFeed(Job<?, ?> job, MemoryLog log, Loop loop, int partitions) {
+    SampleFeed(Job job, MemoryLog log, Loop loop, int partitions) {
         this.job = job;
         this.log = log;
         this.loop = loop;
@@ -47,8 +50,8 @@ final class SampleFeed {
     }
 
     /** The job itself, or one that at least exercises the engine if the job has no samples. */
-    static Job<?, ?> drillable(Job<?, ?> job) {
-        if (job.samples() != null) {
+    static Job drillable(Job job) {
+        if (job.stages().getFirst().samples() != null) {
             return job;
         }
         ValueSpec<Long> count = new ValueSpec<>("count", Codecs.LONG);
@@ -70,7 +73,7 @@ final class SampleFeed {
 
     void keepAheadOf(JobStatus status) {
         boolean started = limit > 0;
-        long[] processed = new long[partitions];
+        long[] processed = new long[partitions * job.stages().size()];
         Arrays.setAll(
                 processed,
                 partition -> status.workers().stream()
@@ -79,10 +82,11 @@ final class SampleFeed {
                         .mapToLong(range -> Math.max(0, range.offset()))
                         .min()
                         .orElse(0));
-        for (int partition = 0; partition < partitions; partition++) {
-            log.trim(new Partition(job.inputTopic(), partition), processed[partition], done -> {});
+        for (int partition = 0; partition < processed.length; partition++) {
+            String topic = new Topics(Drill.NAME).inputOf(job.stages().get(partition / partitions));
+            log.trim(new Partition(topic, partition % partitions), processed[partition], done -> {});
         }
-        limit = Arrays.stream(processed).sum() + MOST_UNPROCESSED;
+        limit = Arrays.stream(processed, 0, partitions).sum() + MOST_UNPROCESSED;
         if (!started) {
             feed();
         }
@@ -94,12 +98,12 @@ final class SampleFeed {
 
     private void feed() {
         for (int i = 0; i < SAMPLES_PER_INTERVAL && added < limit; i++) {
-            add(job, next++);
+            add(job.stages().getFirst(), next++);
         }
         loop.schedule(INTERVAL, this::feed);
     }
 
-    private <K, V> void add(Job<K, V> typed, long number) {
+    private <K, V> void add(Stage<K, V> typed, long number) {
         LongFunction<Map.Entry<K, V>> samples = Objects.requireNonNull(typed.samples());
         Map.Entry<K, V> sample = samples.apply(number);
         lastKey = typed.keyCodec().encode(sample.getKey());
@@ -112,8 +116,10 @@ final class SampleFeed {
     }
 
     private void add(byte[] key, byte[] value) {
-        int partition = Keys.partition(job.partitioner(), key, 0, key.length, partitions);
-        log.add(new Partition(job.inputTopic(), partition), key, value);
+        Stage<?, ?> stage = job.stages().getFirst();
+        Partitioner partitioner = stage.partitioner() == Partitioner.NONE ? Partitioner.MURMUR2 : stage.partitioner();
+        int partition = Keys.partition(partitioner, key, 0, key.length, partitions);
+        log.add(new Partition(stage.input(), partition), key, value);
         added++;
     }
 

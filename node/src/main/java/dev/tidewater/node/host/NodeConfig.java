@@ -13,7 +13,7 @@ import java.util.List;
  */
 public record NodeConfig(
         String jobName,
-        Job<?, ?> job,
+        Job job,
         Settings settings,
         List<Endpoint> bootstrap,
         List<Endpoint> controllers,

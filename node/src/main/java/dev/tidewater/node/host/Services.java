@@ -10,7 +10,6 @@ import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.node.problem.ProblemException;
 import dev.tidewater.node.remote.Poll;
 import dev.tidewater.node.setup.Endpoint;
-import dev.tidewater.node.setup.Jobs;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -31,7 +30,7 @@ public final class Services {
     private Services() {}
 
     /** Creates the job's missing topics, or throws: it does not wait for Kafka. */
-    public static void requireKafka(List<Endpoint> bootstrap, String jobName, Job<?, ?> job, int partitions) {
+    public static void requireKafka(List<Endpoint> bootstrap, String jobName, Job job, int partitions) {
         Logs.start();
         unreachable(bootstrap)
                 .or(() -> tryTopics(bootstrap, jobName, job, Optional.of(partitions)))
@@ -76,12 +75,12 @@ public final class Services {
 
     /** Returns an obstacle that time may remove, and throws for any other. */
     private static Optional<String> tryTopics(
-            List<Endpoint> bootstrap, String jobName, Job<?, ?> job, Optional<Integer> partitions) {
+            List<Endpoint> bootstrap, String jobName, Job job, Optional<Integer> partitions) {
         try (KafkaTopics kafka = KafkaTopics.connect(clientConfig(bootstrap))) {
             if (partitions.isPresent()) {
-                kafka.createMissing(new Topics(jobName), Jobs.topicsOf(job), partitions.get());
+                kafka.createMissing(new Topics(jobName), new Topics(jobName).usedBy(job), partitions.get());
             } else {
-                kafka.requirePresent(new Topics(jobName), Jobs.topicsOf(job));
+                kafka.requirePresent(new Topics(jobName), new Topics(jobName).usedBy(job));
             }
             return Optional.empty();
         } catch (KafkaSetupException e) {

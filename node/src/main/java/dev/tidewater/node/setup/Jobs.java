@@ -7,13 +7,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.ServiceLoader;
-import java.util.stream.Stream;
 
 /** The jobs on the class path. */
 public final class Jobs {
     private Jobs() {}
 
-    public static Job<?, ?> named(String name) {
+    public static Job named(String name) {
         List<String> known = new ArrayList<>();
         for (JobProvider provider : ServiceLoader.load(JobProvider.class)) {
             if (provider.name().equals(name)) {
@@ -22,12 +21,5 @@ public final class Jobs {
             known.add(provider.name());
         }
         throw new ProblemException("there is no job named '" + name + "'; the jobs are: " + String.join(", ", known));
-    }
-
-    /** The topics that the job reads and writes, as opposed to the engine's own. */
-    public static List<String> topicsOf(Job<?, ?> job) {
-        return Stream.concat(Stream.of(job.inputTopic()), job.outputTopics().stream())
-                .distinct()
-                .toList();
     }
 }

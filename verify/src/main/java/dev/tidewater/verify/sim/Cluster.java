@@ -31,7 +31,7 @@ final class Cluster {
     private final SimKafka kafka;
     private final SimStore store;
     private final SimNetwork network;
-    private final Job<String, Event> job;
+    private final Job job;
     private final List<Machine> controllers = new ArrayList<>();
     private final List<Machine> workers = new ArrayList<>();
     private BiConsumer<Machine, Rare> witness = (_, _) -> {};

@@ -73,7 +73,7 @@ final class Ledger {
     private Ledger() {}
 
     /** @param broken whether {@link Event.Kind#THROW} throws just now */
-    static Job<String, Event> job(Partitioner partitioner, OnFailure onFailure, BooleanSupplier broken) {
+    static Job job(Partitioner partitioner, OnFailure onFailure, BooleanSupplier broken) {
         return Job.reading(INPUT, Codecs.STRING, Event.CODEC)
                 .partitionedBy(partitioner)
                 .writing(TOTALS, ENTRIES)

@@ -7,6 +7,7 @@ import dev.tidewater.api.ListState;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.MapState;
 import dev.tidewater.api.Output;
+import dev.tidewater.api.Timers;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.engine.port.OutputRecords.Entry;
@@ -108,6 +109,11 @@ final class Oracle {
             if (!output.upserts()) {
                 book = (String) key;
             }
+        }
+
+        @Override
+        public Timers timers() {
+            throw new UnsupportedOperationException("the ledger has no timers");
         }
 
         @Override

@@ -58,7 +58,7 @@ record Scenario(
                 dice.between(1, 3),
                 drawSettings(dice),
                 dice.nanos(500 * MILLIS, 3 * SECONDS),
-                dice.pick(List.of(Partitioner.values())),
+                dice.pick(List.of(Partitioner.MURMUR2, Partitioner.CRC32)),
                 dice.pick(List.of(OnFailure.values())),
                 (int) dice.spread(3, 300),
                 dice.between(1, 4),

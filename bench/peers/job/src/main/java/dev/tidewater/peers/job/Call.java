@@ -6,6 +6,7 @@ import dev.tidewater.api.ListState;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.MapState;
 import dev.tidewater.api.Output;
+import dev.tidewater.api.Timers;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;
 import java.io.IOException;
@@ -75,6 +76,11 @@ final class Call implements Context {
     public <K, V> void emit(Output<K, V> output, K meter, V value) {
         byte[] bytes = value instanceof byte[] raw ? raw : output.valueCodec().encode(value);
         outputs.add(new ProducerRecord<>(output.topic(), key, bytes));
+    }
+
+    @Override
+    public Timers timers() {
+        throw unused("timers");
     }
 
     @Override

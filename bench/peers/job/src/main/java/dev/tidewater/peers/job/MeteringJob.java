@@ -3,6 +3,7 @@ package dev.tidewater.peers.job;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
+import dev.tidewater.api.Stage;
 import dev.tidewater.api.Output;
 import dev.tidewater.examples.metering.Metering;
 import java.util.List;
@@ -14,9 +15,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The metering example as a pure function, from a record and stored bytes to effects. */
 public final class MeteringJob {
-    private static final Job<?, ?> JOB = new Metering().jobWith(Map.of());
+    private static final Job JOB = new Metering().jobWith(Map.of());
 
-    public static final String INPUT_TOPIC = JOB.inputTopic();
+    private static final Stage<?, ?> STAGE = JOB.stages().getFirst();
+
+    public static final String INPUT_TOPIC = STAGE.input();
     public static final List<String> OUTPUT_TOPICS = JOB.outputTopics();
 
     /** The output whose readers want only a meter's latest record. */
@@ -41,9 +44,9 @@ public final class MeteringJob {
             if (Utils.toPositive(Utils.murmur2(key)) % partitions != partition) {
                 throw new BadRecordException("the key belongs in another partition");
             }
-            return call(JOB, key, value, stored);
+            return call(STAGE, key, value, stored);
         } catch (BadRecordException e) {
-            var reject = new ProducerRecord<>(Objects.requireNonNull(JOB.deadLetterTopic()), key, value);
+            var reject = new ProducerRecord<>(Objects.requireNonNull(STAGE.deadLetterTopic()), key, value);
             reject.headers()
                     .add("reason", Codecs.STRING.encode(String.valueOf(e.getMessage())))
                     .add("partition", Codecs.STRING.encode(Integer.toString(partition)))
@@ -52,7 +55,7 @@ public final class MeteringJob {
         }
     }
 
-    private static <K, V> Effects call(Job<K, V> job, byte[] key, byte[] value, Stored stored) throws Exception {
+    private static <K, V> Effects call(Stage<K, V> job, byte[] key, byte[] value, Stored stored) throws Exception {
         K meter = job.keyCodec().decode(key, 0, key.length);
         V event = job.valueCodec().decode(value, 0, value.length);
         Call call = new Call(key, stored);

@@ -1,0 +1,163 @@
+package dev.tidewater.api;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A keyed function with its input and outputs. Its state and timers are its own.
+ *
+ * @param input a Kafka topic, or the name of an {@linkplain Output#internal internal} one
+ * @param takesTombstones whether the function is given records with no value, as null
+ * @param deadLetterTopic where bad records go; without one, a bad record holds its range
+ */
+public record Stage<K, V>(
+        String name,
+        String input,
+        boolean isInternal,
+        Codec<K> keyCodec,
+        Codec<V> valueCodec,
+        Partitioner partitioner,
+        boolean takesTombstones,
+        @Nullable EventTime<V> eventTime,
+        List<Output<?, ?>> outputs,
+        @Nullable String deadLetterTopic,
+        OnFailure onFailure,
+        @Nullable View<K> view,
+        @Nullable LongFunction<Map.Entry<K, V>> samples,
+        KeyedFunction<K, V> function,
+        @Nullable TimerFunction<K> onTimer) {
+
+    public Stage {
+        outputs = List.copyOf(outputs);
+        if (onFailure == OnFailure.DEAD_LETTER && deadLetterTopic == null) {
+            throw new IllegalArgumentException(
+                    "failures of stage " + name + " go to dead letters, but it names no topic for them");
+        }
+        if (isInternal && (eventTime != null || partitioner != Partitioner.MURMUR2)) {
+            throw new IllegalArgumentException("stage " + name
+                    + " reads an internal topic, so its event time and its partitioner are not for it to choose");
+        }
+        if (partitioner == Partitioner.NONE && (onTimer != null || view != null)) {
+            throw new IllegalArgumentException("stage " + name
+                    + " reads a topic that is not partitioned by key, so it can have no timers and answer no reads");
+        }
+    }
+
+    /** Where late events go instead of to the function, if anywhere. */
+    public @Nullable String lateTopic() {
+        return eventTime == null ? null : eventTime.lateTopic();
+    }
+
+    public boolean sendsTo(String internalTopic) {
+        return outputs.stream()
+                .anyMatch(output -> output.isInternal() && output.topic().equals(internalTopic));
+    }
+
+    /** Collects the parts of a stage; {@link #process} finishes it. */
+    public static final class Builder<K, V> {
+        private final String input;
+        private final boolean isInternal;
+        private final Codec<K> keyCodec;
+        private final Codec<V> valueCodec;
+        private final List<Output<?, ?>> outputs = new ArrayList<>();
+        private String name;
+        private Partitioner partitioner = Partitioner.MURMUR2;
+        private boolean takesTombstones;
+        private OnFailure onFailure = OnFailure.HOLD;
+        private @Nullable EventTime<V> eventTime;
+        private @Nullable String deadLetterTopic;
+        private @Nullable View<K> view;
+        private @Nullable LongFunction<Map.Entry<K, V>> samples;
+        private @Nullable TimerFunction<K> onTimer;
+
+        Builder(String input, boolean isInternal, Codec<K> keyCodec, Codec<V> valueCodec) {
+            this.name = input;
+            this.input = input;
+            this.isInternal = isInternal;
+            this.keyCodec = keyCodec;
+            this.valueCodec = valueCodec;
+        }
+
+        /** Without this, a stage has the name of its input. */
+        public Builder<K, V> named(String name) {
+            this.name = name;
+            return this;
+        }
+
+        public Builder<K, V> partitionedBy(Partitioner partitioner) {
+            this.partitioner = partitioner;
+            return this;
+        }
+
+        /** Gives the function null for a record with no value, which is otherwise a bad record. */
+        public Builder<K, V> takingTombstones() {
+            this.takesTombstones = true;
+            return this;
+        }
+
+        /** Gives the input a watermark, which event-time timers need, in this stage and in those that it sends to. */
+        public Builder<K, V> eventTime(EventTime<V> eventTime) {
+            this.eventTime = eventTime;
+            return this;
+        }
+
+        public Builder<K, V> writing(Output<?, ?>... outputs) {
+            this.outputs.addAll(List.of(outputs));
+            return this;
+        }
+
+        /** Sends bad records to a topic unchanged, with the headers {@code reason}, {@code partition} and {@code offset}. */
+        public Builder<K, V> deadLetters(String topic) {
+            this.deadLetterTopic = topic;
+            return this;
+        }
+
+        public Builder<K, V> onFailure(OnFailure onFailure) {
+            this.onFailure = onFailure;
+            return this;
+        }
+
+        public Builder<K, V> answering(View<K> view) {
+            this.view = view;
+            return this;
+        }
+
+        /**
+         * Gives made-up events, numbered 0, 1, 2 and on, that a worker runs against scratch state before it joins. The more
+         * they are like real ones, rare kinds included, the less a rescale is felt.
+         */
+        public Builder<K, V> warmingUpOn(LongFunction<Map.Entry<K, V>> samples) {
+            this.samples = samples;
+            return this;
+        }
+
+        /** Says what to do when one of the stage's {@linkplain Context#timers timers} falls due. */
+        public Builder<K, V> onTimer(TimerFunction<K> onTimer) {
+            this.onTimer = onTimer;
+            return this;
+        }
+
+        /** Returns a job of this one stage. */
+        public Job process(KeyedFunction<K, V> function) {
+            return new Job(List.of(new Stage<>(
+                    name,
+                    input,
+                    isInternal,
+                    keyCodec,
+                    valueCodec,
+                    partitioner,
+                    takesTombstones,
+                    eventTime,
+                    outputs,
+                    deadLetterTopic,
+                    onFailure,
+                    view,
+                    samples,
+                    function,
+                    onTimer)));
+        }
+    }
+}

@@ -1,0 +1,21 @@
+package dev.tidewater.api;
+
+/**
+ * The clocks, and the timers of the key in hand. Timers are state: they are committed and moved with their key.
+ *
+ * <p>A timer fires exactly once. A key's timers of one domain fire in the order of their times, and then of their tags; and
+ * one that is due fires before the key's next event, even if it was due when it was set.
+ */
+public interface Timers {
+    /** Events at or before this time are late. It never goes back, and starts at {@link Long#MIN_VALUE}. */
+    long watermarkMillis();
+
+    /** The worker's time of day. */
+    long nowMillis();
+
+    /** Reads nothing, and does nothing more if the timer is set already. */
+    void set(Timer timer);
+
+    /** Does nothing if the timer is not set. */
+    void cancel(Timer timer);
+}

@@ -1,0 +1,55 @@
+package dev.tidewater.engine.time;
+
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.EventTime;
+import dev.tidewater.engine.port.Records;
+import java.time.Duration;
+import java.util.function.ToLongFunction;
+
+/** The watermark of a topic that others write. Other ranges' records count too, so it does not depend on the cuts. */
+public final class BoundedLateness<V> implements WatermarkRule {
+    /** An idle partition's watermark moves in steps, since each may cost a commit. */
+    private static final long IDLE_STEP_MILLIS = 100;
+
+    private static final long NOT_QUIET = Long.MAX_VALUE;
+
+    private final EventTime<V> time;
+    private final Codec<V> codec;
+    private final long latenessMillis;
+    private long quietSinceMillis = NOT_QUIET;
+
+    public BoundedLateness(EventTime<V> time, Codec<V> codec) {
+        this.time = time;
+        this.codec = codec;
+        this.latenessMillis = time.lateness().toMillis();
+    }
+
+    @Override
+    public long after(Records records, int index) {
+        quietSinceMillis = NOT_QUIET;
+        ToLongFunction<V> timestamp = time.timestamp();
+        int length = records.valueLengths()[index];
+        if (timestamp == null || length < 0) {
+            return behind(records.timestamps()[index]);
+        }
+        try {
+            return behind(timestamp.applyAsLong(codec.decode(records.data(), records.valueStarts()[index], length)));
+        } catch (Exception | AssertionError | LinkageError | StackOverflowError _) {
+            // The range that owns the record meets the same error, and rejects it or holds at it.
+            return NONE;
+        }
+    }
+
+    @Override
+    public long atEnd(long askedMillis) {
+        Duration timeout = time.idleTimeout();
+        quietSinceMillis = Math.min(quietSinceMillis, askedMillis);
+        return timeout == null || askedMillis - quietSinceMillis < timeout.toMillis()
+                ? NONE
+                : behind(askedMillis - Math.floorMod(askedMillis, IDLE_STEP_MILLIS));
+    }
+
+    private long behind(long millis) {
+        return millis <= NONE + latenessMillis ? NONE : millis - latenessMillis - 1;
+    }
+}

@@ -1,0 +1,125 @@
+package dev.tidewater.engine.time;
+
+import dev.tidewater.api.Timer;
+import dev.tidewater.engine.cell.CellNames;
+import dev.tidewater.engine.cell.CellReader;
+import dev.tidewater.engine.cell.Page;
+import dev.tidewater.engine.cell.PageQuery;
+import dev.tidewater.engine.keyspace.Grains;
+import dev.tidewater.engine.state.CachedKey;
+import dev.tidewater.engine.state.RangeCache;
+import java.util.Iterator;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/**
+ * The first few timers of one grain and domain, copied from its cells.
+ *
+ * <p>{@code near} holds exactly the timers whose names are before {@code horizon}. Of the rest it knows nothing.
+ */
+final class GrainTimers {
+    private static final int MOST_NEAR = 64;
+    private static final int READ_BYTES = 512;
+    private static final int LOAD_BYTES = 16 << 10;
+
+    private final RangeCache cache;
+    private final byte[] key;
+    private final byte[] end;
+    private final TreeSet<byte[]> near = new TreeSet<>(CellNames::compare);
+    private byte[] horizon;
+    private byte[] foreseenThrough = CellNames.FIRST;
+    private boolean loading;
+
+    GrainTimers(RangeCache cache, int grain, Timer.Domain domain) {
+        this.cache = cache;
+        this.key = Grains.keyOf(grain);
+        this.horizon = KeyedTimer.startOf(domain);
+        this.end = CellNames.endOfState(horizon);
+    }
+
+    /** No timer's name is before this. If {@link #knowsFirst}, it is the first timer's. */
+    byte[] bound() {
+        return near.isEmpty() ? horizon : near.first();
+    }
+
+    long earliestMillis() {
+        return near.isEmpty() && isAtEnd() ? Long.MAX_VALUE : KeyedTimer.timeOf(bound());
+    }
+
+    boolean knowsFirst() {
+        return !near.isEmpty();
+    }
+
+    void onSet(byte[] name) {
+        if (CellNames.compare(name, horizon) < 0) {
+            near.add(name);
+            trim();
+        }
+    }
+
+    void onRemoved(byte[] name) {
+        near.remove(name);
+    }
+
+    /** Moves the horizon on until it has passed a timer. Returns false if that needs a load, which it has begun. */
+    boolean readOn(Runnable onLoaded) {
+        CachedKey cached = cache.key(key);
+        while (near.isEmpty() && !isAtEnd()) {
+            PageQuery query = new PageQuery(key, horizon, end, READ_BYTES);
+            if (!cache.knows(cached, query)) {
+                load(cached, onLoaded);
+                return false;
+            }
+            cache.answer(cached, query, 0).pages().forEach(this::take);
+        }
+        return true;
+    }
+
+    /** Shows the next few timers that are due, each once. */
+    void foresee(long limitMillis, int most, Consumer<KeyedTimer> lookout) {
+        Iterator<byte[]> names = near.tailSet(foreseenThrough, false).iterator();
+        for (int i = 0; i < most && names.hasNext(); i++) {
+            byte[] name = names.next();
+            if (KeyedTimer.timeOf(name) > limitMillis) {
+                return;
+            }
+            foreseenThrough = name;
+            lookout.accept(KeyedTimer.named(name));
+        }
+    }
+
+    private void load(CachedKey cached, Runnable onLoaded) {
+        if (!loading) {
+            loading = true;
+            cache.load(cached, new PageQuery(key, horizon, end, LOAD_BYTES), () -> {
+                loading = false;
+                // At once, since a small cache might drop the pages before the range's next turn.
+                readOn(onLoaded);
+                onLoaded.run();
+            });
+        }
+    }
+
+    /** Memory may have gaps, and a page beyond one says nothing about what is in it. */
+    private void take(Page page) {
+        if (CellNames.compare(page.from(), horizon) != 0) {
+            return;
+        }
+        CellReader cells = new CellReader().reset(page.cells());
+        while (cells.next()) {
+            near.add(cells.copyName());
+        }
+        horizon = CellNames.compare(page.until(), end) < 0 ? page.until() : end;
+        trim();
+    }
+
+    private void trim() {
+        while (near.size() > MOST_NEAR) {
+            horizon = near.removeLast();
+        }
+    }
+
+    private boolean isAtEnd() {
+        return CellNames.compare(horizon, end) >= 0;
+    }
+}

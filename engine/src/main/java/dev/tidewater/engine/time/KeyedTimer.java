@@ -1,0 +1,58 @@
+package dev.tidewater.engine.time;
+
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Timer;
+import dev.tidewater.engine.cell.CellNames;
+import dev.tidewater.engine.wire.ByteReader;
+import dev.tidewater.engine.wire.ByteWriter;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/**
+ * One key's timer, and the name of its cell: {@code domain's state, time, key length, key, tag}. Names sort by time.
+ * The cell's value is empty.
+ */
+public record KeyedTimer(byte[] key, Timer timer) {
+    private static final byte[] EVENT_TIME = CellNames.startOf("\u0001e");
+    private static final byte[] PROCESSING_TIME = CellNames.startOf("\u0001p");
+    private static final int TIME_AT = EVENT_TIME.length;
+    private static final int KEY_AT = TIME_AT + Long.BYTES;
+
+    /** Whether a cell is a timer, and not part of its key's state. */
+    public static boolean isTimer(byte[] name) {
+        return name.length > KEY_AT && (isIn(EVENT_TIME, name) || isIn(PROCESSING_TIME, name));
+    }
+
+    public static KeyedTimer named(byte[] name) {
+        ByteReader in = new ByteReader(name, KEY_AT, name.length - KEY_AT);
+        byte[] key = in.readSized();
+        String tag = new String(name, in.position(), in.remaining(), StandardCharsets.UTF_8);
+        Timer.Domain domain = isIn(EVENT_TIME, name) ? Timer.Domain.EVENT_TIME : Timer.Domain.PROCESSING_TIME;
+        return new KeyedTimer(key, new Timer(domain, timeOf(name), tag));
+    }
+
+    public byte[] name() {
+        return new ByteWriter(KEY_AT + key.length + 8)
+                .write(startOf(timer.domain()))
+                .write(Codecs.LONG.encode(timer.atMillis()))
+                .writeSized(key)
+                .write(timer.tag().getBytes(StandardCharsets.UTF_8))
+                .toArray();
+    }
+
+    static byte[] startOf(Timer.Domain domain) {
+        return switch (domain) {
+            case EVENT_TIME -> EVENT_TIME;
+            case PROCESSING_TIME -> PROCESSING_TIME;
+        };
+    }
+
+    /** Of a name; or, of a bound among the names, the earliest that can follow it. */
+    static long timeOf(byte[] name) {
+        return Codecs.LONG.decode(name.length < KEY_AT ? Arrays.copyOf(name, KEY_AT) : name, TIME_AT, Long.BYTES);
+    }
+
+    private static boolean isIn(byte[] state, byte[] name) {
+        return Arrays.equals(name, 0, TIME_AT, state, 0, TIME_AT);
+    }
+}

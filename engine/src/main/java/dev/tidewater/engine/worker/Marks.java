@@ -1,0 +1,93 @@
+package dev.tidewater.engine.worker;
+
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Stage;
+import dev.tidewater.engine.protocol.Layout;
+import dev.tidewater.engine.time.Envelope;
+import dev.tidewater.engine.time.Mark;
+import dev.tidewater.engine.time.WatermarkRule;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * Passes a term's watermarks on to later stages, in one record for each partition of each internal topic. A mark is an
+ * output like any other, so it is published exactly once, behind all that its range has emitted.
+ */
+final class Marks {
+    private static final int COMMITS_PER_ROUND = 4;
+
+    /** Rounds are further apart for wide topics, so that a worker writes at most a thousand records a second to each. */
+    private static final long NANOS_PER_PARTITION = 1_000_000;
+
+    private final Workshop workshop;
+    private final Collection<HeldRange> ranges;
+    private final List<Feed> feeds = new ArrayList<>();
+    private final long repeatNanos;
+
+    /** One internal topic, with what it was last told. */
+    private static final class Feed {
+        final Stage<?, ?> reader;
+        final Layout.Input input;
+        List<Mark> sent = List.of();
+        long sentNanos;
+
+        Feed(Stage<?, ?> reader, Layout.Input input, long nowNanos) {
+            this.reader = reader;
+            this.input = input;
+            this.sentNanos = nowNanos;
+        }
+    }
+
+    Marks(Workshop workshop, Job job, Layout layout, Collection<HeldRange> ranges) {
+        this.workshop = workshop;
+        this.ranges = ranges;
+        this.repeatNanos = workshop.facilities().settings().failureTimeout().toNanos() / 2;
+        for (int i = 0; i < job.stages().size(); i++) {
+            Stage<?, ?> stage = job.stages().get(i);
+            if (stage.isInternal() && job.hasEventTime(stage)) {
+                feeds.add(new Feed(stage, layout.inputs().get(i), nanos()));
+            }
+        }
+    }
+
+    void sendIfDue() {
+        for (Feed feed : feeds) {
+            long sinceNanos = nanos() - feed.sentNanos;
+            if (sinceNanos >= roundNanos(feed) && workshop.committer().hasRoom()) {
+                List<Mark> marks = marksFor(feed);
+                // A reader that has just moved knows nothing, so even marks that have not changed are repeated.
+                if (!marks.isEmpty() && (sinceNanos >= repeatNanos || !marks.equals(feed.sent))) {
+                    send(feed, marks);
+                }
+            }
+        }
+    }
+
+    private List<Mark> marksFor(Feed feed) {
+        return ranges.stream()
+                .filter(range ->
+                        workshop.stages().of(range.range().partition()).stage().sendsTo(feed.reader.input()))
+                .flatMap(range -> range.whileOpen().map(open -> new Mark(range.range(), open.firedThrough())).stream())
+                .filter(mark -> mark.watermark() != WatermarkRule.NONE)
+                .toList();
+    }
+
+    private void send(Feed feed, List<Mark> marks) {
+        workshop.draft().addToEveryPartition(feed.input.topic(), Envelope.ofMarks(marks));
+        workshop.committer().commitSoon();
+        feed.sent = marks;
+        feed.sentNanos = nanos();
+    }
+
+    private long roundNanos(Feed feed) {
+        return Math.max(
+                COMMITS_PER_ROUND
+                        * workshop.facilities().settings().commitInterval().toNanos(),
+                NANOS_PER_PARTITION * feed.input.partitions());
+    }
+
+    private long nanos() {
+        return workshop.facilities().ports().loop().nanos();
+    }
+}
