@@ -15,6 +15,12 @@ public final class KafkaSetupException extends RuntimeException {
         while (root.getCause() != null) {
             root = root.getCause();
         }
+        if (String.valueOf(root.getMessage()).contains("JAAS config")) {
+            // Kafka quotes the word at which it stumbled, which is often part of the password.
+            return new KafkaSetupException(
+                    "The Kafka client settings cannot be used: sasl.jaas.config is missing, or is"
+                            + " not like MODULE required username=\"NAME\" password=\"PASSWORD\";");
+        }
         return new KafkaSetupException("The Kafka client settings cannot be used: " + root.getMessage(), failure);
     }
 }

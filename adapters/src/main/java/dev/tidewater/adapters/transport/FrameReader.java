@@ -23,12 +23,14 @@ final class FrameReader extends ByteToMessageDecoder {
     private static final int FIRST_ALLOCATION_BYTES = 256 << 10;
 
     private final Function<Network.Lane, Inbox> inboxes;
+    private final Refusals refusals;
     private @Nullable Inbox inbox;
     private byte @Nullable [] message;
     private int length;
     private int filled;
 
-    FrameReader(Function<Network.Lane, Inbox> inboxes) {
+    FrameReader(Function<Network.Lane, Inbox> inboxes, Refusals refusals) {
+        this.refusals = refusals;
         this.inboxes = inboxes;
     }
 
@@ -48,7 +50,7 @@ final class FrameReader extends ByteToMessageDecoder {
                 inbox = inboxes.apply(Frames.readGreeting(in));
             }
         } catch (ProtocolException e) {
-            LOG.warn("Closed the connection from {}: {}", context.channel().remoteAddress(), e.getMessage());
+            refusals.note(context.channel().remoteAddress(), String.valueOf(e.getMessage()));
             in.skipBytes(in.readableBytes());
             var _ = context.close();
         }
@@ -62,7 +64,9 @@ final class FrameReader extends ByteToMessageDecoder {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        if (cause instanceof IOException) {
+        if (Refusals.isOfTls(cause)) {
+            refusals.noteTls(context.channel().remoteAddress(), cause);
+        } else if (cause instanceof IOException) {
             LOG.debug("Lost the connection from {}: {}", context.channel().remoteAddress(), cause.toString());
         } else {
             LOG.error("Could not read from {}", context.channel().remoteAddress(), cause);

@@ -15,6 +15,7 @@ final class Frames {
 
     private static final int MAGIC = 0x54494445;
     private static final int VERSION = 1;
+    private static final int TLS_HANDSHAKE = 0x1603;
 
     /** What a waiting message costs beyond its bytes, so that limits hold for empty messages too. */
     private static final int OVERHEAD_BYTES = 64;
@@ -29,7 +30,11 @@ final class Frames {
     }
 
     static Network.Lane readGreeting(ByteBuf in) throws ProtocolException {
-        if (in.readInt() != MAGIC) {
+        int magic = in.readInt();
+        if (magic >>> 16 == TLS_HANDSHAKE) {
+            throw new ProtocolException("it speaks TLS; every node of a job needs --secrets if one has them");
+        }
+        if (magic != MAGIC) {
             throw new ProtocolException("it is not a Tidewater node; check which port it was given");
         }
         int version = in.readUnsignedByte();

@@ -7,6 +7,9 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import io.netty.util.ReferenceCountUtil;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -135,7 +138,20 @@ final class Link {
             fail(cause);
         }
 
+        /** TLS closes the channel after either of these, and that must not pass for the peer's doing unless it was. */
+        @Override
+        public void userEventTriggered(ChannelHandlerContext context, Object event) {
+            if (event instanceof SslHandshakeCompletionEvent handshake && !handshake.isSuccess()) {
+                fail(handshake.cause());
+            } else if (event instanceof SslCloseCompletionEvent farewell && farewell.isSuccess()) {
+                end("it closed the connection", true);
+            }
+        }
+
         private void fail(Throwable cause) {
+            if (!ended && Refusals.isOfTls(cause) && !(cause instanceof SslHandshakeTimeoutException)) {
+                sockets.refusals().noteTls(peer, cause);
+            }
             end(cause.toString(), Sockets.isFromPeer(cause));
         }
 

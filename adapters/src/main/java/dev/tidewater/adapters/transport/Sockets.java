@@ -4,6 +4,7 @@ import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Network;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelFuture;
@@ -30,10 +31,12 @@ import java.net.InetSocketAddress;
 import java.net.SocketException;
 import java.net.UnknownHostException;
 import java.nio.channels.ClosedChannelException;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -59,7 +62,11 @@ final class Sockets implements AutoCloseable {
             Thread.ofPlatform().name("network").daemon().factory(),
             EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
 
-    Sockets() {
+    private final Optional<MutualTls> tls;
+    private final Refusals refusals = new Refusals();
+
+    Sockets(Optional<MutualTls> tls) {
+        this.tls = tls;
         if (!EPOLL) {
             LOG.warn(
                     "Without epoll, a connection to a silent peer can take minutes to be replaced: {}",
@@ -72,13 +79,17 @@ final class Sockets implements AutoCloseable {
         return io;
     }
 
+    Refusals refusals() {
+        return refusals;
+    }
+
     /** Blocks until bound, and returns the port. */
     int listen(InetSocketAddress address, Supplier<ChannelHandler> handlers) throws IOException {
         ChannelFuture bound = new ServerBootstrap()
                 .group(io)
                 .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
-                .childHandler(pipeline(handlers))
+                .childHandler(pipeline(MutualTls::accepting, handlers))
                 .bind(address)
                 .awaitUninterruptibly();
         if (!bound.isSuccess()) {
@@ -99,7 +110,7 @@ final class Sockets implements AutoCloseable {
                 .group(io)
                 .channel(EPOLL ? EpollSocketChannel.class : NioSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, DIAL_TIMEOUT_MILLIS)
-                .handler(pipeline(() -> handler));
+                .handler(pipeline(MutualTls::dialling, () -> handler));
         if (EPOLL && lane == Network.Lane.BULK) {
             bootstrap.option(EpollChannelOption.TCP_NOTSENT_LOWAT, (long) UNSENT_BYTES);
         }
@@ -146,11 +157,13 @@ final class Sockets implements AutoCloseable {
         var _ = io.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 
-    private static ChannelHandler pipeline(Supplier<ChannelHandler> handlers) {
+    private ChannelHandler pipeline(
+            BiFunction<MutualTls, ByteBufAllocator, ChannelHandler> end, Supplier<ChannelHandler> handlers) {
         return new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
                 tune(channel.config());
+                tls.ifPresent(secured -> channel.pipeline().addLast(end.apply(secured, channel.alloc())));
                 channel.pipeline().addLast(handlers.get());
             }
         };

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -33,10 +34,15 @@ public final class TcpNetwork implements Network, AutoCloseable {
         this.loop = loop;
         this.urgent = new Inbox(loop, this::deliver);
         this.bulk = new Inbox(loop, this::deliver);
-        int port = sockets.listen(listen, () -> new FrameReader(this::inbox));
+        int port = sockets.listen(listen, () -> new FrameReader(this::inbox, sockets.refusals()));
         this.address = new Address(NetUtil.toSocketAddressString(advertisedHost, port));
         var _ = sockets.thread()
                 .scheduleWithFixedDelay(this::closeUnusedLinks, IDLE_MINUTES, IDLE_MINUTES, TimeUnit.MINUTES);
+    }
+
+    /** Starts listening, without TLS. */
+    public static TcpNetwork bind(InetSocketAddress listen, String advertisedHost, Executor loop) throws IOException {
+        return bind(listen, advertisedHost, Optional.empty(), loop);
     }
 
     /**
@@ -44,10 +50,13 @@ public final class TcpNetwork implements Network, AutoCloseable {
      *
      * @param listen where to listen; port 0 picks a free one
      * @param advertisedHost how other nodes reach this one
+     * @param tls if present, it is demanded of every connection, in or out
      * @param loop where the listener is called
      */
-    public static TcpNetwork bind(InetSocketAddress listen, String advertisedHost, Executor loop) throws IOException {
-        Sockets sockets = new Sockets();
+    public static TcpNetwork bind(
+            InetSocketAddress listen, String advertisedHost, Optional<MutualTls> tls, Executor loop)
+            throws IOException {
+        Sockets sockets = new Sockets(tls);
         try {
             return new TcpNetwork(sockets, listen, advertisedHost, loop);
         } catch (IOException e) {

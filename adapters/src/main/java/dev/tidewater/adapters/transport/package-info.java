@@ -1,6 +1,7 @@
 /**
  * Messages between nodes, over TCP. A connection carries one lane in one direction: a {@link Link} dials and writes,
- * and a {@link FrameReader} at the other end reads into the lane's {@link Inbox}. {@link Frames} gives the bytes.
+ * and a {@link FrameReader} at the other end reads into the lane's {@link Inbox}. {@link Frames} gives the bytes,
+ * which {@link MutualTls} may wrap.
  *
  * <p>Everything here runs on one I/O thread, except where a class says otherwise.
  */

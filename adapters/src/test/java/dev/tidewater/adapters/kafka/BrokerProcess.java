@@ -53,6 +53,21 @@ final class BrokerProcess implements AutoCloseable {
         }
     }
 
+    /** Starts a lone node on ports that the caller chose, and waits until it serves. */
+    static BrokerProcess startAlone(Path directory, int port, int controllerPort, String... settings)
+            throws IOException {
+        List<String> arguments = new ArrayList<>(List.of("--controller-port=" + controllerPort));
+        Stream.of(settings).forEach(setting -> arguments.add("--set=" + setting));
+        BrokerProcess broker = new BrokerProcess(directory, port, arguments);
+        try {
+            broker.restart();
+            return broker;
+        } catch (IOException | RuntimeException e) {
+            broker.close();
+            throw e;
+        }
+    }
+
     static List<Integer> freePorts(int count) throws IOException {
         List<ServerSocket> sockets = new ArrayList<>();
         for (int index = 0; index < count; index++) {

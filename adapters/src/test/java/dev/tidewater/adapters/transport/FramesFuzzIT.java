@@ -29,7 +29,7 @@ class FramesFuzzIT extends FuzzTarget {
     @Override
     protected boolean decode(byte[] input) {
         // The reader survives any exception, so its log is the only sign of one.
-        Logger log = (Logger) LoggerFactory.getLogger(FrameReader.class);
+        Logger log = (Logger) LoggerFactory.getLogger(Refusals.class);
         ListAppender<ILoggingEvent> lines = new ListAppender<>();
         lines.start();
         log.setAdditive(false);
@@ -51,7 +51,7 @@ class FramesFuzzIT extends FuzzTarget {
         List<String> messages = new ArrayList<>();
         Inbox inbox =
                 new Inbox(Runnable::run, message -> messages.add(HexFormat.of().formatHex(message)));
-        EmbeddedChannel channel = new EmbeddedChannel(new FrameReader(_ -> inbox));
+        EmbeddedChannel channel = new EmbeddedChannel(new FrameReader(_ -> inbox, new Refusals()));
         for (int at = 0; at < input.length && channel.isOpen(); at += pieceBytes) {
             channel.writeInbound(Unpooled.wrappedBuffer(input, at, Math.min(pieceBytes, input.length - at)));
         }

@@ -1,0 +1,190 @@
+package dev.tidewater.adapters.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.tidewater.adapters.tls.Authority;
+import dev.tidewater.adapters.tls.Identity;
+import dev.tidewater.adapters.tls.Membership;
+import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.port.Network.Lane;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.TrustManager;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class MutualTlsTest extends NetworkContract {
+    private static final List<String> NAME = List.of("job" + Membership.SUFFIX);
+    private static final Instant TOMORROW = Instant.now().plus(Duration.ofDays(1));
+
+    /** A greeting, and then the message {@code [7]}. */
+    private static final byte[] A_MESSAGE = HexFormat.of().parseHex("544944450100" + "00000001" + "07");
+
+    private static Authority authority;
+    private static Identity member;
+    private static MutualTls tls;
+
+    @BeforeAll
+    static void issue() throws Exception {
+        authority = new Authority(TOMORROW);
+        member = authority.issue(NAME, TOMORROW);
+        tls = new MutualTls(member);
+    }
+
+    @Override
+    Optional<MutualTls> tls() {
+        return Optional.of(tls);
+    }
+
+    static Stream<Named<Identity>> strangers() throws Exception {
+        return Stream.of(
+                Named.of("another authority", new Authority(TOMORROW).issue(NAME, TOMORROW)),
+                Named.of("another job", authority.issue(List.of("other" + Membership.SUFFIX), TOMORROW)),
+                Named.of("a web server", authority.issue(List.of("localhost", "127.0.0.1"), TOMORROW)),
+                Named.of("expired", authority.issue(NAME, Instant.now().minusSeconds(60))));
+    }
+
+    /** Shows that the strangers below fail for who they are, and not for how this test speaks. */
+    @Test
+    void hearsAMemberThatUsesAnotherTlsLibrary() throws Exception {
+        Node node = new Node(0);
+        try (Socket socket = context(member.keyManagers()).getSocketFactory().createSocket(LOOPBACK, node.port())) {
+            socket.getOutputStream().write(A_MESSAGE);
+
+            assertThat(node.next()).isEqualTo(new byte[] {7});
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("strangers")
+    void hearsNothingFromAStranger(Identity stranger) throws Exception {
+        Node node = new Node(0);
+
+        assertHangsUp(context(stranger.keyManagers()).getSocketFactory().createSocket(LOOPBACK, node.port()));
+        assertThat(node.mail).isEmpty();
+    }
+
+    @Test
+    void hearsNothingWithoutACertificateOrWithoutTls() throws Exception {
+        Node node = new Node(0);
+
+        assertHangsUp(context(new KeyManager[0]).getSocketFactory().createSocket(LOOPBACK, node.port()));
+        assertHangsUp(new Socket(LOOPBACK, node.port()));
+        assertThat(node.mail).isEmpty();
+    }
+
+    @ParameterizedTest
+    @MethodSource("strangers")
+    void tellsNothingToAStrangerAtAPeersAddress(Identity stranger) throws Exception {
+        assertThat(firstByteSentTo(stranger)).isEqualTo(-1);
+    }
+
+    @Test
+    void greetsAMemberThatUsesAnotherTlsLibrary() throws Exception {
+        assertThat(firstByteSentTo(member)).isEqualTo('T');
+    }
+
+    @Test
+    void reportsAPeerThatDiesWithoutAFarewell() throws Exception {
+        Node sender = new Node(0);
+        try (ServerSocket server = new ServerSocket(0, 1, LOOPBACK)) {
+            Address peer = new Address("127.0.0.1:" + server.getLocalPort());
+            sender.network.send(peer, Lane.URGENT, new byte[] {1});
+            try (Socket bare = server.accept()) {
+                Socket secured =
+                        context(member.keyManagers()).getSocketFactory().createSocket(bare, null, false);
+                assertThat(secured.getInputStream().readNBytes(A_MESSAGE.length))
+                        .endsWith(1);
+            }
+
+            assertThat(sender.next()).isEqualTo(peer);
+        }
+    }
+
+    @Test
+    void aRenewalAdmitsTheNewAuthorityAndLeavesOpenConnectionsAlone() throws Exception {
+        Identity next = new Authority(TOMORROW).issue(NAME, TOMORROW);
+        MutualTls renewed = new MutualTls(member);
+        Node node = new Node(0, Optional.of(renewed));
+        Node old = new Node(0);
+        old.send(node, Lane.URGENT, new byte[] {1});
+        node.next();
+
+        renewed.renew(next);
+
+        new Node(0, Optional.of(new MutualTls(next))).send(node, Lane.URGENT, new byte[] {2});
+        assertThat(node.next()).isEqualTo(new byte[] {2});
+        old.send(node, Lane.URGENT, new byte[] {3});
+        assertThat(node.next()).isEqualTo(new byte[] {3});
+        assertThat(old.mail).isEmpty();
+    }
+
+    /** The sender's socket fills only if TLS stops reading too, rather than decrypting into a queue of its own. */
+    @Test
+    void aBusyLoopPushesBackOnTheSender() throws Exception {
+        Node node = new Node(0);
+        byte[] frame = new byte[Integer.BYTES + MIB];
+        frame[1] = MIB >> 16;
+        try (Socket bare = new Socket(LOOPBACK, node.port())) {
+            Socket socket = context(member.keyManagers()).getSocketFactory().createSocket(bare, "", 0, false);
+            Thread flood = Thread.ofPlatform().daemon().start(() -> {
+                try {
+                    socket.getOutputStream().write(A_MESSAGE);
+                    for (int sent = 0; sent < 200; sent++) {
+                        socket.getOutputStream().write(frame);
+                    }
+                } catch (IOException _) {
+                    // The test is over.
+                }
+            });
+
+            await().during(Duration.ofMillis(300)).until(() -> node.mail.size() == 1 + Inbox.PAUSE_BYTES / MIB);
+            assertThat(flood.isAlive()).isTrue();
+        }
+    }
+
+    private int firstByteSentTo(Identity listener) throws Exception {
+        try (ServerSocket server =
+                context(listener.keyManagers()).getServerSocketFactory().createServerSocket(0, 1, LOOPBACK)) {
+            new Node(0).network.send(new Address("127.0.0.1:" + server.getLocalPort()), Lane.URGENT, new byte[] {1});
+            try (SSLSocket socket = (SSLSocket) server.accept()) {
+                return socket.getInputStream().read();
+            } catch (IOException _) {
+                return -1;
+            }
+        }
+    }
+
+    private static void assertHangsUp(Socket socket) throws IOException {
+        try (socket) {
+            socket.setSoTimeout(10_000);
+            socket.getOutputStream().write(A_MESSAGE);
+            socket.getInputStream().readAllBytes();
+        } catch (SocketTimeoutException e) {
+            throw new AssertionError("the node kept the connection", e);
+        } catch (IOException _) {
+            // An alert and a reset are both ways to hang up.
+        }
+    }
+
+    private static SSLContext context(KeyManager[] keys) throws Exception {
+        SSLContext context = SSLContext.getInstance("TLS");
+        context.init(keys, new TrustManager[] {Membership.trusting(member.authorities())}, null);
+        return context;
+    }
+}
