@@ -29,7 +29,7 @@ import picocli.CommandLine.TypeConversionException;
         })
 public final class Commands {
     private static final List<String> NAMES =
-            List.of("up", "down", "status", "get", "rescale", "repartition", "worker", "controller");
+            List.of("up", "down", "status", "get", "rescale", "repartition", "worker", "controller", "certs");
 
     @Option(
             names = {"-h", "--help"},
@@ -70,6 +70,7 @@ public final class Commands {
             case "repartition" -> new RepartitionCommand();
             case "worker" -> new WorkerCommand();
             case "controller" -> new ControllerCommand();
+            case "certs" -> new CertsCommand();
             default -> throw new IllegalArgumentException(name);
         };
     }

@@ -9,6 +9,7 @@ import dev.tidewater.node.setup.Overrides;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that workers and controllers share. */
@@ -45,6 +46,9 @@ final class NodeOptions {
     @Option(names = "--set", paramLabel = "NAME=VALUE", description = SET)
     private List<String> assignments = List.of();
 
+    @Mixin
+    private SecurityOptions security;
+
     NodeConfig toConfig(Endpoint listen) {
         if (advertise == null && listen.resolve().getAddress().isAnyLocalAddress()) {
             throw new ProblemException("others cannot reach this node at " + listen.host() + "; add --advertise HOST");
@@ -54,6 +58,16 @@ final class NodeOptions {
                 Settings.DEFAULTS,
                 Stream.concat(Stream.of(cacheFromHeap), assignments.stream()).toList());
         String host = advertise != null ? advertise : listen.host();
-        return new NodeConfig(job, Jobs.named(job), settings, bootstrap, controllers, store, listen, http, host);
+        return new NodeConfig(
+                job,
+                Jobs.named(job),
+                settings,
+                bootstrap,
+                controllers,
+                store,
+                listen,
+                http,
+                host,
+                security.toProtection());
     }
 }

@@ -6,8 +6,8 @@ import dev.tidewater.node.document.Status;
 import dev.tidewater.node.host.Services;
 import dev.tidewater.node.local.Blueprint;
 import dev.tidewater.node.local.LocalCluster;
+import dev.tidewater.node.local.LocalSecurity;
 import dev.tidewater.node.problem.ProblemException;
-import dev.tidewater.node.setup.Endpoint;
 import dev.tidewater.node.setup.Jobs;
 import dev.tidewater.node.setup.Overrides;
 import java.nio.file.Path;
@@ -68,6 +68,12 @@ final class UpCommand implements Runnable {
     @Option(names = "--worker-jvm-option", paramLabel = "OPTION", description = "Given to each worker's JVM.")
     private @Nullable List<String> workerJvmOptions;
 
+    @Option(names = "--secrets", paramLabel = "DIR", description = SecurityOptions.SECRETS)
+    private @Nullable Path secrets;
+
+    @Option(names = "--kafka-config", paramLabel = "FILE", description = SecurityOptions.KAFKA_CONFIG)
+    private @Nullable Path kafkaConfig;
+
     @Override
     public void run() {
         LocalCluster cluster = new LocalCluster(directory);
@@ -76,11 +82,12 @@ final class UpCommand implements Runnable {
         Job definition = Jobs.named(blueprint.job());
         Overrides.apply(Settings.DEFAULTS, blueprint.settings());
         before.ifPresent(old -> requireSameData(old, blueprint));
+        blueprint.security().check(blueprint.bootstrap().isEmpty());
         // Nodes would wait for these to come up. Somebody who has just named them wants to hear that they are not.
         blueprint
                 .bootstrap()
                 .ifPresent(kafka -> Services.requireKafka(
-                        Endpoint.parseAll(kafka), blueprint.job(), definition, blueprint.partitions()));
+                        blueprint.security().accessTo(kafka), blueprint.job(), definition, blueprint.partitions()));
         blueprint.store().ifPresent(Services::requireStore);
         Status status = cluster.up(blueprint, workers != null);
         System.out.printf(
@@ -124,7 +131,8 @@ final class UpCommand implements Runnable {
                 given(store, before.flatMap(Blueprint::store)).map(UpCommand::absolute),
                 given(settings, before.map(Blueprint::settings)).orElse(List.of()),
                 given(workerHeap, before.flatMap(Blueprint::workerHeap)),
-                given(workerJvmOptions, before.map(Blueprint::workerJvmOptions)).orElse(List.of()));
+                given(workerJvmOptions, before.map(Blueprint::workerJvmOptions)).orElse(List.of()),
+                before.map(Blueprint::security).orElse(LocalSecurity.NONE).with(secrets, kafkaConfig));
     }
 
     /** The control log names snapshots, so neither is any use with a different other. A server's address may change. */

@@ -5,6 +5,7 @@ import dev.tidewater.adapters.runtime.EventLoop;
 import dev.tidewater.adapters.runtime.TaskPools;
 import dev.tidewater.adapters.snapshots.OpenStore;
 import dev.tidewater.adapters.snapshots.Stores;
+import dev.tidewater.adapters.transport.MutualTls;
 import dev.tidewater.adapters.transport.TcpNetwork;
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.client.Client;
@@ -71,6 +72,7 @@ public final class Drill {
     private final Job job;
     private final Path directory;
     private final boolean storeIsS3;
+    private final Optional<MutualTls> tls;
     private final CompletableFuture<String> ended = new CompletableFuture<>();
     private final EventLoop loop = new EventLoop(NAME, ended::completeExceptionally);
     private final TaskPools tasks = new TaskPools(loop, NAME + "-");
@@ -83,7 +85,8 @@ public final class Drill {
     private volatile boolean storeIsWarm;
     private boolean lostAWorker;
 
-    private Drill(Job job, boolean storeIsS3, Path directory) {
+    private Drill(Job job, boolean storeIsS3, Optional<MutualTls> tls, Path directory) {
+        this.tls = tls;
         this.storeIsS3 = storeIsS3;
         this.job = SampleFeed.drillable(job);
         this.directory = directory;
@@ -95,10 +98,11 @@ public final class Drill {
      * little left to do, which on one core takes half a minute; or for twenty times as long; or until it is stopped.
      *
      * @param store the job's store, which is not touched: only its kind matters
+     * @param tls the node's own, so that the drill's ports are as closed to strangers, and that code is warmed too
      * @param directory is used and then deleted
      */
-    public static Drill begin(Job job, String store, Path directory, Duration patience) {
-        Drill drill = new Drill(job, store.startsWith("s3://"), directory);
+    public static Drill begin(Job job, String store, Optional<MutualTls> tls, Path directory, Duration patience) {
+        Drill drill = new Drill(job, store.startsWith("s3://"), tls, directory);
         Thread thread = Thread.ofPlatform()
                 .name("warm-up")
                 .daemon()
@@ -145,7 +149,8 @@ public final class Drill {
     private void start(Store store) throws IOException {
         for (int i = 0; i <= WORKERS; i++) {
             InetAddress loopback = InetAddress.getLoopbackAddress();
-            TcpNetwork network = TcpNetwork.bind(new InetSocketAddress(loopback, 0), loopback.getHostAddress(), loop);
+            TcpNetwork network =
+                    TcpNetwork.bind(new InetSocketAddress(loopback, 0), loopback.getHostAddress(), tls, loop);
             disks.add(new LocalDisk(directory.resolve("disk" + i)));
             hosts.add(new Host(
                     network,

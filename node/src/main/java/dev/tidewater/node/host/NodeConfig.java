@@ -3,6 +3,8 @@ package dev.tidewater.node.host;
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.node.security.KafkaAccess;
+import dev.tidewater.node.security.Protection;
 import dev.tidewater.node.setup.Endpoint;
 import java.util.List;
 
@@ -20,7 +22,12 @@ public record NodeConfig(
         String store,
         Endpoint listen,
         Endpoint http,
-        String advertisedHost) {
+        String advertisedHost,
+        Protection protection) {
+
+    KafkaAccess kafka() {
+        return new KafkaAccess(bootstrap, protection.kafkaConfig());
+    }
 
     List<Address> controllerAddresses() {
         return controllers.stream()

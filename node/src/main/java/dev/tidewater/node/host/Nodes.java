@@ -15,8 +15,8 @@ import dev.tidewater.engine.protocol.WorkerInfo;
 import dev.tidewater.engine.worker.Worker;
 import dev.tidewater.node.drill.Drill;
 import dev.tidewater.node.http.ApiServer;
-import dev.tidewater.node.http.Guard;
 import dev.tidewater.node.problem.ProblemException;
+import dev.tidewater.node.security.Defences;
 import dev.tidewater.node.setup.Endpoint;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -39,6 +39,7 @@ public final class Nodes {
     private static final int EXIT_CRASHED = 70;
 
     private final NodeConfig config;
+    private final Defences defences;
     private final Store store;
     private final ApiServer api;
     private final EventLoop loop;
@@ -48,8 +49,9 @@ public final class Nodes {
         Logs.start();
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> crash(failure));
         this.config = config;
+        this.defences = Defences.raise(config.protection(), config.listen(), config.http());
         this.store = Services.openStore(config.store());
-        this.api = bindApi(config);
+        this.api = bindApi(config, defences);
         this.loop = new EventLoop("engine", Nodes::crash);
     }
 
@@ -60,7 +62,8 @@ public final class Nodes {
             Nodes node = new Nodes(config);
             Optional<Drill> drill = warmUp.isZero()
                     ? Optional.empty()
-                    : Optional.of(Drill.begin(config.job(), config.store(), directory.resolve("warm-up"), warmUp));
+                    : Optional.of(Drill.begin(
+                            config.job(), config.store(), node.defences.peers(), directory.resolve("warm-up"), warmUp));
             node.work(id, directory, new LocalDisk(directory.resolve("runs")), drill);
         }
     }
@@ -137,17 +140,21 @@ public final class Nodes {
 
     private TcpNetwork bindNetwork() {
         try {
-            return TcpNetwork.bind(config.listen().resolve(), config.advertisedHost(), loop);
+            return TcpNetwork.bind(config.listen().resolve(), config.advertisedHost(), defences.peers(), loop);
         } catch (IOException e) {
             throw cannotListen("--listen", config.listen(), e);
         }
     }
 
-    private static ApiServer bindApi(NodeConfig config) {
+    private static ApiServer bindApi(NodeConfig config, Defences defences) {
         Endpoint http = config.http();
         boolean everywhere = http.resolve().getAddress().isAnyLocalAddress();
         try {
-            return ApiServer.bind(http.resolve(), everywhere ? config.advertisedHost() : http.host(), Guard.NONE);
+            return ApiServer.bind(
+                    http.resolve(),
+                    everywhere ? config.advertisedHost() : http.host(),
+                    defences.https(),
+                    defences.guard());
         } catch (IOException e) {
             throw cannotListen("--http", http, e);
         }

@@ -9,11 +9,11 @@ import dev.tidewater.api.Job;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.node.problem.ProblemException;
 import dev.tidewater.node.remote.Poll;
+import dev.tidewater.node.security.KafkaAccess;
 import dev.tidewater.node.setup.Endpoint;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -30,10 +30,10 @@ public final class Services {
     private Services() {}
 
     /** Creates the job's missing topics, or throws: it does not wait for Kafka. */
-    public static void requireKafka(List<Endpoint> bootstrap, String jobName, Job job, int partitions) {
+    public static void requireKafka(KafkaAccess access, String jobName, Job job, int partitions) {
         Logs.start();
-        unreachable(bootstrap)
-                .or(() -> tryTopics(bootstrap, jobName, job, Optional.of(partitions)))
+        unreachable(access.bootstrap())
+                .or(() -> tryTopics(access, jobName, job, Optional.of(partitions)))
                 .ifPresent(obstacle -> {
                     throw new ProblemException(obstacle);
                 });
@@ -46,6 +46,11 @@ public final class Services {
     }
 
     static OpenStore openStore(String location) {
+        if (location.matches("(?i)s3://(.*@|.*[?&][^=&]*(key|secret|token|password)[^=&]*=).*")) {
+            // Any other complaint would quote the location.
+            throw new ProblemException("--store must not hold credentials, which anybody on this machine could read;"
+                    + " set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or use a profile or a role");
+        }
         try {
             return Stores.open(location);
         } catch (IOException | IllegalArgumentException e) {
@@ -58,7 +63,7 @@ public final class Services {
     }
 
     static KafkaLog openLog(NodeConfig config, Executor loop) {
-        return KafkaLog.connect(clientConfig(config.bootstrap()), loop);
+        return KafkaLog.connect(config.kafka().clientConfig(), loop);
     }
 
     /** A controller listens only once the topics exist, so after this a missing topic is not a matter of time. */
@@ -70,13 +75,13 @@ public final class Services {
 
     /** Throws if a topic is missing, unless there is a number of partitions to create it with. */
     static void prepareTopics(NodeConfig config, Optional<Integer> partitions) {
-        await(() -> tryTopics(config.bootstrap(), config.jobName(), config.job(), partitions));
+        await(() -> tryTopics(config.kafka(), config.jobName(), config.job(), partitions));
     }
 
     /** Returns an obstacle that time may remove, and throws for any other. */
     private static Optional<String> tryTopics(
-            List<Endpoint> bootstrap, String jobName, Job job, Optional<Integer> partitions) {
-        try (KafkaTopics kafka = KafkaTopics.connect(clientConfig(bootstrap))) {
+            KafkaAccess access, String jobName, Job job, Optional<Integer> partitions) {
+        try (KafkaTopics kafka = KafkaTopics.connect(access.clientConfig())) {
             if (partitions.isPresent()) {
                 kafka.createMissing(new Topics(jobName), new Topics(jobName).usedBy(job), partitions.get());
             } else {
@@ -112,9 +117,5 @@ public final class Services {
 
     private static boolean anyListens(List<Endpoint> endpoints) {
         return endpoints.stream().anyMatch(Endpoint::acceptsConnections);
-    }
-
-    private static Map<String, String> clientConfig(List<Endpoint> bootstrap) {
-        return Map.of("bootstrap.servers", Endpoint.join(bootstrap));
     }
 }

@@ -9,6 +9,8 @@ import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -17,6 +19,7 @@ import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
+import javax.net.ssl.SSLContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,11 +51,18 @@ public final class ApiServer implements AutoCloseable {
         this.server = server;
         this.guard = guard;
         String host = advertisedHost.contains(":") ? "[" + advertisedHost + "]" : advertisedHost;
-        this.url = "http://" + host + ":" + server.getAddress().getPort();
+        this.url = (server instanceof HttpsServer ? "https://" : "http://") + host + ":"
+                + server.getAddress().getPort();
     }
 
     public static ApiServer bind(InetSocketAddress address, String advertisedHost, Guard guard) throws IOException {
-        HttpServer server = HttpServer.create(address, MAX_CONNECTIONS);
+        return bind(address, advertisedHost, Optional.empty(), guard);
+    }
+
+    public static ApiServer bind(
+            InetSocketAddress address, String advertisedHost, Optional<SSLContext> tls, Guard guard)
+            throws IOException {
+        HttpServer server = tls.isPresent() ? secured(address, tls.get()) : HttpServer.create(address, MAX_CONNECTIONS);
         ApiServer api = new ApiServer(server, advertisedHost, guard);
         server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
         server.createContext("/", api::handle);
@@ -84,6 +94,12 @@ public final class ApiServer implements AutoCloseable {
         server.stop(0);
     }
 
+    private static HttpServer secured(InetSocketAddress address, SSLContext tls) throws IOException {
+        HttpsServer server = HttpsServer.create(address, MAX_CONNECTIONS);
+        server.setHttpsConfigurator(new HttpsConfigurator(tls));
+        return server;
+    }
+
     private void handle(HttpExchange exchange) throws IOException {
         try (exchange) {
             byte[] body = exchange.getRequestBody().readNBytes(MAX_BODY_BYTES + 1);
@@ -91,6 +107,10 @@ public final class ApiServer implements AutoCloseable {
                     exchange.getRequestMethod(), exchange.getRequestURI(), exchange.getRequestHeaders(), body));
             exchange.getResponseHeaders().set("Content-Type", "application/json");
             exchange.getResponseHeaders().set("Cache-Control", "no-store");
+            // No other site may frame an answer, or load it as a script or an image.
+            exchange.getResponseHeaders().set("X-Frame-Options", "DENY");
+            exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
+            exchange.getResponseHeaders().set("Cross-Origin-Resource-Policy", "same-origin");
             response.headers().forEach(exchange.getResponseHeaders()::set);
             if (exchange.getRequestMethod().equals("HEAD")) {
                 exchange.sendResponseHeaders(response.code(), -1);

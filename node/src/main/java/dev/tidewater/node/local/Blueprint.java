@@ -22,7 +22,8 @@ public record Blueprint(
         Optional<String> store,
         List<String> settings,
         Optional<String> workerHeap,
-        List<String> workerJvmOptions) {
+        List<String> workerJvmOptions,
+        LocalSecurity security) {
 
     Blueprint withWorkers(int count) {
         return new Blueprint(
@@ -36,6 +37,7 @@ public record Blueprint(
                 store,
                 settings,
                 workerHeap,
-                workerJvmOptions);
+                workerJvmOptions,
+                security);
     }
 }

@@ -25,6 +25,10 @@ record ClusterDirectory(Path root) {
         return root.resolve("kafka");
     }
 
+    Path kafkaClientSettings() {
+        return root.resolve("kafka.properties");
+    }
+
     Path store() {
         return root.resolve("store");
     }

@@ -104,12 +104,13 @@ public final class LocalCluster {
     }
 
     public RemoteJob job() {
-        List<String> urls = urlsOf(directory.read());
+        ClusterRecord record = directory.read();
+        List<String> urls = urlsOf(record);
         if (urls.isEmpty()) {
             throw new ProblemException(
                     "the cluster is down; start it with 'tidewater up --dir " + directory.root() + "'");
         }
-        return new RemoteJob(urls);
+        return new RemoteJob(urls, record.blueprint().security().caller());
     }
 
     /** The broker or controllers that have died, which the job's own status cannot name. */
@@ -128,16 +129,18 @@ public final class LocalCluster {
         }
         Blueprint running = before.get().blueprint();
         if (running.controllers() != blueprint.controllers()
+                || !running.security().equals(blueprint.security())
                 || !running.settings().equals(blueprint.settings())) {
             throw new ProblemException(
                     "the cluster in " + directory.root()
-                            + " is running, and all its nodes must agree on --controllers and --set; run 'tidewater down' first");
+                            + " is running, and all its nodes must agree on --controllers, --set, --secrets and --kafka-config; run 'tidewater down' first");
         }
         return before.get().with(blueprint);
     }
 
     private Status awaitRunning(Starter starter, Blueprint blueprint, boolean resize) {
-        RemoteJob job = new RemoteJob(urlsOf(starter.record()));
+        RemoteJob job =
+                new RemoteJob(urlsOf(starter.record()), blueprint.security().caller());
         Poll poll = new Poll(START_PATIENCE);
         String obstacle;
         do {

@@ -39,11 +39,17 @@ final class Starter {
     /** Starts the broker and the controllers, unless they are running. */
     void startServices() {
         if (record.blueprint().bootstrap().isEmpty() && !record.isRunning(Member.BROKER)) {
-            List<String> arguments = List.of(
+            Endpoint clients = Endpoint.parse(record.bootstrap());
+            Endpoint quorum = FreePorts.next();
+            List<String> arguments = new ArrayList<>(List.of(
                     "--dir=" + directory.kafka(),
-                    "--port=" + Endpoint.parse(record.bootstrap()).port(),
-                    "--controller-port=" + FreePorts.next().port(),
-                    "--set=log.flush.interval.messages=" + (record.blueprint().unflushed() ? Long.MAX_VALUE : 1));
+                    "--port=" + clients.port(),
+                    "--controller-port=" + quorum.port(),
+                    "--set=log.flush.interval.messages=" + (record.blueprint().unflushed() ? Long.MAX_VALUE : 1)));
+            record.blueprint().security().brokerTls().ifPresent(tls -> {
+                tls.writeClientSettings(directory.kafkaClientSettings());
+                arguments.addAll(tls.brokerArguments(clients, quorum));
+            });
             start(Member.BROKER, Member.BROKER, arguments, Optional.empty());
         }
         for (int i = 0; i < record.controllers().size(); i++) {
@@ -114,7 +120,10 @@ final class Starter {
             arguments.add("--set=failure-timeout=3s");
         }
         record.blueprint().settings().forEach(setting -> arguments.add("--set=" + setting));
-        start(id, kind, arguments, Optional.of("http://" + http));
+        LocalSecurity security = record.blueprint().security();
+        arguments.addAll(
+                security.nodeArguments(directory, record.blueprint().bootstrap().isEmpty()));
+        start(id, kind, arguments, Optional.of(security.urlOf(http)));
     }
 
     private synchronized void start(String id, String kind, List<String> arguments, Optional<String> http) {

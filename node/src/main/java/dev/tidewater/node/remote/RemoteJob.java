@@ -14,15 +14,18 @@ import dev.tidewater.node.document.Repartition;
 import dev.tidewater.node.document.Rescale;
 import dev.tidewater.node.document.Status;
 import dev.tidewater.node.problem.ProblemException;
+import dev.tidewater.node.security.Caller;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.URI;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,8 +37,14 @@ public final class RemoteJob {
     private static final int ANSWER_TIMEOUT_MILLIS = 15_000;
 
     private final List<String> urls;
+    private final Caller caller;
 
     public RemoteJob(List<String> urls) {
+        this(urls, Caller.ANONYMOUS);
+    }
+
+    public RemoteJob(List<String> urls, Caller caller) {
+        this.caller = caller;
         this.urls = new ArrayList<>(urls);
     }
 
@@ -108,7 +117,7 @@ public final class RemoteJob {
         throw new UnavailableException("no node answers at " + firstFailure + others);
     }
 
-    private static HttpURLConnection connect(String url, byte @Nullable [] body) throws IOException {
+    private HttpURLConnection connect(String url, byte @Nullable [] body) throws IOException {
         HttpURLConnection connection =
                 (HttpURLConnection) URI.create(url).toURL().openConnection();
         connection.setConnectTimeout(CONNECT_TIMEOUT_MILLIS);
@@ -119,7 +128,16 @@ public final class RemoteJob {
             // Streaming also stops the JDK from resending a POST by itself.
             connection.setFixedLengthStreamingMode(body.length);
         }
-        connection.connect();
+        caller.introduce(connection);
+        try {
+            connection.connect();
+        } catch (SSLHandshakeException e) {
+            if (e.getCause() instanceof CertificateException) {
+                throw new ProblemException("cannot trust " + connection.getURL().getAuthority() + " (" + e.getMessage()
+                        + "); give --secrets a directory with the job's ca.crt, and use a name in its certificate");
+            }
+            throw e;
+        }
         return connection;
     }
 

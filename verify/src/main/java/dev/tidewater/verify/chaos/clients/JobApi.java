@@ -109,8 +109,9 @@ public final class JobApi implements AutoCloseable {
     }
 
     private boolean order(String path, String body) {
-        Optional<HttpResponse<String>> answer =
-                send(request(lastToAnswer + path, PATIENCE).POST(HttpRequest.BodyPublishers.ofString(body)));
+        Optional<HttpResponse<String>> answer = send(request(lastToAnswer + path, PATIENCE)
+                .header("Content-Type", "application/json")
+                .POST(HttpRequest.BodyPublishers.ofString(body)));
         int code = answer.map(HttpResponse::statusCode).orElse(0);
         recorder.add(new Entry.Order(recorder.nanos(), body, code));
         recorder.note("order " + body + ": " + code + " "

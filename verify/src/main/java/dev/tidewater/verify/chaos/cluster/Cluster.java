@@ -185,7 +185,7 @@ public final class Cluster implements AutoCloseable {
 
     private Node jobNode(Place place, List<String> own, List<String> shared) throws IOException {
         urls.add("http://" + place.second());
-        List<String> addresses = List.of("--listen=" + place.endpoint(), "--http=" + place.second());
+        List<String> addresses = List.of("--listen=" + place.endpoint(), "--http=" + place.second(), "--insecure");
         return node(
                 place,
                 Stream.of(own, addresses, shared).flatMap(Collection::stream).toList());
