@@ -1,6 +1,5 @@
 package dev.tidewater.adapters.tls;
 
-import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.security.GeneralSecurityException;
@@ -29,6 +28,7 @@ import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.util.IPAddress;
 
 /** A certificate authority for development. Its key is never written down, so a browser can be told to trust it. */
 public final class Authority {
@@ -82,8 +82,7 @@ public final class Authority {
     }
 
     private static GeneralName alternative(String name) {
-        boolean numeric = NetUtil.isValidIpV4Address(name) || NetUtil.isValidIpV6Address(name);
-        return new GeneralName(numeric ? GeneralName.iPAddress : GeneralName.dNSName, name);
+        return new GeneralName(IPAddress.isValid(name) ? GeneralName.iPAddress : GeneralName.dNSName, name);
     }
 
     private static KeyPair newKeys() throws GeneralSecurityException {

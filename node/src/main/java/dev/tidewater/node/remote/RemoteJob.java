@@ -110,7 +110,8 @@ public final class RemoteJob {
                     throw new UnavailableException(url + " took the command but did not answer (" + e.getMessage()
                             + "); 'tidewater status' shows whether it took effect");
                 }
-                firstFailure = firstFailure != null ? firstFailure : url + " (" + e.getMessage() + ")";
+                String hint = connected && url.startsWith("http:") ? "; one with --secrets needs https://" : "";
+                firstFailure = firstFailure != null ? firstFailure : url + " (" + e.getMessage() + hint + ")";
             }
         }
         String others = urls.size() > 1 ? " or " + (urls.size() - 1) + " other addresses" : "";
