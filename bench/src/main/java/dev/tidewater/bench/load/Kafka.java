@@ -26,6 +26,12 @@ record Kafka(String bootstrap) {
     /** Long enough to ride out any broker fault, since an event that was not delivered spoils the run. */
     private static final int DELIVERY_TIMEOUT_MILLIS = 600_000;
 
+    /**
+     * A request carries one batch for each partition, so this over a broker's round trip is the most that a partition can be
+     * sent: about 9,000 events each time. It is half of what a topic accepts by default.
+     */
+    private static final int BATCH_BYTES = 512 << 10;
+
     KafkaProducer<byte[], byte[]> producer(Duration linger) {
         Map<String, Object> config = Map.of(
                 ProducerConfig.BOOTSTRAP_SERVERS_CONFIG,
@@ -40,7 +46,7 @@ record Kafka(String bootstrap) {
                 ProducerConfig.MAX_IN_FLIGHT_REQUESTS_PER_CONNECTION,
                 1,
                 ProducerConfig.BATCH_SIZE_CONFIG,
-                64 << 10,
+                BATCH_BYTES,
                 ProducerConfig.MAX_REQUEST_SIZE_CONFIG,
                 8 << 20,
                 ProducerConfig.BUFFER_MEMORY_CONFIG,

@@ -93,13 +93,17 @@ public record Recording(
         return new Recording(title, joint, List.copyOf(merged.values()), answers.plus(other.answers), allNotes);
     }
 
-    /** Whether events were answered in every second of these stretches. */
+    /**
+     * Whether events were sent in every second of these stretches. A backlog is only topped up as answers come, so there
+     * a second without any is the engine's doing, and counts against its rate.
+     */
     public boolean hasTrafficThroughout(List<Stretch> some) {
-        return some.stream()
-                .allMatch(stretch -> secondsOf(stretch)
-                                .filter(second -> second.latencies().getTotalCount() > 0)
-                                .count()
-                        == stretch.seconds());
+        return some.stream().allMatch(stretch -> {
+            long busySeconds = secondsOf(stretch)
+                    .filter(second -> second.latencies().getTotalCount() > 0)
+                    .count();
+            return stretch.kind() == Stretch.Kind.BACKLOG ? busySeconds > 0 : busySeconds == stretch.seconds();
+        });
     }
 
     List<Stretch> stretches(Stretch.Kind... kinds) {

@@ -99,6 +99,17 @@ class FiguresTest {
         assertThat(recording(0).hasTrafficThroughout(STRETCHES)).isFalse();
     }
 
+    @Test
+    void aShardWhoseBacklogWasFullForASecondHasNotStopped() {
+        seconds.get(3).latencies().reset();
+        assertThat(recording(0).hasTrafficThroughout(List.of(stretch(Kind.BACKLOG, 0, 10))))
+                .isTrue();
+        assertThat(recording(0).hasTrafficThroughout(List.of(stretch(Kind.BACKLOG, 3, 4))))
+                .isFalse();
+        assertThat(recording(0).hasTrafficThroughout(List.of(stretch(Kind.HOLD, 0, 10))))
+                .isFalse();
+    }
+
     private void slow(int second, int events, long millis) {
         seconds.get(second).latencies().recordValueWithCount(millis * 1000, events);
     }
