@@ -1,5 +1,6 @@
 package dev.tidewater.engine.migration;
 
+import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.lineage.Lineage;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.Rare;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -97,7 +99,34 @@ final class RunCopy {
     private Stream<Layer> missing() {
         return Stream.of(Family.values())
                 .flatMap(family -> lineage.layers(family).stream())
-                .filter(layer -> !facilities.shelf().files().isLocal(layer));
+                .filter(this::isMissing)
+                .flatMap(this::parts)
+                .filter(this::isMissing);
+    }
+
+    private boolean isMissing(Layer layer) {
+        return !facilities.shelf().files().isLocal(layer);
+    }
+
+    /** A join makes one layer again of a run that a split had parted, but each old owner has only its own part. */
+    private Stream<Layer> parts(Layer layer) {
+        Slice whole = layer.slice();
+        IntStream cuts = sources.predecessors()
+                .map(source -> source.range().slice())
+                .flatMapToInt(slice -> IntStream.of(slice.from(), slice.until()))
+                .filter(whole::contains);
+        int[] bounds = IntStream.concat(cuts, IntStream.of(whole.from(), whole.until()))
+                .distinct()
+                .sorted()
+                .toArray();
+        return IntStream.range(1, bounds.length)
+                .mapToObj(i -> new Layer(layer.run(), new Slice(bounds[i - 1], bounds[i])));
+    }
+
+    private boolean isInLineage(Layer part) {
+        return lineage.layers().stream()
+                .anyMatch(
+                        layer -> layer.run().equals(part.run()) && layer.slice().covers(part.slice()));
     }
 
     private final class LayerCopy {
@@ -146,7 +175,7 @@ final class RunCopy {
         private void attempt(Extent piece, Sequel sequel) {
             facilities.pacer().ask(rank(), piece.length(), answered -> {
                 // A merge can replace a layer that was damaged while the merge was reading it.
-                if (ended || !lineage.layers().contains(layer)) {
+                if (ended || !isInLineage(layer)) {
                     answered.run();
                     end();
                     return;
@@ -239,7 +268,7 @@ final class RunCopy {
             }
             if (inFlight == 0) {
                 facilities.shelf().files().markLocal(layer);
-                copied.retainAll(lineage.layers());
+                copied.removeIf(part -> !isInLineage(part));
                 copied.add(layer);
                 end();
                 resume();

@@ -15,9 +15,13 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The earlier owners that one epoch may ask for state. One that fails to answer is left alone for a while. */
 final class Sources {
+    private static final Logger LOG = LoggerFactory.getLogger(Sources.class);
+
     private final Facilities facilities;
     private final Set<Epoch> predecessors;
     private final Map<Epoch, Long> avoidedUntilNanos = new HashMap<>();
@@ -62,6 +66,12 @@ final class Sources {
     }
 
     void avoid(Source source) {
+        if (usable().anyMatch(source::equals)) {
+            LOG.info(
+                    "{} gave no answer for {}, so the journal and the store stand in",
+                    source.address(),
+                    source.range());
+        }
         long until = facilities.ports().loop().nanos()
                 + 2 * facilities.settings().failureTimeout().toNanos();
         avoidedUntilNanos.put(source.epoch(), until);

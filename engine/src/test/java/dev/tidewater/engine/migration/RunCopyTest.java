@@ -37,20 +37,25 @@ import dev.tidewater.engine.run.RunFiles;
 import dev.tidewater.engine.wire.ByteWriter;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** The test plays the loop, the tasks, and a network with one old owner on it. */
+/** The test plays the loop, the tasks, and a network with the old owners on it. */
 class RunCopyTest implements Loop, Tasks, Network {
     private static final byte[] KEY = {7};
     private static final byte[] NAME = CellNames.startOf("value");
     private static final PageQuery QUERY = new PageQuery(KEY, NAME, CellNames.after(NAME), 1);
 
     private final TreeMap<Long, Runnable> due = new TreeMap<>();
+    private final Map<Address, Slice> held = new HashMap<>();
     private final MemoryDisk sourceDisk = new MemoryDisk();
     private final MemoryStore store = new MemoryStore();
     private Listener listener;
@@ -84,7 +89,23 @@ class RunCopyTest implements Loop, Tasks, Network {
         assertThat(landedAt).isLessThan(Duration.ofMillis(100).toNanos());
     }
 
+    @Test
+    void aRunThatASplitHadPartedComesFromTheOwnersOfItsPartsAndNotFromTheStore() throws IOException {
+        int cut = Keys.HASH_LIMIT / 3;
+        List<Slice> parts = List.of(new Slice(0, cut), new Slice(cut, Keys.HASH_LIMIT));
+        finish(copyOf(new Layer(soundRun(), Slice.ALL), parts));
+        assertThat(lineage.isLocal()).isTrue();
+        assertThat(facilities.tally().twinReads).isZero();
+        assertThat(facilities.shelf().files().read(lineage.layers(), QUERY).cells())
+                .isNotEmpty();
+    }
+
     private RunCopy copyOf(Layer layer, int earlierEpochs) {
+        return copyOf(layer, Collections.nCopies(earlierEpochs, Slice.ALL));
+    }
+
+    /** Each earlier owner has copied only its own slice of the run. */
+    private RunCopy copyOf(Layer layer, List<Slice> earlierSlices) {
         Range range = Range.whole(0);
         Admission admission = new Admission(new Term(2), 0, null, 0, 0, 0);
         Ports ports = new Ports(this, null, this, this, new MemoryDisk(), store, new Random(1));
@@ -95,11 +116,17 @@ class RunCopyTest implements Loop, Tasks, Network {
                 new Layout("job", List.of(), List.of()),
                 admission,
                 new Exchange(this, this, ports.random()));
-        List<Grant.Source> earlier = IntStream.rangeClosed(1, earlierEpochs)
-                .mapToObj(epoch -> new Grant.Source(new Epoch(epoch), range, new Address("old:1")))
-                .toList();
+        List<Grant.Source> earlier = new ArrayList<>();
+        List<Grant.Predecessor> predecessors = new ArrayList<>();
+        for (Slice slice : earlierSlices) {
+            Epoch epoch = new Epoch(earlier.size() + 1);
+            Address owner = new Address("old:" + epoch.number());
+            held.put(owner, slice);
+            earlier.add(new Grant.Source(epoch, new Range(0, slice), owner));
+            predecessors.add(new Grant.Predecessor(epoch, Optional.empty()));
+        }
         Sources sources =
-                new Sources(facilities, new Grant(new Epoch(100), range, List.of(), -1, earlier, List.of(), false));
+                new Sources(facilities, new Grant(new Epoch(100), range, predecessors, -1, earlier, List.of(), false));
         lineage = new Lineage(
                 Checkpoint.empty(new Epoch(100), range, 0).withLineage(List.of(layer), List.of()),
                 admission,
@@ -107,7 +134,7 @@ class RunCopyTest implements Loop, Tasks, Network {
         return new RunCopy(facilities, sources, lineage);
     }
 
-    private Layer runDamagedAtTheSource(boolean inItsRoot) throws IOException {
+    private Run soundRun() throws IOException {
         CellWriter cells = new CellWriter();
         cells.add(NAME, NAME.length, KEY, 0, 1);
         ByteWriter groups = new ByteWriter(64);
@@ -116,6 +143,11 @@ class RunCopyTest implements Loop, Tasks, Network {
                 .fold("run", Family.VALUES, Slice.ALL, List.of(groups.toArray()))
                 .orElseThrow();
         store.upload("run", sourceDisk, run.size());
+        return run;
+    }
+
+    private Layer runDamagedAtTheSource(boolean inItsRoot) throws IOException {
+        Run run = soundRun();
         long at = inItsRoot ? run.size() - 1 : 5;
         sourceDisk.write("run", at, new byte[] {(byte) ~sourceDisk.read("run", at, 1)[0]}, 1);
         return new Layer(run, Slice.ALL);
@@ -134,11 +166,13 @@ class RunCopyTest implements Loop, Tasks, Network {
     public void send(Address peer, Lane lane, byte[] message) {
         Message.Call call = (Message.Call) Message.FORMAT.decode(message);
         Request.ReadRun read = (Request.ReadRun) call.request();
-        submit(
+        this.<Response>submit(
                 Kind.UPKEEP,
-                () -> new Response.Bytes(sourceDisk.read("run", read.position(), read.length())),
-                result -> listener.onMessage(Message.FORMAT.encode(
-                        new Message.Reply(call.id(), ((Result.Ok<Response.Bytes>) result).value()))));
+                () -> held.get(peer).covers(read.layer().slice())
+                        ? new Response.Bytes(sourceDisk.read("run", read.position(), read.length()))
+                        : new Response.Declined("no copy"),
+                result -> listener.onMessage(
+                        Message.FORMAT.encode(new Message.Reply(call.id(), ((Result.Ok<Response>) result).value()))));
     }
 
     @Override
