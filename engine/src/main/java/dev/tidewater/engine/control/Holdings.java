@@ -1,6 +1,7 @@
 package dev.tidewater.engine.control;
 
 import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.placement.Holding;
@@ -49,6 +50,17 @@ final class Holdings {
         Slice whole = tenure.range().slice();
         return (long)
                 ((double) holdingOf(tenure).bytes() * whole.intersect(slice).width() / whole.width());
+    }
+
+    /** Of all keys. Unlike bytes, which rise and fall with snapshots and merges, this can be held against the minimum. */
+    double shareMovedBy(List<ControlEvent.Move> moves) {
+        long hashes = moves.stream()
+                .flatMap(move -> state.overlapping(move.range())
+                        .filter(tenure -> tenure.isCurrent() && !tenure.owner().equals(move.owner()))
+                        .map(tenure -> tenure.range().slice().intersect(move.range().slice())))
+                .mapToLong(Slice::width)
+                .sum();
+        return (double) hashes / Keys.HASH_LIMIT / state.layout().inputPartitions();
     }
 
     /** Estimates a new epoch from those that it is about to succeed, and returns the bytes that change worker. */

@@ -120,10 +120,11 @@ final class Plans {
                 change.wanted(),
                 lastOrder);
         LOG.info(
-                "Plan {} ({}): {} ranges and {} bytes move; {} workers",
+                "Plan {} ({}): {} ranges, {}% of the keys and {} bytes move; {} workers",
                 plan.number(),
                 change.reason(),
                 moves.size(),
+                Math.round(1e4 * holdings.shareMovedBy(moves)) / 100.0,
                 movedBytes,
                 after.size());
         council.decisions()

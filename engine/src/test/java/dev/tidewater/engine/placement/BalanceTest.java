@@ -82,6 +82,26 @@ class BalanceTest {
         assertRescaledWell(shrunk, partitions, mostSources, mostTimesRead);
     }
 
+    /** A worker has only some 400 keys here, so chance makes ranges and their buckets uneven. */
+    @Test
+    void aThousandWorkersWithFewKeysEachStillMoveTheMinimum() {
+        Fleet fleet = new Fleet(320, 0, 1).withNoise().rescale(600);
+        IntStream.range(0, 400_000).forEach(_ -> fleet.withHotKey(7.5));
+        assertThat(fleet.rescale(960).moved()).isLessThan(1.02 * 0.375);
+        assertThat(fleet.rescaleFromTheEnd(600).moved()).isLessThan(1.02 * 0.375);
+    }
+
+    /** The rule for choosing a number of partitions that docs/scale.md gives. */
+    @Test
+    void oneAndAHalfPartitionsForEachWorkerAtThePeakAreReadAtMostOneAndAHalfTimes() {
+        for (int partitions = 480; partitions <= 700; partitions += 11) {
+            Fleet fleet = new Fleet(partitions, 200 * RATE_PER_WORKER, 1).withNoise();
+            for (int workers : new int[] {200, 320, 200}) {
+                assertThat(fleet.rescale(workers).readers()).isLessThanOrEqualTo(1.5 * partitions);
+            }
+        }
+    }
+
     /** In this thread's processor time, which other work on the machine does not stretch much. */
     @Test
     void aPlanForAThousandWorkersTakesUnder200Milliseconds() {
