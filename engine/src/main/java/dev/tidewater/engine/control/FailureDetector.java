@@ -31,8 +31,8 @@ final class FailureDetector {
     /** One closed connection may be chance. A second, or a refusal to open another, is a process that has gone. */
     void onDisconnect(Address peer) {
         for (Member member : council.state().members()) {
-            Roster.Presence presence = roster.of(member.term());
-            if (member.address().equals(peer) && !presence.failed) {
+            if (member.address().equals(peer) && roster.isAlive(member.term())) {
+                Roster.Presence presence = roster.of(member.term());
                 long graceNanos = ++presence.disconnects > 1
                         ? 0
                         : 2 * council.settings().heartbeatInterval().toNanos();

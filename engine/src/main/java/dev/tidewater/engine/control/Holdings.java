@@ -57,7 +57,8 @@ final class Holdings {
         long hashes = moves.stream()
                 .flatMap(move -> state.overlapping(move.range())
                         .filter(tenure -> tenure.isCurrent() && !tenure.owner().equals(move.owner()))
-                        .map(tenure -> tenure.range().slice().intersect(move.range().slice())))
+                        .map(tenure ->
+                                tenure.range().slice().intersect(move.range().slice())))
                 .mapToLong(Slice::width)
                 .sum();
         return (double) hashes / Keys.HASH_LIMIT / state.layout().inputPartitions();

@@ -142,11 +142,15 @@ final class Leader implements Exchange.Handler {
     }
 
     private void end(Member member, Collection<Checkpoint> closings, long fenceOffset) {
+        boolean heldNothing = state.isDismissed(state.member(member.term()));
         closings.forEach(this::close);
         decisions.decide(new ControlEvent.TermEnded(member.term(), fenceOffset));
         roster.forget(member.term());
         LOG.info("Term {} of {} has ended", member.term(), member.id());
-        reconcile();
+        // A shrink ends hundreds of terms that leave nothing to see to, and each pass walks the whole fleet.
+        if (!heldNothing) {
+            reconcile();
+        }
     }
 
     private void close(Checkpoint closing) {
