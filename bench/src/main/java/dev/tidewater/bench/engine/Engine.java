@@ -23,6 +23,11 @@ public interface Engine {
 
     String bootstrap();
 
+    /** Once it has started. */
+    default Credentials credentials() {
+        return Credentials.NONE;
+    }
+
     /** The URL under which a meter's key gives its usage, if the engine offers reads. It ends with a slash. */
     Optional<URI> keys();
 

@@ -13,6 +13,7 @@ import java.util.Optional;
  * @param bootstrap a Kafka to use; without one, the engine starts its own
  * @param url a job that is already running, to use instead of starting one
  * @param settings the engine's own, each {@code name=value}
+ * @param secure whether every connection, Kafka's too, is to use TLS
  */
 public record EngineSpec(
         Path launcher,
@@ -23,4 +24,5 @@ public record EngineSpec(
         Optional<URI> url,
         List<String> settings,
         Optional<String> workerHeap,
-        List<String> workerJvmOptions) {}
+        List<String> workerJvmOptions,
+        boolean secure) {}

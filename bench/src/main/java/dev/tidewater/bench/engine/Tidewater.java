@@ -42,6 +42,7 @@ final class Tidewater implements Engine {
     private @Nullable TidewaterApi api;
     private @Nullable Status status;
     private List<Worker> beforeRescale = List.of();
+    private Credentials credentials = Credentials.NONE;
     private int wantedWorkers;
     private long plan;
 
@@ -57,7 +58,11 @@ final class Tidewater implements Engine {
             return;
         }
         try {
-            api = new TidewaterApi(up(workers, spares));
+            URI url = up(workers, spares);
+            if (spec.secure()) {
+                credentials = Credentials.read(secrets(), spec.directory().resolve("kafka.properties"));
+            }
+            api = new TidewaterApi(url, credentials);
             refresh();
         } catch (IOException e) {
             throw new BenchException("cannot get the job's status: " + e, e);
@@ -66,7 +71,7 @@ final class Tidewater implements Engine {
 
     @Override
     public void attach() throws InterruptedException {
-        api = new TidewaterApi(spec.url().orElseThrow());
+        api = new TidewaterApi(spec.url().orElseThrow(), credentials);
         status = Awaiting.status(api, "a controller to answer", _ -> true);
     }
 
@@ -89,6 +94,11 @@ final class Tidewater implements Engine {
     @Override
     public String bootstrap() {
         return spec.bootstrap().orElseGet(() -> status().bootstrap());
+    }
+
+    @Override
+    public Credentials credentials() {
+        return credentials;
     }
 
     @Override
@@ -221,6 +231,10 @@ final class Tidewater implements Engine {
         spec.workerHeap().ifPresent(heap -> up.add("--worker-heap=" + heap));
         spec.settings().forEach(setting -> up.add("--set=" + setting));
         spec.workerJvmOptions().forEach(option -> up.add("--worker-jvm-option=" + option));
+        if (spec.secure()) {
+            Processes.run(List.of(spec.launcher().toString(), "certs", secrets().toString()));
+            up.add("--secrets=" + secrets());
+        }
         Processes.run(up);
         String json = Processes.run(command("status", "--json"));
         return URI.create(TidewaterApi.JSON.readValue(json, Status.class).http());
@@ -261,6 +275,10 @@ final class Tidewater implements Engine {
         command.addAll(List.of(words));
         command.add("--dir=" + spec.directory());
         return command;
+    }
+
+    private Path secrets() {
+        return spec.directory().resolve("secrets");
     }
 
     private Path clusterFile() {

@@ -23,8 +23,8 @@ final class TidewaterApi {
 
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
-    private final HttpClient http =
-            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final HttpClient http;
+    private final Credentials credentials;
     private final URI base;
 
     record Status(
@@ -66,7 +66,9 @@ final class TidewaterApi {
 
     record Range(int partition, String phase, long bytes) {}
 
-    TidewaterApi(URI base) {
+    TidewaterApi(URI base, Credentials credentials) {
+        this.http = credentials.newHttpClient();
+        this.credentials = credentials;
         this.base = base;
     }
 
@@ -75,12 +77,13 @@ final class TidewaterApi {
     }
 
     Status status() throws IOException, InterruptedException {
-        return JSON.readValue(send(HttpRequest.newBuilder(base.resolve("/v1/status"))), Status.class);
+        return JSON.readValue(send(credentials.request(base.resolve("/v1/status"))), Status.class);
     }
 
     /** A worker whose API cannot be reached from here is not waited for. */
     CompletableFuture<Boolean> isReady(Worker worker) {
-        HttpRequest request = HttpRequest.newBuilder(URI.create(worker.http()).resolve("/v1/ready"))
+        HttpRequest request = credentials
+                .request(URI.create(worker.http()).resolve("/v1/ready"))
                 .timeout(TIMEOUT)
                 .build();
         return http.sendAsync(request, HttpResponse.BodyHandlers.discarding())
@@ -90,7 +93,8 @@ final class TidewaterApi {
 
     /** Returns the number of the plan. */
     long rescale(int workers) throws IOException, InterruptedException {
-        HttpRequest.Builder request = HttpRequest.newBuilder(base.resolve("/v1/rescale"))
+        HttpRequest.Builder request = credentials
+                .request(base.resolve("/v1/rescale"))
                 .header("Content-Type", "application/json")
                 .POST(HttpRequest.BodyPublishers.ofString("{\"workers\":" + workers + "}"));
         return JSON.readTree(send(request)).path("plan").asLong();

@@ -2,6 +2,7 @@ package dev.tidewater.bench.load;
 
 import dev.tidewater.bench.check.Ledger;
 import dev.tidewater.bench.check.Reads;
+import dev.tidewater.bench.engine.Credentials;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -19,15 +20,17 @@ final class HttpReads {
     private static final Duration PAUSE = Duration.ofMillis(50);
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-    private final HttpClient http =
-            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final HttpClient http;
+    private final Credentials credentials;
     private final List<Reads> sample = new ArrayList<>();
     private final AtomicLong answered = new AtomicLong();
     private final AtomicLong failed = new AtomicLong();
     private final URI keys;
     private int turn;
 
-    HttpReads(URI keys, List<Ledger> ledgers) {
+    HttpReads(URI keys, List<Ledger> ledgers, Credentials credentials) {
+        this.http = credentials.newHttpClient();
+        this.credentials = credentials;
         this.keys = keys;
         for (Ledger ledger : ledgers) {
             IntStream.range(0, Math.min(METERS_PER_LANE, ledger.size()))
@@ -55,9 +58,8 @@ final class HttpReads {
     }
 
     private boolean read(Reads meter) throws InterruptedException {
-        HttpRequest request = HttpRequest.newBuilder(keys.resolve(meter.key()))
-                .timeout(TIMEOUT)
-                .build();
+        HttpRequest request =
+                credentials.request(keys.resolve(meter.key())).timeout(TIMEOUT).build();
         try {
             HttpResponse<byte[]> response = http.send(request, HttpResponse.BodyHandlers.ofByteArray());
             switch (response.statusCode()) {

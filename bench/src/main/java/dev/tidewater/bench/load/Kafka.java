@@ -1,5 +1,6 @@
 package dev.tidewater.bench.load;
 
+import dev.tidewater.bench.engine.Credentials;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +18,7 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /** The main job's topics, and stock clients set up as its specification demands. */
-record Kafka(String bootstrap) {
+record Kafka(String bootstrap, Credentials credentials) {
     static final String READINGS = "readings";
     static final String USAGE = "usage";
     static final String NOTICES = "notices";
@@ -55,7 +56,7 @@ record Kafka(String bootstrap) {
                 DELIVERY_TIMEOUT_MILLIS,
                 ProducerConfig.MAX_BLOCK_MS_CONFIG,
                 DELIVERY_TIMEOUT_MILLIS);
-        return new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer());
+        return new KafkaProducer<>(credentials.addedTo(config), new ByteArraySerializer(), new ByteArraySerializer());
     }
 
     /** Reads committed records from offset 0, and fails rather than skip any that were deleted. */
@@ -71,14 +72,15 @@ record Kafka(String bootstrap) {
                 2000,
                 ConsumerConfig.RECEIVE_BUFFER_CONFIG,
                 -1);
-        var consumer = new KafkaConsumer<>(config, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+        var consumer = new KafkaConsumer<>(
+                credentials.addedTo(config), new ByteArrayDeserializer(), new ByteArrayDeserializer());
         consumer.assign(partitions);
         partitions.forEach(partition -> consumer.seek(partition, 0));
         return consumer;
     }
 
     Admin admin() {
-        return Admin.create(Map.of(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG, bootstrap));
+        return Admin.create(credentials.addedTo(Map.of(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG, bootstrap)));
     }
 
     static List<TopicPartition> partitions(List<Integer> numbers, String... topics) {

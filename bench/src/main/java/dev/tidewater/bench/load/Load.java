@@ -6,6 +6,7 @@ import dev.tidewater.bench.check.Ledger;
 import dev.tidewater.bench.check.MeterKeys;
 import dev.tidewater.bench.check.Timeline;
 import dev.tidewater.bench.engine.BenchException;
+import dev.tidewater.bench.engine.Credentials;
 import dev.tidewater.bench.oracle.History;
 import java.net.URI;
 import java.util.ArrayList;
@@ -45,9 +46,10 @@ public final class Load {
     private volatile boolean ended;
 
     /** Connects and starts the threads; {@code keys} is where the engine answers reads, if it does. */
-    public Load(LoadSpec spec, String bootstrap, Optional<URI> keys) throws InterruptedException {
+    public Load(LoadSpec spec, String bootstrap, Optional<URI> keys, Credentials credentials)
+            throws InterruptedException {
         this.spec = spec;
-        Kafka kafka = new Kafka(bootstrap);
+        Kafka kafka = new Kafka(bootstrap, credentials);
         brokers = new Brokers(kafka);
         int partitionCount = brokers.partitionCount();
         partitions = IntStream.range(0, partitionCount)
@@ -64,7 +66,7 @@ public final class Load {
 
         List<Ledger> ledgers = lanes.stream().map(lane -> lane.ledger).toList();
         badRecords = new BadRecords(spec, partitionCount, ledgers, kafka, findings);
-        reads = keys.map(uri -> new HttpReads(uri, ledgers));
+        reads = keys.map(uri -> new HttpReads(uri, ledgers, credentials));
         housekeeping = new Housekeeping(
                 brokers, own, lanes, badRecords.rejects, spec.shard().leads());
         cues = spec.shard().count() == 1 ? Optional.empty() : Optional.of(new Cues(kafka, brokers, this::hear));

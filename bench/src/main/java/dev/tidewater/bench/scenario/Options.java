@@ -140,6 +140,9 @@ final class Options {
     @Option(names = "--worker-jvm-option", paramLabel = "OPTION", description = "For each worker's JVM; repeatable.")
     List<String> workerJvmOptions = new ArrayList<>();
 
+    @Option(names = "--secure", description = "Use TLS between nodes, for HTTP, and for every client of Kafka.")
+    boolean secure;
+
     @Option(names = "--pin", description = "Once the history is in, confine each worker to one core with taskset.")
     boolean pin;
 
@@ -186,6 +189,9 @@ final class Options {
         require(workers > 0 && peak > 0, "--workers and --peak must be positive");
         require(steady.toSeconds() > 0 && window.toSeconds() > 0, "--steady and --window must be at least 1s");
         require(shard.count() == 1 || url != null, "--shard needs --url");
+        require(
+                !secure || (engine.equals("tidewater") && url == null && bootstrap == null),
+                "--secure is for a Tidewater cluster and a Kafka that the bench starts");
     }
 
     LoadSpec load() {
@@ -203,7 +209,8 @@ final class Options {
                 Optional.ofNullable(url),
                 settings,
                 Optional.ofNullable(workerHeap),
-                workerJvmOptions);
+                workerJvmOptions,
+                secure);
     }
 
     private static void require(boolean condition, String otherwise) {

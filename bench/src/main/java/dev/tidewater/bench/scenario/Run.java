@@ -46,7 +46,7 @@ final class Run {
     Run(Options options, Engine engine) throws InterruptedException {
         this.options = options;
         this.engine = engine;
-        this.load = new Load(options.load(), engine.bootstrap(), engine.keys());
+        this.load = new Load(options.load(), engine.bootstrap(), engine.keys(), engine.credentials());
         this.display = new Display(load, options.progressInterval);
         this.observer = new Observer(engine, load, display, options.patience, options.shard.leads());
     }
