@@ -9,9 +9,11 @@
 
   <modules>
     <module>api</module>
+    <module>codecs</module>
     <module>engine</module>
     <module>broker</module>
     <module>adapters</module>
+    <module>testkit</module>
     <module>examples</module>
     <module>node</module>
     <module>bench</module>
@@ -47,6 +49,11 @@
       </dependency>
       <dependency>
         <groupId>dev.tidewater</groupId>
+        <artifactId>tidewater-codecs</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.tidewater</groupId>
         <artifactId>tidewater-engine</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -58,6 +65,11 @@
       <dependency>
         <groupId>dev.tidewater</groupId>
         <artifactId>tidewater-adapters</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.tidewater</groupId>
+        <artifactId>tidewater-testkit</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

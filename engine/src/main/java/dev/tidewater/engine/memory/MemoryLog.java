@@ -2,13 +2,14 @@ package dev.tidewater.engine.memory;
 
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Loop;
+import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.wire.ByteReader;
 import dev.tidewater.engine.wire.ByteWriter;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -16,16 +17,17 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A log in memory, used on one loop. Topics come into being when first named. Since nothing fails, nothing is sent
- * twice, and sequences are only remembered, not checked. Published records are not kept.
+ * twice, and sequences are only remembered, not checked.
  */
-public final class MemoryLog implements Log {
+public class MemoryLog implements Log {
     private static final Duration LONGEST_WAIT = Duration.ofMillis(100);
 
-    private record Entry(byte @Nullable [] key, byte[] value) {}
+    private record Entry(byte @Nullable [] key, byte @Nullable [] value, long timestampMillis) {}
 
     private static final class Shelf {
         final List<Entry> entries = new ArrayList<>();
@@ -42,17 +44,24 @@ public final class MemoryLog implements Log {
     private final int partitionsOfNewTopics;
     private final Map<String, Integer> partitionCounts = new HashMap<>();
     private final Map<Partition, Shelf> shelves = new HashMap<>();
+    private final Predicate<String> keepsPublished;
     private long nextProducerId;
 
-    public MemoryLog(Loop loop, int partitionsOfNewTopics) {
+    /** @param keepsPublished the topics whose published records can be read back; the others' are dropped */
+    public MemoryLog(Loop loop, int partitionsOfNewTopics, Predicate<String> keepsPublished) {
+        this.keepsPublished = keepsPublished;
         this.loop = loop;
         this.partitionsOfNewTopics = partitionsOfNewTopics;
     }
 
     /** Appends as a producer would, and returns the offset. */
     public long add(Partition partition, byte @Nullable [] key, byte[] value) {
+        return add(partition, key, value, loop.wallMillis());
+    }
+
+    public long add(Partition partition, byte @Nullable [] key, byte @Nullable [] value, long timestampMillis) {
         Shelf shelf = shelf(partition);
-        shelf.entries.add(new Entry(key, value));
+        shelf.entries.add(new Entry(key, value, timestampMillis));
         shelf.waitingReads.forEach(read -> loop.schedule(0, read));
         shelf.waitingReads.clear();
         return shelf.end() - 1;
@@ -132,7 +141,17 @@ public final class MemoryLog implements Log {
             long notBeforeMillis,
             Consumer<Result<Result.Done>> then) {
         shelf(partition).lastSequences.put(producerId, (firstSequence + count - 1) & Integer.MAX_VALUE);
+        if (keepsPublished.test(partition.topic())) {
+            ByteReader in = new ByteReader(records);
+            for (int i = 0; i < count; i++) {
+                keep(partition, OutputRecords.read(in));
+            }
+        }
         answer(then, Result.Done.DONE);
+    }
+
+    protected void keep(Partition partition, OutputRecords.Entry record) {
+        add(partition, record.key(), record.value(), loop.wallMillis());
     }
 
     @Override
@@ -159,18 +178,18 @@ public final class MemoryLog implements Log {
         int[] keyLengths = new int[most];
         int[] valueStarts = new int[most];
         int[] valueLengths = new int[most];
-        Arrays.fill(timestamps, loop.wallMillis());
         ByteWriter data = new ByteWriter(4096);
         int count = 0;
         for (; count < most && data.size() < maxBytes; count++) {
             Entry entry = entries.get(count);
             offsets[count] = offset + count;
+            timestamps[count] = entry.timestampMillis();
             keyStarts[count] = data.size();
             keyLengths[count] =
                     entry.key() == null ? -1 : data.write(entry.key()).size() - keyStarts[count];
             valueStarts[count] = data.size();
-            valueLengths[count] = entry.value().length;
-            data.write(entry.value());
+            valueLengths[count] =
+                    entry.value() == null ? -1 : data.write(entry.value()).size() - valueStarts[count];
         }
         return new Records(
                 count,

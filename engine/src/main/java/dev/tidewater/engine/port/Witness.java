@@ -3,4 +3,7 @@ package dev.tidewater.engine.port;
 /** Is told when the engine takes a rare path, so that a test can prove that it did. Called on the loop. */
 public interface Witness {
     void saw(Rare rare);
+
+    /** A range is held because the job's own code threw this. */
+    default void sawJobThrow(Throwable error) {}
 }

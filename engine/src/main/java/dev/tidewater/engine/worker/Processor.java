@@ -328,6 +328,9 @@ final class Processor {
         if (hold.isEmpty()) {
             LOG.error("{} {} is {}", sealed.range(), sealed.epoch(), message, error);
         }
+        if (error != null) {
+            workshop.facilities().ports().witness().sawJobThrow(error);
+        }
         hold = message;
         holdUntilNanos =
                 loop.nanos() + workshop.facilities().settings().failureTimeout().toNanos();

@@ -76,7 +76,7 @@ public final class Drill {
     private final CompletableFuture<String> ended = new CompletableFuture<>();
     private final EventLoop loop = new EventLoop(NAME, ended::completeExceptionally);
     private final TaskPools tasks = new TaskPools(loop, NAME + "-");
-    private final MemoryLog log = new MemoryLog(loop, WORKERS);
+    private final MemoryLog log = new MemoryLog(loop, WORKERS, topic -> topic.startsWith("tidewater." + NAME + "."));
     private final List<Host> hosts = new ArrayList<>();
     private final List<LocalDisk> disks = new ArrayList<>();
     private final SampleFeed feed;

@@ -1,0 +1,220 @@
+package dev.tidewater.testkit;
+
+import dev.tidewater.api.Job;
+import dev.tidewater.engine.client.Client;
+import dev.tidewater.engine.control.Controller;
+import dev.tidewater.engine.memory.MemoryDisk;
+import dev.tidewater.engine.memory.MemoryStore;
+import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.port.Lifetime;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Rare;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.Witness;
+import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.protocol.Topics;
+import dev.tidewater.engine.protocol.Verdict;
+import dev.tidewater.engine.protocol.WorkerInfo;
+import dev.tidewater.engine.worker.Worker;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A controller and one worker at a time, as they ship, on ports in memory. Nothing happens between calls. */
+final class Cluster {
+    private static final Topics TOPICS = new Topics("test");
+    private static final List<Address> CONTROLLERS = List.of(new Address("controller:1"));
+    private static final Settings SETTINGS = new Settings(
+            Duration.ofMillis(10),
+            Settings.DEFAULTS.commitBytes(),
+            32 << 20,
+            Settings.DEFAULTS.snapshotJournalBytes(),
+            Duration.ofSeconds(5),
+            Settings.DEFAULTS.blockBytes(),
+            Settings.DEFAULTS.transferChunkBytes(),
+            1L << 30,
+            Settings.DEFAULTS.moveDeadline(),
+            Settings.DEFAULTS.failureTimeout(),
+            Settings.DEFAULTS.collectionInterval());
+
+    /** No port takes any time, so after this long without progress there is none to come, and the status is up to date. */
+    private static final long QUIET_NANOS =
+            SETTINGS.heartbeatInterval().plus(SETTINGS.tickInterval()).toNanos();
+
+    private static final long PATIENCE_NANOS = Duration.ofMinutes(2).toNanos();
+
+    private static final long MOST_TIMER_CALLS = 2_000_000;
+
+    private record Node(String id, Address address, Lifetime lifetime) {}
+
+    private final Supplier<Job> jobs;
+    private final LongSupplier timerCalls;
+    private final ManualLoop loop = new ManualLoop();
+    private final MemoryNetwork network = new MemoryNetwork(loop);
+    private final MemoryStore store = new MemoryStore();
+    private final SplittableRandom random = new SplittableRandom(0);
+    private final WatchedLog log;
+    private final Client client;
+    private Node worker;
+    private int workersStarted;
+    private @Nullable Throwable thrown;
+
+    Cluster(Supplier<Job> jobs, LongSupplier timerCalls, int partitions) {
+        this.timerCalls = timerCalls;
+        this.jobs = jobs;
+        Job job = jobs.get();
+        this.log = new WatchedLog(loop, TOPICS, job.outputTopics(), partitions);
+        this.client = Controller.start(portsAt(CONTROLLERS.getFirst()), SETTINGS, TOPICS.job(), job, CONTROLLERS)
+                .client();
+        this.worker = startWorker();
+        command(new Command.Rescale(1));
+    }
+
+    ManualLoop loop() {
+        return loop;
+    }
+
+    WatchedLog log() {
+        return log;
+    }
+
+    void move() {
+        Node old = worker;
+        worker = startWorker();
+        command(new Command.Drain(old.id()));
+    }
+
+    /**
+     * If there turns out to be nothing to commit, the worker dies idle.
+     *
+     * @param sinceMillis the time before the change that is lost. The new worker begins then and lives through any leap of
+     *     the clock again, or it could never see a partition go idle.
+     */
+    void crashAtNextCommit(long sinceMillis) {
+        Node doomed = worker;
+        log.insteadOfNextCommit(() -> end(doomed));
+        runUntilQuiet();
+        log.insteadOfNextCommit(null);
+        end(doomed);
+        long nowMillis = loop.wallMillis();
+        loop.setWallMillis(sinceMillis);
+        worker = startWorker();
+        awaitHandover();
+        if (nowMillis != sinceMillis) {
+            runUntilQuiet();
+            loop.setWallMillis(nowMillis);
+        }
+    }
+
+    /** Runs until the job has nothing left to do, and throws if that is because it is stuck. */
+    void settle() {
+        runUntilQuiet();
+        List<String> problems = ask(Client::status).problems();
+        if (!problems.isEmpty()) {
+            throw new AssertionError("the job is stuck: " + String.join("; ", problems));
+        }
+    }
+
+    <T> T ask(BiConsumer<Client, Consumer<Result<T>>> question) {
+        List<Result<T>> answers = new ArrayList<>();
+        question.accept(client, answers::add);
+        while (answers.isEmpty()) {
+            step();
+        }
+        return switch (answers.getFirst()) {
+            case Result.Ok<T>(T answer) -> answer;
+            case Result.Failed<T> failed -> throw new AssertionError("the job did not answer: " + failed.detail());
+        };
+    }
+
+    private Node startWorker() {
+        String id = "w" + ++workersStarted;
+        Address address = new Address(id + ":1");
+        Node node = new Node(id, address, new Lifetime(portsAt(address)));
+        WorkerInfo info = new WorkerInfo(id, address, "", 0, "");
+        Worker.start(node.lifetime().ports(), SETTINGS, TOPICS.job(), jobs.get(), info, CONTROLLERS, () -> end(node));
+        await(
+                id + " to join",
+                status -> status.workers().stream()
+                        .anyMatch(joined -> joined.info().equals(info)));
+        return node;
+    }
+
+    private void end(Node node) {
+        node.lifetime().end();
+        network.leave(node.address());
+    }
+
+    private void command(Command command) {
+        if (this.<Verdict>ask((asked, then) -> asked.command(command, then))
+                instanceof Verdict.Refused(String reason)) {
+            throw new AssertionError(command + " was refused: " + reason);
+        }
+        awaitHandover();
+    }
+
+    private void awaitHandover() {
+        await(
+                worker.id() + " to take over",
+                status -> status.plan().finished() && status.workers().size() == 1);
+    }
+
+    private void await(String what, Predicate<JobStatus> condition) {
+        long startNanos = loop.nanos();
+        for (JobStatus status = ask(Client::status); !condition.test(status); status = ask(Client::status)) {
+            if (loop.nanos() - startNanos > PATIENCE_NANOS) {
+                throw new AssertionError("gave up waiting for " + what + ": " + status);
+            }
+            for (long since = loop.nanos();
+                    loop.nanos() - since < SETTINGS.tickInterval().toNanos(); ) {
+                step();
+            }
+        }
+    }
+
+    private void runUntilQuiet() {
+        long startNanos = loop.nanos();
+        long callsBefore = timerCalls.getAsLong();
+        while (loop.nanos() - Math.max(startNanos, log.progressNanos()) < QUIET_NANOS) {
+            if (loop.nanos() - startNanos > PATIENCE_NANOS || timerCalls.getAsLong() - callsBefore > MOST_TIMER_CALLS) {
+                throw new AssertionError("the job never comes to rest; does a timer keep setting another that is due?");
+            }
+            step();
+        }
+    }
+
+    private void step() {
+        loop.step();
+        if (thrown != null) {
+            throw Cluster.<RuntimeException>unchecked(thrown);
+        }
+    }
+
+    private Ports portsAt(Address address) {
+        Witness witness = new Witness() {
+            @Override
+            public void saw(Rare rare) {}
+
+            @Override
+            public void sawJobThrow(Throwable error) {
+                thrown = error;
+            }
+        };
+        return new Ports(loop, log, network.join(address), loop, new MemoryDisk(), store, random.split(), witness);
+    }
+
+    /** A test should see the very exception that its job threw, even a checked one. */
+    @SuppressWarnings("unchecked")
+    private static <E extends Throwable> RuntimeException unchecked(Throwable error) throws E {
+        throw (E) error;
+    }
+}

@@ -1,0 +1,78 @@
+package dev.tidewater.testkit;
+
+import dev.tidewater.api.Job;
+import dev.tidewater.api.KeyState;
+import dev.tidewater.api.Partitioner;
+import dev.tidewater.api.Stage;
+import dev.tidewater.api.TimerFunction;
+import dev.tidewater.api.View;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Stands in for a stage's view, so that an ordinary read shows a test a key's state, and counts its timers' calls. */
+final class Inspection {
+    private @Nullable Consumer<KeyState> looking;
+    private long timerCalls;
+
+    long timerCalls() {
+        return timerCalls;
+    }
+
+    Job of(Job job) {
+        return new Job(job.stages().stream().<Stage<?, ?>>map(this::of).toList());
+    }
+
+    /** A look that finds state missing from memory is abandoned and repeated, so the last one counts. */
+    <T> @Nullable T look(Function<KeyState, @Nullable T> look, Runnable read) {
+        List<@Nullable T> seen = new ArrayList<>();
+        looking = state -> seen.add(look.apply(state));
+        try {
+            read.run();
+        } finally {
+            looking = null;
+        }
+        return seen.isEmpty() ? null : seen.getLast();
+    }
+
+    private <K, V> Stage<K, V> of(Stage<K, V> stage) {
+        if (stage.partitioner() == Partitioner.NONE) {
+            return stage;
+        }
+        View<K> view = (key, state) -> {
+            if (looking != null) {
+                looking.accept(state);
+                return null;
+            }
+            View<K> own = stage.view();
+            if (own == null) {
+                throw new UnsupportedOperationException("stage " + stage.name() + " has none; see answering(...)");
+            }
+            return own.read(key, state);
+        };
+        TimerFunction<K> onTimer = stage.onTimer();
+        return new Stage<>(
+                stage.name(),
+                stage.input(),
+                stage.isInternal(),
+                stage.keyCodec(),
+                stage.valueCodec(),
+                stage.partitioner(),
+                stage.takesTombstones(),
+                stage.eventTime(),
+                stage.outputs(),
+                stage.deadLetterTopic(),
+                stage.onFailure(),
+                view,
+                stage.samples(),
+                stage.function(),
+                onTimer == null
+                        ? null
+                        : (key, timer, context) -> {
+                            timerCalls++;
+                            onTimer.onTimer(key, timer, context);
+                        });
+    }
+}

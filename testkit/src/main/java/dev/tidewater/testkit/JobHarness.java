@@ -1,0 +1,206 @@
+package dev.tidewater.testkit;
+
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.KeyState;
+import dev.tidewater.api.Output;
+import dev.tidewater.api.Partitioner;
+import dev.tidewater.api.Stage;
+import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.port.OutputRecords;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.protocol.ReadAnswer;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.AbstractMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A job on the real engine, with Kafka, the store and the network in memory. Everything runs on the calling thread and
+ * only during a call, so a test never waits, gives the same result each time, and has nothing to close.
+ *
+ * <p>If the job throws what would hold a range in production, the call that led to it throws that same exception, and so
+ * does every later one that runs the job.
+ */
+public final class JobHarness {
+    private final Job job;
+    private final Disruption disruption;
+    private final int partitions;
+    private final Inspection inspection = new Inspection();
+    private final Cluster cluster;
+    private boolean gathering;
+    private int sent;
+
+    private JobHarness(Supplier<Job> jobs, Disruption disruption, int partitions) {
+        this.job = jobs.get().requireWhole();
+        this.disruption = disruption;
+        this.partitions = partitions;
+        this.cluster = new Cluster(() -> inspection.of(jobs.get()), inspection::timerCalls, partitions);
+    }
+
+    /** @param jobs must build the job anew each time, since each worker gets its own */
+    public static JobHarness start(Supplier<Job> jobs) {
+        return start(jobs, Disruption.NONE);
+    }
+
+    /** Each topic has one partition, so records keep the order in which they are sent and share one watermark. */
+    public static JobHarness start(Supplier<Job> jobs, Disruption disruption) {
+        return start(jobs, disruption, 1);
+    }
+
+    public static JobHarness start(Supplier<Job> jobs, Disruption disruption, int partitions) {
+        if (partitions < 1) {
+            throw new IllegalArgumentException("a topic needs at least one partition, not " + partitions);
+        }
+        return new JobHarness(jobs, disruption, partitions);
+    }
+
+    /** The codecs need not be the job's: others can write what a real producer would, or what it should not. */
+    public <K, V> Input<K, V> input(String topic, Codec<K> keyCodec, Codec<V> valueCodec) {
+        var _ = readerOf(topic);
+        return new Input<>(this, topic, keyCodec, valueCodec);
+    }
+
+    /**
+     * Has the job find all the records that the action sends waiting for it, as after an outage. That is far quicker for
+     * many records, and counts as one event to a {@link Disruption}.
+     */
+    public void atOnce(Runnable sends) {
+        change(sends);
+    }
+
+    /** The job's time of day, which starts at 0 and stands still unless it is advanced. */
+    public long nowMillis() {
+        return cluster.loop().wallMillis();
+    }
+
+    /** Moves the clock in one leap, and fires the timers that are then due. */
+    public void advance(Duration duration) {
+        advanceTo(nowMillis() + duration.toMillis());
+    }
+
+    public void advanceTo(long millis) {
+        if (gathering) {
+            throw new IllegalStateException(
+                    "the clock cannot move within atOnce(...), since the job would not see it do so");
+        }
+        if (millis < nowMillis()) {
+            throw new IllegalArgumentException("the clock is at " + nowMillis() + " and cannot go back to " + millis);
+        }
+        change(() -> cluster.loop().setWallMillis(millis));
+    }
+
+    /** The records that an output has gained since they were last taken, in the order published. */
+    public <K, V> List<Map.Entry<K, V>> take(Output<K, V> output) {
+        return take(output.topic(), output.keyCodec(), output.valueCodec());
+    }
+
+    public <K, V> List<Map.Entry<K, V>> take(String topic, Codec<K> keyCodec, Codec<V> valueCodec) {
+        return takeRecords(topic).stream()
+                .<Map.Entry<K, V>>map(record -> new AbstractMap.SimpleImmutableEntry<>(
+                        decode(keyCodec, record.key()), decode(valueCodec, record.value())))
+                .toList();
+    }
+
+    /** Like {@link #take}, for a topic of dead letters or of late events. */
+    public List<Reject> takeRejects(String topic) {
+        return takeRecords(topic).stream().map(Reject::of).toList();
+    }
+
+    /**
+     * Looks at a key's state, as in {@code harness.state("clicks", "ann", state -> state.state(COUNT).get())}.
+     *
+     * @param stage its name, which is that of its input unless it was given another
+     */
+    public <T> @Nullable T state(String stage, Object key, Function<KeyState, @Nullable T> look) {
+        return inspection.look(look, () -> read(stage, key));
+    }
+
+    /** What the stage's view answers to a read of a key. */
+    public Optional<String> view(String stage, Object key) {
+        return read(stage, key).map(json -> new String(json, StandardCharsets.UTF_8));
+    }
+
+    void send(String topic, byte @Nullable [] key, byte @Nullable [] value, long timestampMillis) {
+        Partitioner partitioner = readerOf(topic).partitioner();
+        int partition = key == null || partitioner == Partitioner.NONE
+                ? sent++ % partitions
+                : Keys.partition(partitioner, key, 0, key.length, partitions);
+        change(() -> cluster.log().add(new Partition(topic, partition), key, value, timestampMillis));
+    }
+
+    private void change(Runnable change) {
+        if (gathering) {
+            change.run();
+            return;
+        }
+        if (disruption == Disruption.MOVE) {
+            cluster.move();
+        }
+        long beforeMillis = nowMillis();
+        gathering = true;
+        try {
+            change.run();
+        } finally {
+            gathering = false;
+        }
+        if (disruption == Disruption.CRASH) {
+            cluster.crashAtNextCommit(beforeMillis);
+        }
+        cluster.settle();
+    }
+
+    private Optional<byte[]> read(String name, Object key) {
+        Stage<?, ?> stage = job.stages().stream()
+                .filter(candidate -> candidate.name().equals(name))
+                .findFirst()
+                .orElseThrow(() -> unknown(
+                        "stage", name, job.stages().stream().map(Stage::name).toList()));
+        byte[] bytes = encodeKey(stage, key);
+        return cluster.<ReadAnswer>ask((client, then) -> client.read(bytes, false, then))
+                .view();
+    }
+
+    private List<OutputRecords.Entry> takeRecords(String topic) {
+        if (!job.outputTopics().contains(topic)) {
+            throw unknown("output", topic, job.outputTopics());
+        }
+        List<OutputRecords.Entry> all = cluster.log().published(topic);
+        List<OutputRecords.Entry> records = List.copyOf(all);
+        all.clear();
+        return records;
+    }
+
+    private Stage<?, ?> readerOf(String topic) {
+        List<Stage<?, ?>> readers =
+                job.stages().stream().filter(stage -> !stage.isInternal()).toList();
+        return readers.stream()
+                .filter(stage -> stage.input().equals(topic))
+                .findFirst()
+                .orElseThrow(() -> unknown(
+                        "input", topic, readers.stream().map(Stage::input).toList()));
+    }
+
+    @SuppressWarnings("unchecked")
+    private static <K> byte[] encodeKey(Stage<K, ?> stage, Object key) {
+        try {
+            return stage.keyCodec().encode((K) key);
+        } catch (ClassCastException e) {
+            throw new IllegalArgumentException(
+                    "the keys of stage " + stage.name() + " are not of " + key.getClass(), e);
+        }
+    }
+
+    private static <T> @Nullable T decode(Codec<T> codec, byte @Nullable [] bytes) {
+        return bytes == null ? null : codec.decode(bytes, 0, bytes.length);
+    }
+
+    private static IllegalArgumentException unknown(String kind, String name, List<String> known) {
+        return new IllegalArgumentException("the job has no " + kind + " called " + name + "; it has " + known);
+    }
+}
