@@ -1,0 +1,80 @@
+package dev.tidewater.codecs;
+
+import java.io.IOException;
+import org.apache.avro.Schema;
+import org.apache.avro.io.BinaryDecoder;
+import org.apache.avro.io.DecoderFactory;
+
+/**
+ * Walks a value without building it, to see that it ends where its bytes do. Avro's reader believes the sizes that it is
+ * told, so a record of a few bytes could otherwise exhaust the heap or the stack of each worker that took it up in turn.
+ */
+final class AvroBounds {
+    private static final int MOST_DEPTH = 200;
+    /** Nulls and empty records take no bytes, so a value may have somewhat more items than that. */
+    private static final int SPARE_ITEMS = 1 << 16;
+
+    private final BinaryDecoder in;
+    private final int length;
+    private long itemsLeft;
+
+    private AvroBounds(BinaryDecoder in, int length) {
+        this.in = in;
+        this.length = length;
+        this.itemsLeft = (long) length + SPARE_ITEMS;
+    }
+
+    static void check(Schema schema, byte[] bytes, int offset, int length) throws IOException {
+        BinaryDecoder in = DecoderFactory.get().binaryDecoder(bytes, offset, length, null);
+        new AvroBounds(in, length).walk(schema, 0);
+        if (!in.isEnd()) {
+            throw new IOException("stray bytes follow the value");
+        }
+    }
+
+    private void walk(Schema schema, int depth) throws IOException {
+        if (depth > MOST_DEPTH) {
+            throw new IOException("it is nested more than " + MOST_DEPTH + " deep");
+        }
+        switch (schema.getType()) {
+            case NULL -> {}
+            case BOOLEAN -> in.skipFixed(1);
+            case INT, LONG, ENUM -> in.readLong();
+            case FLOAT -> in.skipFixed(Float.BYTES);
+            case DOUBLE -> in.skipFixed(Double.BYTES);
+            case FIXED -> in.skipFixed(schema.getFixedSize());
+            case STRING, BYTES -> skipSized();
+            case UNION -> walk(schema.getTypes().get(in.readIndex()), depth);
+            case RECORD -> {
+                for (Schema.Field field : schema.getFields()) {
+                    walk(field.schema(), depth + 1);
+                }
+            }
+            case ARRAY -> walkBlocks(false, schema.getElementType(), depth + 1);
+            case MAP -> walkBlocks(true, schema.getValueType(), depth + 1);
+        }
+    }
+
+    private void walkBlocks(boolean keyed, Schema item, int depth) throws IOException {
+        for (long count = in.readArrayStart(); count > 0; count = in.arrayNext()) {
+            itemsLeft -= count;
+            if (itemsLeft < 0) {
+                throw new IOException("it claims " + count + " items in " + length + " bytes");
+            }
+            for (long i = 0; i < count; i++) {
+                if (keyed) {
+                    skipSized();
+                }
+                walk(item, depth);
+            }
+        }
+    }
+
+    private void skipSized() throws IOException {
+        long size = in.readLong();
+        if (size < 0 || size > length) {
+            throw new IOException("it claims a field of " + size + " bytes in " + length);
+        }
+        in.skipFixed((int) size);
+    }
+}

@@ -1,0 +1,166 @@
+package dev.tidewater.codecs;
+
+import dev.tidewater.api.BadRecordException;
+import dev.tidewater.api.Codec;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.Set;
+import org.apache.avro.Schema;
+import org.apache.avro.SchemaCompatibility;
+import org.apache.avro.SchemaNormalization;
+import org.apache.avro.generic.GenericData;
+import org.apache.avro.generic.GenericRecord;
+import org.apache.avro.io.DatumReader;
+import org.apache.avro.io.DatumWriter;
+import org.apache.avro.io.DecoderFactory;
+import org.apache.avro.io.EncoderFactory;
+import org.apache.avro.specific.SpecificData;
+import org.apache.avro.specific.SpecificRecord;
+import org.apache.avro.util.ClassSecurityValidator;
+
+/**
+ * An Avro record in the binary encoding. Needs {@code avro} 1.12.2 or later.
+ *
+ * <p>Such bytes can be read only with the schema that wrote them. They are bare unless {@link #fingerprinted} or
+ * {@link #registered} puts a header in front that names it, which is what lets a schema change.
+ */
+public final class AvroCodec<T> implements Codec<T> {
+    private record Version<T>(Schema schema, DatumReader<T> reader) {}
+
+    private final GenericData model;
+    private final Schema schema;
+    private final DatumWriter<T> writer;
+    private final byte[] header;
+    private final Map<ByteBuffer, Version<T>> versions = new HashMap<>();
+
+    @SuppressWarnings("unchecked")
+    private AvroCodec(GenericData model, Schema schema, byte[] header) {
+        this.model = model;
+        this.schema = schema;
+        this.writer = model.createDatumWriter(schema);
+        this.header = header;
+        accept(header, schema);
+    }
+
+    public static AvroCodec<GenericRecord> of(Schema schema) {
+        return new AvroCodec<>(GenericData.get(), schema, new byte[0]);
+    }
+
+    /** For a class that Avro's compiler has generated. Avro is told to trust it and the types that it is made of. */
+    public static <T extends SpecificRecord> AvroCodec<T> of(Class<T> type) {
+        SpecificData model = SpecificData.getForClass(type);
+        Schema schema = model.getSchema(type);
+        trust(schema);
+        return new AvroCodec<>(model, schema, new byte[0]);
+    }
+
+    /** Avro's single-object encoding. It also reads what the other schemas wrote, so it is the one to keep state in. */
+    public AvroCodec<T> fingerprinted(Schema... others) {
+        AvroCodec<T> codec = new AvroCodec<>(model, schema, fingerprintHeader(schema));
+        for (Schema other : others) {
+            codec.accept(fingerprintHeader(other), other);
+        }
+        return codec;
+    }
+
+    /** The framing of schema registries: a zero byte and a schema's id. No registry is asked, so name the ids here. */
+    public AvroCodec<T> registered(int id, Map<Integer, Schema> others) {
+        AvroCodec<T> codec = new AvroCodec<>(model, schema, idHeader(id));
+        others.forEach((otherId, other) -> codec.accept(idHeader(otherId), other));
+        return codec;
+    }
+
+    @Override
+    public byte[] encode(T value) {
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        out.writeBytes(header);
+        try {
+            writer.write(value, EncoderFactory.get().directBinaryEncoder(out, null));
+        } catch (IOException e) {
+            throw new IllegalArgumentException("cannot write a " + schema.getFullName() + " as Avro", e);
+        }
+        return out.toByteArray();
+    }
+
+    @Override
+    public T decode(byte[] bytes, int offset, int length) {
+        int headerEnd = offset + Math.min(length, header.length);
+        Version<T> version = versions.get(ByteBuffer.wrap(bytes, offset, headerEnd - offset));
+        if (version == null) {
+            throw bad("its header " + HexFormat.of().formatHex(bytes, offset, headerEnd) + " names no known schema");
+        }
+        int bodyLength = length - header.length;
+        try {
+            AvroBounds.check(version.schema(), bytes, headerEnd, bodyLength);
+        } catch (IOException | RuntimeException e) {
+            throw bad(e.toString());
+        }
+        try {
+            return version.reader().read(null, DecoderFactory.get().binaryDecoder(bytes, headerEnd, bodyLength, null));
+        } catch (SecurityException e) {
+            // Avro does not trust a class that the schema names, which is no fault of this record.
+            throw e;
+        } catch (IOException | RuntimeException e) {
+            throw bad(e.toString());
+        }
+    }
+
+    @SuppressWarnings("unchecked")
+    private void accept(byte[] itsHeader, Schema written) {
+        SchemaCompatibility.SchemaCompatibilityResult result = SchemaCompatibility.checkReaderWriterCompatibility(
+                        schema, written)
+                .getResult();
+        if (!result.getIncompatibilities().isEmpty()) {
+            throw new IllegalArgumentException(
+                    schema.getFullName() + " cannot read what " + written + " wrote: " + result.getIncompatibilities());
+        }
+        versions.putIfAbsent(
+                ByteBuffer.wrap(itsHeader), new Version<T>(written, model.createDatumReader(written, schema)));
+    }
+
+    private BadRecordException bad(String why) {
+        return new BadRecordException("no " + schema.getName() + " in Avro: " + why);
+    }
+
+    private static synchronized void trust(Schema schema) {
+        Set<String> names = new HashSet<>();
+        collectClassNames(schema, names);
+        ClassSecurityValidator.Builder trusted = ClassSecurityValidator.builder();
+        names.forEach(trusted::add);
+        ClassSecurityValidator.setGlobal(
+                ClassSecurityValidator.composite(ClassSecurityValidator.getGlobal(), trusted.build()));
+    }
+
+    private static void collectClassNames(Schema schema, Set<String> names) {
+        switch (schema.getType()) {
+            case RECORD -> {
+                if (names.add(SpecificData.getClassName(schema))) {
+                    schema.getFields().forEach(field -> collectClassNames(field.schema(), names));
+                }
+            }
+            case ENUM, FIXED -> names.add(SpecificData.getClassName(schema));
+            case ARRAY -> collectClassNames(schema.getElementType(), names);
+            case MAP -> collectClassNames(schema.getValueType(), names);
+            case UNION -> schema.getTypes().forEach(branch -> collectClassNames(branch, names));
+            default -> {}
+        }
+    }
+
+    private static byte[] fingerprintHeader(Schema schema) {
+        return ByteBuffer.allocate(2 + Long.BYTES)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .put(new byte[] {(byte) 0xC3, 1})
+                .putLong(SchemaNormalization.parsingFingerprint64(schema))
+                .array();
+    }
+
+    private static byte[] idHeader(int id) {
+        return ByteBuffer.allocate(1 + Integer.BYTES).put((byte) 0).putInt(id).array();
+    }
+}

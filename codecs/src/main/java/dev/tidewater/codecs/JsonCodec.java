@@ -1,0 +1,88 @@
+package dev.tidewater.codecs;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.MapperFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.ObjectWriter;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.exc.InvalidDefinitionException;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import dev.tidewater.api.BadRecordException;
+import dev.tidewater.api.Codec;
+import java.io.IOException;
+
+/** A Java record, or any other type that Jackson can bind, as JSON. Needs {@code jackson-databind}. */
+public final class JsonCodec<T> implements Codec<T> {
+    private static final ObjectMapper STRICT = mapper().build();
+
+    private final Class<T> type;
+    private final ObjectReader reader;
+    private final ObjectWriter writer;
+
+    private JsonCodec(Class<T> type, ObjectMapper mapper) {
+        this.type = type;
+        this.reader = mapper.readerFor(type);
+        this.writer = mapper.writerFor(type);
+    }
+
+    /**
+     * Unknown fields are ignored, and a missing field is null. A record is bad if a primitive field is missing, a field
+     * is repeated, a number is quoted or would be rounded, text follows the value, or the type's constructor throws.
+     */
+    public static <T> JsonCodec<T> of(Class<T> type) {
+        return of(type, STRICT);
+    }
+
+    public static <T> JsonCodec<T> of(Class<T> type, ObjectMapper mapper) {
+        return new JsonCodec<>(type, mapper);
+    }
+
+    /** The settings of {@link #of(Class)}, to add to: a module for {@code java.time}, say. */
+    public static JsonMapper.Builder mapper() {
+        return JsonMapper.builder()
+                .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+                .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+                .enable(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
+                .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+                .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+                .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
+                .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
+                .disable(SerializationFeature.WRITE_DATES_AS_TIMESTAMPS);
+    }
+
+    @Override
+    public byte[] encode(T value) {
+        try {
+            return writer.writeValueAsBytes(value);
+        } catch (IOException e) {
+            throw new IllegalArgumentException("cannot write a " + type.getName() + " as JSON", e);
+        }
+    }
+
+    @Override
+    public T decode(byte[] bytes, int offset, int length) {
+        T value;
+        try {
+            value = reader.readValue(bytes, offset, length);
+        } catch (InvalidDefinitionException e) {
+            // The fault is the job's, and would send every record to the dead letters.
+            throw new IllegalStateException("Jackson cannot build a " + type.getName(), e);
+        } catch (JacksonException e) {
+            throw bad(e.getOriginalMessage());
+        } catch (IOException e) {
+            throw bad(e.toString());
+        }
+        if (value == null) {
+            throw bad("it is null");
+        }
+        return value;
+    }
+
+    private BadRecordException bad(String why) {
+        return new BadRecordException("no " + type.getSimpleName() + " in JSON: " + why);
+    }
+}

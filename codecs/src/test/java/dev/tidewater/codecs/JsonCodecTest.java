@@ -1,0 +1,79 @@
+package dev.tidewater.codecs;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class JsonCodecTest {
+    private record Line(String item, int count) {}
+
+    private record Order(long cents, List<Line> lines, Map<String, Integer> tags) {
+        Order {
+            if (cents < 0) {
+                throw new IllegalArgumentException("cents must not be negative");
+            }
+        }
+    }
+
+    private record Unbindable(Runnable action) {}
+
+    private final JsonCodec<Order> codec = JsonCodec.of(Order.class);
+
+    @Test
+    void writesEqualRecordsAsEqualBytes() {
+        Map<String, Integer> backwards = new LinkedHashMap<>();
+        backwards.put("b", 2);
+        backwards.put("a", 1);
+        assertThat(codec.encode(new Order(5, List.of(new Line("tea", 2)), backwards)))
+                .asString(UTF_8)
+                .isEqualTo("{\"cents\":5,\"lines\":[{\"item\":\"tea\",\"count\":2}],\"tags\":{\"a\":1,\"b\":2}}");
+    }
+
+    @Test
+    void readsWhatAnOlderOrANewerProducerWrote() {
+        assertThat(CodecChecks.decode(codec, "{\"new\":[1],\"cents\":5}".getBytes(UTF_8)))
+                .isEqualTo(new Order(5, null, null));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "",
+                "null",
+                "[]",
+                "{}",
+                "{\"cents\":",
+                "{\"cents\":1.5}",
+                "{\"cents\":\"1\"}",
+                "{\"cents\":-1}",
+                "{\"cents\":99999999999999999999}",
+                "{\"cents\":1,\"cents\":2}",
+                "{\"cents\":1} {}"
+            })
+    void rejectsWhatIsNotTheRecord(String json) {
+        CodecChecks.assertBad(codec, json.getBytes(UTF_8), "no Order in JSON");
+    }
+
+    @Test
+    void rejectsEndlessNesting() {
+        CodecChecks.assertBad(codec, ("{\"x\":" + "[".repeat(100_000)).getBytes(UTF_8), "nesting depth");
+    }
+
+    @Test
+    void doesNotBlameTheRecordForATypeThatCannotBeBuilt() {
+        assertThatThrownBy(() -> CodecChecks.decode(JsonCodec.of(Unbindable.class), "{\"action\":{}}".getBytes(UTF_8)))
+                .isInstanceOf(IllegalStateException.class);
+    }
+
+    @Test
+    void damageIsOnlyEverABadRecord() {
+        CodecChecks.assertDamageIsOnlyEverABadRecord(codec, new Order(5, List.of(new Line("tea", 2)), Map.of("a", 1)));
+    }
+}
