@@ -21,12 +21,12 @@ final class Campaign {
     private Campaign() {}
 
     /** @param onFailure told of each failure as it is found, on one thread at a time */
-    static Campaign run(long firstSeed, long seeds, int threads, Consumer<Outcome> onFailure) {
+    static Campaign run(Plot plot, long firstSeed, long seeds, int threads, Consumer<Outcome> onFailure) {
         Campaign campaign = new Campaign();
         AtomicLong next = new AtomicLong(firstSeed);
         Runnable runSeeds = () -> {
             for (long seed = next.getAndIncrement(); seed < firstSeed + seeds; seed = next.getAndIncrement()) {
-                campaign.add(new Simulation(seed).run(), onFailure);
+                campaign.add(plot.withSeed(seed).run(), onFailure);
             }
         };
         List<? extends Future<?>> runners;

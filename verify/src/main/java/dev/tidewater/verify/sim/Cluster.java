@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,16 +41,21 @@ final class Cluster {
     private int breakages;
 
     Cluster(World world, Scenario scenario) {
+        this(world, scenario, broken -> ledger(scenario, broken));
+    }
+
+    /** @param jobWhen makes the job, given whether it is to fail for now */
+    Cluster(World world, Scenario scenario, Function<BooleanSupplier, Job> jobWhen) {
         this.world = world;
         this.scenario = scenario;
         this.kafka = new SimKafka(world, scenario.firstSequence());
         this.store = new SimStore(world);
         this.network = new SimNetwork(world);
-        // What goes to the dead letters must not depend on when it ran, or there would be no one right answer.
-        boolean alwaysBroken = scenario.onFailure() == OnFailure.DEAD_LETTER;
-        this.job = Ledger.job(scenario.partitioner(), scenario.onFailure(), () -> alwaysBroken || breakages > 0);
-        kafka.grow(Ledger.INPUT, scenario.partitions());
-        job.outputTopics().forEach(topic -> kafka.grow(topic, scenario.outputPartitions()));
+        this.job = jobWhen.apply(() -> breakages > 0);
+        job.stages().stream()
+                .filter(stage -> !stage.isInternal())
+                .forEach(stage -> kafka.grow(stage.input(), scenario.partitions()));
+        TOPICS.outputsOf(job).forEach(topic -> kafka.grow(topic, scenario.outputPartitions()));
         if (scenario.outputClockLagMillis() > 0) {
             job.outputTopics().stream()
                     .flatMap(topic -> kafka.partitions(topic).stream())
@@ -59,6 +66,12 @@ final class Cluster {
         for (int i = 1; i <= scenario.controllers(); i++) {
             controllers.add(new Machine(world, "c" + i, null));
         }
+    }
+
+    private static Job ledger(Scenario scenario, BooleanSupplier broken) {
+        // What goes to the dead letters must not depend on when it ran, or there would be no one right answer.
+        boolean alwaysBroken = scenario.onFailure() == OnFailure.DEAD_LETTER;
+        return Ledger.job(scenario.partitioner(), scenario.onFailure(), () -> alwaysBroken || broken.getAsBoolean());
     }
 
     void start() {

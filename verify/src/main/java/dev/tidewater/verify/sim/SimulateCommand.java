@@ -22,6 +22,12 @@ public final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--seeds", paramLabel = "N", description = "How many seeds to run (default: ${DEFAULT-VALUE}).")
     private long seeds = 200;
 
+    @Option(
+            names = "--job",
+            paramLabel = "JOB",
+            description = "LEDGER (the default), or ALARMS for timers, windows and stages.")
+    private Plot plot = Plot.LEDGER;
+
     @Option(names = "--from", paramLabel = "S", description = "The first of them (default: ${DEFAULT-VALUE}).")
     private long from = 1;
 
@@ -77,7 +83,7 @@ public final class SimulateCommand implements Callable<Integer> {
     }
 
     private boolean runOne(long only, PrintWriter out) {
-        Simulation simulation = new Simulation(only);
+        Plot.Run simulation = plot.withSeed(only);
         if (trace) {
             Trace.follow(simulation.timeline(), out);
         }
@@ -93,7 +99,7 @@ public final class SimulateCommand implements Callable<Integer> {
     }
 
     private boolean runMany(PrintWriter out) {
-        Campaign campaign = Campaign.run(from, seeds, threads, failed -> {
+        Campaign campaign = Campaign.run(plot, from, seeds, threads, failed -> {
             String reason = String.valueOf(failed.failure()).lines().findFirst().orElse("");
             out.printf("seed %d FAILED: %s%n", failed.seed(), reason);
         });
@@ -114,7 +120,7 @@ public final class SimulateCommand implements Callable<Integer> {
                 campaign.fingerprint());
         if (failed > 0) {
             long first = campaign.failures().getFirst().seed();
-            out.printf("To see why: ./tidewater simulate --seed %d --trace%n", first);
+            out.printf("To see why: ./tidewater simulate --job %s --seed %d --trace%n", plot, first);
         }
         return failed == 0;
     }

@@ -13,7 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One seed's run: a storm of load, orders and faults, then calm, in which the job must prove that it lost nothing. */
-final class Simulation {
+final class Simulation implements Plot.Run {
     private static final Logger LOG = LoggerFactory.getLogger(Simulation.class);
 
     /** @param failure a {@link Violation}, or whatever the engine threw */
@@ -60,11 +60,13 @@ final class Simulation {
         readers = new Readers(world, cluster, workload, reads);
     }
 
-    Timeline timeline() {
+    @Override
+    public Timeline timeline() {
         return world.timeline();
     }
 
-    Outcome run() {
+    @Override
+    public Outcome run() {
         Throwable failure = null;
         try {
             LOG.info("seed {}: {}", seed, scenario);

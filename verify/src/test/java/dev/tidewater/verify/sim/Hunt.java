@@ -12,13 +12,17 @@ final class Hunt {
     /** Takes the checker, the number of seeds and the number of threads. */
     static void main(String[] arguments) {
         Trace.silence();
-        Campaign.run(1, Long.parseLong(arguments[1]), Integer.parseInt(arguments[2]), failed -> {
+        Campaign.run(plotFor(arguments[0]), 1, Long.parseLong(arguments[1]), Integer.parseInt(arguments[2]), failed -> {
             String reason = String.valueOf(failed.failure()).lines().findFirst().orElse("");
             System.out.println(failed.seed() + " " + catcherOf(failed) + " " + reason);
             if (catcherOf(failed).equals(arguments[0])) {
                 System.exit(0);
             }
         });
+    }
+
+    static Plot plotFor(String checker) {
+        return checker.equals(AlarmChecker.class.getSimpleName()) ? Plot.ALARMS : Plot.LEDGER;
     }
 
     /** The class that threw: a checker, or one of the engine's own that asserts an invariant. */

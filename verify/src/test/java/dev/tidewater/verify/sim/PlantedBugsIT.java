@@ -61,7 +61,7 @@ class PlantedBugsIT {
                         + " seeds. Aim the simulator's faults better; do not drop the bug. Other failures: "
                         + failures.stream().limit(5).toList()));
         long seed = Long.parseLong(caught.split(" ", 2)[0]);
-        assertThat(new Simulation(seed).run().failure())
+        assertThat(Hunt.plotFor(bug.checker()).withSeed(seed).run().failure())
                 .as("seed %d without %s", seed, bug.name())
                 .isNull();
         System.out.printf("%-42s %-20s seed %d%n", bug.name(), bug.checker(), seed);

@@ -22,13 +22,22 @@ class SimulationTest {
 
     @Test
     void twoThousandSeedsKeepEveryPromiseAndReachEveryRarePath() throws IOException {
-        Campaign campaign = Campaign.run(1, 2_000, CORES, _ -> {});
+        Campaign campaign = Campaign.run(Plot.LEDGER, 1, 2_000, CORES, _ -> {});
 
         assertThat(campaign.failures())
                 .extracting(failed -> "seed " + failed.seed() + ": " + failed.failure())
                 .isEmpty();
         assertThat(campaign.coverage().missed()).isEmpty();
         assertThat(Coverage.MARKS.stream().map(Enum::name)).containsAll(countersOfTheTraps());
+    }
+
+    @Test
+    void timersWindowsAndStagesGiveWhatOnePassOverTheLogGives() {
+        Campaign campaign = Campaign.run(Plot.ALARMS, 1, 600, CORES, _ -> {});
+
+        assertThat(campaign.failures())
+                .extracting(failed -> "seed " + failed.seed() + ": " + failed.failure())
+                .isEmpty();
     }
 
     /** So that a trap cannot lose its counter unnoticed. */
@@ -55,7 +64,7 @@ class SimulationTest {
     /** Identity hashes and the order of {@code Set.of} differ between JVMs, so a leak of either shows only here. */
     @Test
     void seedsReplayExactlyInAnotherJvm() throws Exception {
-        long fingerprint = Campaign.run(1, 50, CORES, _ -> {}).fingerprint();
+        long fingerprint = Campaign.run(Plot.LEDGER, 1, 50, CORES, _ -> {}).fingerprint();
 
         assertThat(simulateInNewJvm("--seeds=50", "--threads=1")).contains("fingerprint %016x".formatted(fingerprint));
     }
