@@ -17,6 +17,10 @@ one won. Figures here are as they were measured then; [docs/benchmarks.md](../do
 - [Big merges](big-merges.md)
 - [A failover with the working set in the store](failover-from-the-store.md)
 
+## Other people's jobs
+- [Timers that move with their range](timers.md)
+- [Watermarks, and stages](watermarks.md)
+
 ## Speed
 - [The baseline](baseline.md)
 - [Cold workers](cold-workers.md) and [the collector](collector.md)

@@ -37,9 +37,9 @@ public record EventTime<V>(
     }
 
     /**
-     * When a partition has been read to its end and has had no record for this long, its watermark follows the time of day,
-     * less the lateness. Without this, a quiet partition holds back its own timers and those of all later stages. With it,
-     * old events that are sent after a pause are late.
+     * When a partition has been read to its end and has had no record for this long, its watermark follows the brokers' time
+     * of day, less the lateness and a second for clocks that differ. Without this, a quiet partition holds back its own
+     * timers and those of all later stages. With it, old events that are sent after a pause are late.
      */
     public EventTime<V> idleAfter(Duration timeout) {
         return new EventTime<>(timestamp, lateness, timeout, lateTopic);

@@ -33,6 +33,7 @@ public final class Inputs {
     private final Runnable onInput;
     private final int queueBytes;
     private final LongSupplier roundNanos;
+    private final LongSupplier earliestMillis;
     private final long retryNanos;
     private final Map<Integer, List<InputQueue>> queues = new TreeMap<>();
     private final Map<Integer, List<Long>> readsInFlight = new HashMap<>();
@@ -44,13 +45,23 @@ public final class Inputs {
     private boolean sampling;
     private int sampled = -1;
 
-    /** @param roundNanos the time between reads at the end of the log */
-    public Inputs(Ports ports, Settings settings, Layout layout, LongSupplier roundNanos, Runnable onInput) {
+    /**
+     * @param roundNanos the time between reads at the end of the log
+     * @param earliestMillis a time of day that has surely passed
+     */
+    public Inputs(
+            Ports ports,
+            Settings settings,
+            Layout layout,
+            LongSupplier roundNanos,
+            LongSupplier earliestMillis,
+            Runnable onInput) {
         this.ports = ports;
         this.layout = layout;
         this.onInput = onInput;
         this.queueBytes = settings.commitBytes();
         this.roundNanos = roundNanos;
+        this.earliestMillis = earliestMillis;
         this.retryNanos = settings.heartbeatInterval().toNanos();
         this.partitionChecks = layout.inputs().stream()
                 .map(input -> new PartitionCheck(ports, input.topic(), input.partitions(), () -> serial, onInput))
@@ -171,8 +182,7 @@ public final class Inputs {
         inFlight.add(offset);
         long round = lastRoundNanos;
         roundReadsLeft++;
-        // An idle watermark can never be taken back, so it goes by whichever clock is behind.
-        long askedMillis = Math.min(ports.loop().wallMillis(), ports.log().nowMillis());
+        long askedMillis = earliestMillis.getAsLong();
         ports.log().read(layout.locate(partition), offset, Math.max(1, queueBytes / 2), result -> {
             inFlight.remove(Long.valueOf(offset));
             roundReadsLeft -= round == lastRoundNanos ? 1 : 0;

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * already handed over, there are two answers, and each use takes the one that is safer if wrong.
  */
 public final class BrokerClock {
-    private static final long TOLERANCE_MILLIS = 1_000;
+    /** How far this machine's clock may be from the brokers' and still be used. */
+    public static final long TOLERANCE_MILLIS = 1_000;
 
     /** The brokers' time was this at some point between two moments. */
     private record Sighting(long millis, Moment from, Moment until, boolean refuted) {

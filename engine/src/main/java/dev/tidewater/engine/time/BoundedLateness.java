@@ -11,12 +11,11 @@ public final class BoundedLateness<V> implements WatermarkRule {
     /** An idle partition's watermark moves in steps, since each may cost a commit. */
     private static final long IDLE_STEP_MILLIS = 100;
 
-    private static final long NOT_QUIET = Long.MAX_VALUE;
-
     private final EventTime<V> time;
     private final Codec<V> codec;
     private final long latenessMillis;
-    private long quietSinceMillis = NOT_QUIET;
+    private boolean quiet;
+    private long quietSinceNanos;
 
     public BoundedLateness(EventTime<V> time, Codec<V> codec) {
         this.time = time;
@@ -26,7 +25,7 @@ public final class BoundedLateness<V> implements WatermarkRule {
 
     @Override
     public long after(Records records, int index) {
-        quietSinceMillis = NOT_QUIET;
+        quiet = false;
         ToLongFunction<V> timestamp = time.timestamp();
         int length = records.valueLengths()[index];
         if (timestamp == null || length < 0) {
@@ -41,10 +40,11 @@ public final class BoundedLateness<V> implements WatermarkRule {
     }
 
     @Override
-    public long atEnd(long askedMillis) {
+    public long atEnd(long askedMillis, long answeredNanos) {
         Duration timeout = time.idleTimeout();
-        quietSinceMillis = Math.min(quietSinceMillis, askedMillis);
-        return timeout == null || askedMillis - quietSinceMillis < timeout.toMillis()
+        quietSinceNanos = quiet ? quietSinceNanos : answeredNanos;
+        quiet = true;
+        return timeout == null || answeredNanos - quietSinceNanos < timeout.toNanos()
                 ? NONE
                 : behind(askedMillis - Math.floorMod(askedMillis, IDLE_STEP_MILLIS));
     }

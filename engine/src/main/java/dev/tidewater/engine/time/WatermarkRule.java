@@ -11,7 +11,7 @@ public interface WatermarkRule {
     long after(Records records, int index);
 
     /** A watermark that holds when a read, begun at this time of day, has found nothing at the end of the partition. */
-    default long atEnd(long askedMillis) {
+    default long atEnd(long askedMillis, long answeredNanos) {
         return NONE;
     }
 

@@ -8,6 +8,8 @@ import dev.tidewater.engine.commit.JournalRecord;
 import dev.tidewater.engine.commit.JournalRecord.Commit;
 import dev.tidewater.engine.commit.Publisher;
 import dev.tidewater.engine.migration.Facilities;
+import dev.tidewater.engine.port.BrokerClock;
+import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Moment;
 import dev.tidewater.engine.port.Partition;
@@ -136,6 +138,15 @@ final class Committer {
 
     long roundNanos() {
         return cadence.roundNanos();
+    }
+
+    /**
+     * A time of day that has surely passed. An idle watermark can never be taken back, so it goes by the brokers' clocks,
+     * which only a commit can tell, and allows for how roughly they are known.
+     */
+    long earliestMillis() {
+        Log log = facilities.ports().log();
+        return counted == 0 ? 0 : log.nowMillis() - BrokerClock.TOLERANCE_MILLIS;
     }
 
     /** The number of the last commit that counts. */

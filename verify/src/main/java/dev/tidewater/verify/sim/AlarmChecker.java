@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * P7: a timer fires exactly once, in order, and between the right two events; an event is late by its log alone; and a
+ * P9: a timer fires exactly once, in order, and between the right two events; an event is late by its log alone; and a
  * later stage gets each record once, in its sender's order and ahead of the watermark.
  */
 final class AlarmChecker implements SimPartition.Observer {
@@ -36,12 +36,12 @@ final class AlarmChecker implements SimPartition.Observer {
     public void onReplicated(Partition partition, long offset, Entry entry) {
         String topic = partition.topic();
         if (topic.equals(Alarms.COMPLAINTS.topic())) {
-            throw new Violation("P7", "at key '" + text(entry.key()) + "', " + text(entry.value()));
+            throw new Violation("P9", "at key '" + text(entry.key()) + "', " + text(entry.value()));
         }
         if (topic.equals(Alarms.LATE_CALLS) || topic.equals(Alarms.LATE_TIPS)) {
             byte[] value = Objects.requireNonNull(entry.value());
             if (!late.add(Alarms.Call.CODEC.decode(value, 0, value.length).id())) {
-                throw new Violation("P7", text(value) + " was called late twice");
+                throw new Violation("P9", text(value) + " was called late twice");
             }
         } else if (byTopic.containsKey(topic)) {
             List<String> lines = published(topic).computeIfAbsent(text(entry.key()), _ -> new ArrayList<>());
@@ -70,7 +70,7 @@ final class AlarmChecker implements SimPartition.Observer {
         AlarmOracle oracle = new AlarmOracle(terms, log, late);
         if (!late.equals(oracle.late())) {
             throw new Violation(
-                    "P7", "the late events are " + new TreeSet<>(oracle.late()) + ", not " + new TreeSet<>(late));
+                    "P9", "the late events are " + new TreeSet<>(oracle.late()) + ", not " + new TreeSet<>(late));
         }
         require(Alarms.DIARY, oracle.diaries(), terms.idleMillis() == 0);
         require(Alarms.REMINDERS, oracle.reminders(), false);
@@ -86,7 +86,7 @@ final class AlarmChecker implements SimPartition.Observer {
             List<String> wanted = due.getOrDefault(key, List.of());
             List<String> got = found.getOrDefault(key, List.of());
             if (!(inOrder ? wanted.equals(got) : sorted(wanted).equals(sorted(got)))) {
-                throw new Violation("P7", output.topic() + " of '" + key + "' is " + got + "\nbut should be " + wanted);
+                throw new Violation("P9", output.topic() + " of '" + key + "' is " + got + "\nbut should be " + wanted);
             }
         }
     }
@@ -98,7 +98,7 @@ final class AlarmChecker implements SimPartition.Observer {
     private static String unnumbered(String line, int number) {
         String start = number + ": ";
         if (!line.startsWith(start)) {
-            throw new Violation("P7", "line " + number + " of a diary is '" + line + "'");
+            throw new Violation("P9", "line " + number + " of a diary is '" + line + "'");
         }
         return line.substring(start.length());
     }
