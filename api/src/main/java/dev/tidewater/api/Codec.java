@@ -1,5 +1,7 @@
 package dev.tidewater.api;
 
+import java.util.Set;
+
 /**
  * Turns values into bytes and back. A codec keeps no state that changes its results, and equal values give equal bytes.
  */
@@ -12,4 +14,17 @@ public interface Codec<T> {
      * @throws BadRecordException if the bytes are not a value
      */
     T decode(byte[] bytes, int offset, int length);
+
+    /**
+     * Names the layout of the bytes that it writes, with a version, as in {@code meter/2}. An upgrade is refused unless the
+     * new codec reads every format that its state has been written in. The empty name is not checked.
+     */
+    default String format() {
+        return "";
+    }
+
+    /** The other formats that {@link #decode} reads. It is not told which it is given, so the bytes must show that. */
+    default Set<String> olderFormats() {
+        return Set.of();
+    }
 }

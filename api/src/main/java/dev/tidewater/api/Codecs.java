@@ -15,14 +15,16 @@ public final class Codecs {
 
     /** Four bytes, like {@link #LONG}. */
     public static final Codec<Integer> INT = new FixedWidth<>(
-            "an int", Integer.BYTES, value -> value ^ Integer.MIN_VALUE, bits -> (int) bits ^ Integer.MIN_VALUE);
+            "int", "an int", Integer.BYTES, value -> value ^ Integer.MIN_VALUE, bits -> (int) bits ^ Integer.MIN_VALUE);
 
     /** Two bytes, like {@link #LONG}. */
-    public static final Codec<Short> SHORT = new FixedWidth<>(
-            "a short", Short.BYTES, value -> value ^ Short.MIN_VALUE, bits -> (short) (bits ^ Short.MIN_VALUE));
+    public static final Codec<Short> SHORT =
+            new FixedWidth<>("short", "a short", Short.BYTES, value -> value ^ Short.MIN_VALUE, bits ->
+                    (short) (bits ^ Short.MIN_VALUE));
 
     /** Eight bytes, in the order of {@link Double#compare}. */
     public static final Codec<Double> DOUBLE = new FixedWidth<>(
+            "double",
             "a double",
             Double.BYTES,
             value -> flipIfNegative(Double.doubleToLongBits(value)) ^ Long.MIN_VALUE,
@@ -30,6 +32,7 @@ public final class Codecs {
 
     /** Four bytes, in the order of {@link Float#compare}. */
     public static final Codec<Float> FLOAT = new FixedWidth<>(
+            "float",
             "a float",
             Float.BYTES,
             value -> flipIfNegative(Float.floatToIntBits(value)) ^ Integer.MIN_VALUE,
@@ -37,14 +40,15 @@ public final class Codecs {
 
     /** One byte: 0 or 1. */
     public static final Codec<Boolean> BOOLEAN =
-            new FixedWidth<>("a boolean", 1, value -> value ? 1 : 0, Codecs::toBoolean);
+            new FixedWidth<>("boolean", "a boolean", 1, value -> value ? 1 : 0, Codecs::toBoolean);
 
     /** Eight bytes as Kafka's {@code LongSerializer} writes them. Unlike the others, it sorts negative numbers last. */
-    public static final Codec<Long> KAFKA_LONG = new FixedWidth<>("a long", Long.BYTES, value -> value, bits -> bits);
+    public static final Codec<Long> KAFKA_LONG =
+            new FixedWidth<>("kafka-long", "a long", Long.BYTES, value -> value, bits -> bits);
 
     /** Four bytes as Kafka's {@code IntegerSerializer} writes them. Unlike the others, it sorts negative numbers last. */
     public static final Codec<Integer> KAFKA_INT =
-            new FixedWidth<>("an int", Integer.BYTES, value -> value, bits -> (int) bits);
+            new FixedWidth<>("kafka-int", "an int", Integer.BYTES, value -> value, bits -> (int) bits);
 
     public static final Codec<byte[]> BYTES = new Raw();
 
@@ -68,6 +72,11 @@ public final class Codecs {
 
     private static final class Utf8 implements Codec<String> {
         @Override
+        public String format() {
+            return "utf-8";
+        }
+
+        @Override
         public byte[] encode(String value) {
             return value.getBytes(StandardCharsets.UTF_8);
         }
@@ -90,6 +99,11 @@ public final class Codecs {
     }
 
     private static final class OrderedLong implements Codec<Long> {
+        @Override
+        public String format() {
+            return "long";
+        }
+
         @Override
         public byte[] encode(Long value) {
             return ByteBuffer.allocate(Long.BYTES)

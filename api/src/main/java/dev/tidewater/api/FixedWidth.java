@@ -5,12 +5,14 @@ import java.util.function.ToLongFunction;
 
 /** A value as the lowest bytes of a long, big-endian. */
 final class FixedWidth<T> implements Codec<T> {
+    private final String format;
     private final String noun;
     private final int width;
     private final ToLongFunction<T> toBits;
     private final LongFunction<T> fromBits;
 
-    FixedWidth(String noun, int width, ToLongFunction<T> toBits, LongFunction<T> fromBits) {
+    FixedWidth(String format, String noun, int width, ToLongFunction<T> toBits, LongFunction<T> fromBits) {
+        this.format = format;
         this.noun = noun;
         this.width = width;
         this.toBits = toBits;
@@ -38,5 +40,10 @@ final class FixedWidth<T> implements Codec<T> {
             bits = bits << Byte.SIZE | Byte.toUnsignedLong(bytes[offset + i]);
         }
         return fromBits.apply(bits);
+    }
+
+    @Override
+    public String format() {
+        return format;
     }
 }

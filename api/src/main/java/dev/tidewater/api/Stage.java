@@ -1,8 +1,10 @@
 package dev.tidewater.api;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,7 @@ public record Stage<K, V>(
         Partitioner partitioner,
         boolean takesTombstones,
         @Nullable EventTime<V> eventTime,
+        List<StateSpec> states,
         List<Output<?, ?>> outputs,
         @Nullable String deadLetterTopic,
         OnFailure onFailure,
@@ -31,7 +34,11 @@ public record Stage<K, V>(
         @Nullable TimerFunction<K> onTimer) {
 
     public Stage {
+        states = List.copyOf(states);
         outputs = List.copyOf(outputs);
+        if (states.stream().map(StateSpec::name).distinct().count() < states.size()) {
+            throw new IllegalArgumentException("stage " + name + " keeps two states of one name; rename one");
+        }
         if (onFailure == OnFailure.DEAD_LETTER && deadLetterTopic == null) {
             throw new IllegalArgumentException(
                     "failures of stage " + name + " go to dead letters, but it names no topic for them");
@@ -62,6 +69,7 @@ public record Stage<K, V>(
         private final boolean isInternal;
         private final Codec<K> keyCodec;
         private final Codec<V> valueCodec;
+        private final Set<StateSpec> states = new LinkedHashSet<>();
         private final List<Output<?, ?>> outputs = new ArrayList<>();
         private String name;
         private Partitioner partitioner = Partitioner.MURMUR2;
@@ -101,6 +109,15 @@ public record Stage<K, V>(
         /** Gives the input a watermark, which event-time timers need, in this stage and in those that it sends to. */
         public Builder<K, V> eventTime(EventTime<V> eventTime) {
             this.eventTime = eventTime;
+            return this;
+        }
+
+        /**
+         * Declares the stage's state. What is declared is checked at an upgrade, and is decoded for reads by name and for
+         * exports; any other state is only bytes to them.
+         */
+        public Builder<K, V> keeping(StateSpec... states) {
+            this.states.addAll(List.of(states));
             return this;
         }
 
@@ -151,6 +168,7 @@ public record Stage<K, V>(
                     partitioner,
                     takesTombstones,
                     eventTime,
+                    List.copyOf(states),
                     outputs,
                     deadLetterTopic,
                     onFailure,

@@ -62,6 +62,7 @@ final class Inspection {
                 stage.partitioner(),
                 stage.takesTombstones(),
                 stage.eventTime(),
+                stage.states(),
                 stage.outputs(),
                 stage.deadLetterTopic(),
                 stage.onFailure(),

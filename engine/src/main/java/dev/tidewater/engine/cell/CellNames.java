@@ -32,6 +32,12 @@ public final class CellNames {
         return length;
     }
 
+    /** The state that a name belongs to; empty if it is only a bound. */
+    public static String stateOf(byte[] name, int length) {
+        int end = stateLength(name, length) - 1;
+        return end > 0 && name[end] == 0 ? new String(name, 0, end, StandardCharsets.UTF_8) : "";
+    }
+
     /** The bound that follows all names of this name's state. */
     public static byte[] endOfState(byte[] name) {
         byte[] end = Arrays.copyOf(name, stateLength(name, name.length));

@@ -16,6 +16,7 @@ import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Verdict;
+import dev.tidewater.engine.savepoint.SavepointId;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** Finds the leading controller or a key's owner, and tries again while either is changing. Used on the loop. */
 public final class Client {
@@ -36,12 +38,17 @@ public final class Client {
     private final List<Address> controllers;
     private int likelyLeader;
 
-    /** By partition. Old routes are kept until replaced, so that reads go on while there is no controller. */
-    private final Map<Integer, List<Grant.Source>> routes = new HashMap<>();
+    /** By stage. Old routes are kept until replaced, so that reads go on while there is no controller. */
+    private final Map<String, Routes> routes = new HashMap<>();
 
     private String instance = "";
-    private Partitioner partitioner = Partitioner.MURMUR2;
-    private int partitions = 1;
+
+    /** The owners of those of a stage's partitions that have been asked for. */
+    private record Routes(Partitioner partitioner, int partitions, Map<Integer, List<Grant.Source>> owners) {
+        int partitionOf(byte[] key) {
+            return Keys.partition(partitioner, key, 0, key.length, partitions);
+        }
+    }
 
     public Client(Loop loop, Exchange exchange, RandomGenerator random, Settings settings, List<Address> controllers) {
         this.loop = loop;
@@ -62,7 +69,11 @@ public final class Client {
      * one began.
      */
     public void read(byte[] key, boolean allowStale, Consumer<Result<ReadAnswer>> then) {
-        Request.Read request = new Request.Read(key, allowStale);
+        read(new Request.Read(key, allowStale), then);
+    }
+
+    /** Reads any stage's view or cells, with the same guarantees. */
+    public void read(Request.Read request, Consumer<Result<ReadAnswer>> then) {
         this.<Response.Value>persist(
                 attempt -> tryRead(request, attempt),
                 deadline(),
@@ -101,12 +112,24 @@ public final class Client {
                 result -> then.accept(result.map(Response.Decided::verdict)));
     }
 
+    /** Begins a savepoint. If this fails, it may or may not have been begun. */
+    public void save(String label, Consumer<Result<Response.Saves>> then) {
+        long nonce = random.nextLong();
+        saves(
+                new Request.Save(nonce, label),
+                result -> then.accept(result.map(all -> all.only(SavepointId.of(all.job(), nonce)))));
+    }
+
+    public void saves(Request.OfSavepoints request, Consumer<Result<Response.Saves>> then) {
+        persist(attempt -> tryController(request, Response.Saves.class, attempt), deadline(), then);
+    }
+
     private void tryRead(Request.Read request, Consumer<Result<Response.Value>> then) {
-        Optional<Address> known = ownerOf(request.key());
+        Optional<Address> known = ownerOf(request);
         if (known.isEmpty()) {
             locate(
-                    request.key(),
-                    why -> ownerOf(request.key())
+                    request,
+                    why -> ownerOf(request)
                             .ifPresentOrElse(
                                     owner -> exchange.call(
                                             owner, instance, request, Response.Value.class, callTimeout, then),
@@ -117,20 +140,23 @@ public final class Client {
             if (result instanceof Result.Ok) {
                 then.accept(result);
             } else {
-                locate(request.key(), why -> then.accept(result));
+                locate(request, why -> then.accept(result));
             }
         });
     }
 
     /** Refreshes a key's route, and passes on what to say if there still is none. */
-    private void locate(byte[] key, Consumer<String> then) {
-        tryController(new Request.Locate(key), Response.Owners.class, result -> {
+    private void locate(Request.Read read, Consumer<String> then) {
+        tryController(new Request.Locate(read.stage(), read.key()), Response.Owners.class, result -> {
             switch (result) {
                 case Result.Ok<Response.Owners>(Response.Owners owners) -> {
-                    instance = owners.instance();
-                    partitioner = owners.partitioner();
-                    partitions = owners.partitions();
-                    routes.put(partitionOf(key), owners.owners());
+                    if (!instance.equals(owners.instance())) {
+                        routes.clear();
+                        instance = owners.instance();
+                    }
+                    Routes known = routes.computeIfAbsent(
+                            read.stage(), _ -> new Routes(owners.partitioner(), owners.partitions(), new HashMap<>()));
+                    known.owners().put(known.partitionOf(read.key()), owners.owners());
                     then.accept("the key's range has no owner now");
                 }
                 case Result.Failed<Response.Owners> failed -> then.accept(failed.detail());
@@ -138,16 +164,13 @@ public final class Client {
         });
     }
 
-    private Optional<Address> ownerOf(byte[] key) {
-        int hash = Keys.hash(key);
-        return routes.getOrDefault(partitionOf(key), List.of()).stream()
+    private Optional<Address> ownerOf(Request.Read read) {
+        int hash = Keys.hash(read.key());
+        return Stream.ofNullable(routes.get(read.stage()))
+                .flatMap(known -> known.owners().getOrDefault(known.partitionOf(read.key()), List.of()).stream())
                 .filter(owner -> owner.range().slice().contains(hash))
                 .map(Grant.Source::address)
                 .findFirst();
-    }
-
-    private int partitionOf(byte[] key) {
-        return Keys.partition(partitioner, key, 0, key.length, partitions);
     }
 
     private <T extends Response> void tryController(Request request, Class<T> answer, Consumer<Result<T>> then) {

@@ -8,6 +8,7 @@ import dev.tidewater.engine.protocol.Admission;
 import dev.tidewater.engine.protocol.Message;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -27,6 +28,7 @@ final class Admissions {
 
     private final Council council;
     private final Log log;
+    private final Vetting vetting;
 
     /** The journal partition that is set aside for each worker that is being admitted, by its id. */
     private final Map<String, Integer> underWay = new HashMap<>();
@@ -38,7 +40,8 @@ final class Admissions {
     private boolean growing;
     private long lastAdmissionNanos;
 
-    Admissions(Council council) {
+    Admissions(Council council, Vetting vetting) {
+        this.vetting = vetting;
         this.council = council;
         this.log = council.ports().log();
         this.lastAdmissionNanos = council.nanos();
@@ -52,6 +55,9 @@ final class Admissions {
                 .findFirst();
         if (holder.isPresent() && holder.get().admission().nonce() == join.nonce()) {
             return Optional.of(holder.get().term());
+        }
+        if (!vetting.passes(join)) {
+            return Optional.empty();
         }
         if (holder.isPresent()) {
             waiting.put(id, council.nanos());
@@ -70,6 +76,10 @@ final class Admissions {
     Set<String> waitingIds() {
         waiting.values().removeIf(askedNanos -> council.nanos() - askedNanos > council.failureTimeoutNanos());
         return waiting.keySet();
+    }
+
+    List<String> problems() {
+        return vetting.problems();
     }
 
     /** Whether workers have stopped arriving, so that one plan can take them all. */
@@ -96,7 +106,8 @@ final class Admissions {
                 extent -> log.newProducerId(producer -> {
                     underWay.remove(id);
                     if (extent instanceof Result.Ok<Log.Extent>(Log.Extent found)
-                            && producer instanceof Result.Ok<Long>(Long producerId)) {
+                            && producer instanceof Result.Ok<Long>(Long producerId)
+                            && vetting.obstacleTo(join.code()).isEmpty()) {
                         if (found.end() > 0) {
                             council.ports().witness().saw(Rare.JOURNAL_REUSED);
                         }
@@ -109,7 +120,7 @@ final class Admissions {
                                 producerId);
                         LOG.info("Admitted {} at {} as term {}", id, join.info().address(), admission.term());
                         lastAdmissionNanos = council.nanos();
-                        council.decisions().decide(new ControlEvent.Admitted(admission));
+                        council.decisions().decide(new ControlEvent.Admitted(admission, join.code()));
                         council.ports().network().connect(join.info().address());
                     }
                 }));

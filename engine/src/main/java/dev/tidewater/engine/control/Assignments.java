@@ -5,7 +5,6 @@ import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Address;
-import dev.tidewater.engine.protocol.Admission;
 import dev.tidewater.engine.protocol.Grant;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.RangeStatus;
@@ -30,7 +29,7 @@ final class Assignments {
     /** Notes whom an event concerns, before it is applied. */
     void onEvent(ControlEvent event) {
         switch (event) {
-            case ControlEvent.Admitted(Admission admission) -> changed(admission.term());
+            case ControlEvent.Admitted admitted -> changed(admitted.admission().term());
             case ControlEvent.Planned planned -> {
                 planned.released().forEach(this::changed);
                 planned.moves().forEach(move -> {
@@ -44,6 +43,9 @@ final class Assignments {
             case ControlEvent.TermEnded ended ->
                 state.tenuresOf(ended.term()).forEach(tenure -> changed(tenure.range()));
             case ControlEvent.Created _,
+                    ControlEvent.Restored _,
+                    ControlEvent.OutputAdded _,
+                    ControlEvent.OfSavepoint _,
                     ControlEvent.Adopted _,
                     ControlEvent.Advanced _,
                     ControlEvent.Concluded _,

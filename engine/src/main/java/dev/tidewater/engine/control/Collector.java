@@ -10,6 +10,9 @@ import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.Report;
+import dev.tidewater.engine.protocol.SaveStatus;
+import dev.tidewater.engine.savepoint.Catalog;
+import dev.tidewater.engine.savepoint.SavepointId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -19,6 +22,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,6 +44,7 @@ final class Collector {
     private final Roster roster;
     private final Map<Integer, Long> trimmedTo = new HashMap<>();
     private int deleting;
+    private boolean originReleased;
 
     Collector(Council council, Roster roster) {
         this.council = council;
@@ -50,7 +55,10 @@ final class Collector {
 
     void start() {
         everyInterval(then -> {
-            roots().ifPresent(this::trimJournals);
+            roots().ifPresent(roots -> {
+                trimJournals(roots);
+                state.pedigree().origin().ifPresent(origin -> letGoOf(origin, roots));
+            });
             then.run();
         });
         everyInterval(this::sweepStore);
@@ -60,8 +68,19 @@ final class Collector {
         ports.loop().schedule(council.settings().collectionInterval(), () -> work.accept(() -> everyInterval(work)));
     }
 
-    /** Every checkpoint that a range may yet be read from; or nothing, if some term has not said enough to tell. */
+    /** While a savepoint is being cut, its checkpoints are on their way here and may be older than any report. */
     private Optional<List<Checkpoint>> roots() {
+        Optional<Saving> saving = state.savingUnderWay();
+        if (saving.filter(it -> it.phase() == SaveStatus.Phase.CUTTING).isPresent()) {
+            return Optional.empty();
+        }
+        return jobRoots()
+                .map(roots -> Stream.concat(roots.stream(), saving.stream().flatMap(it -> it.parts().stream()))
+                        .toList());
+    }
+
+    /** Every checkpoint that a range may yet be read from; or nothing, if some term has not said enough to tell. */
+    Optional<List<Checkpoint>> jobRoots() {
         List<Checkpoint> roots = new ArrayList<>();
         for (Member member : state.members()) {
             Optional<Report> report = roster.reportOf(member.term());
@@ -116,6 +135,23 @@ final class Collector {
                 keepFrom[span.journal()] = Math.min(keepFrom[span.journal()], span.seekOffset());
             }
         }
+    }
+
+    /** Withdraws the job's claim on the savepoint that it started from, once it has rewritten all its runs. */
+    private void letGoOf(SavepointId origin, List<Checkpoint> roots) {
+        if (originReleased
+                || roots.stream().flatMap(root -> root.layers().stream()).anyMatch(layer -> origin.owns(layer.run()))) {
+            return;
+        }
+        originReleased = true;
+        String instance = state.layout().instance();
+        Tasks.Task<Result.Done> task = () -> {
+            new Catalog(ports.store()).release(origin, instance);
+            return Result.Done.DONE;
+        };
+        council.decisions()
+                .whenConfirmed(() -> ports.tasks()
+                        .submit(Tasks.Kind.UPKEEP, task, result -> originReleased = result instanceof Result.Ok));
     }
 
     private void sweepStore(Runnable then) {

@@ -8,6 +8,8 @@ import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.Admission;
 import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.PastPlan;
+import dev.tidewater.engine.savepoint.SavepointId;
+import dev.tidewater.engine.schema.Code;
 import java.util.List;
 import java.util.Optional;
 
@@ -16,8 +18,14 @@ public sealed interface ControlEvent {
     /** The job begins, at these input offsets. */
     record Created(Layout layout, List<Long> startOffsets) implements ControlEvent {}
 
+    /** The job begins instead with these closed epochs, which are the parts of a savepoint. */
+    record Restored(Layout layout, List<Checkpoint> starts, Pedigree pedigree) implements ControlEvent {}
+
+    /** Newer code writes one more topic. */
+    record OutputAdded(Layout.Topic topic) implements ControlEvent {}
+
     /** A term begins, as a spare. */
-    record Admitted(Admission admission) implements ControlEvent {}
+    record Admitted(Admission admission, Code code) implements ControlEvent {}
 
     /** The one step: every moved range has its new owner and epoch. */
     record Planned(Plan plan, List<Term> activated, List<Term> released, List<Move> moves) implements ControlEvent {}
@@ -40,6 +48,17 @@ public sealed interface ControlEvent {
     /** A plan is over. This is only for the record. */
     record Concluded(PastPlan plan) implements ControlEvent {}
 
+    /** A step of the one savepoint that is under way; see {@link Saving}. */
+    sealed interface OfSavepoint extends ControlEvent {}
+
+    record SaveBegun(SavepointId id, String label, long millis) implements OfSavepoint {}
+
+    record SaveCut(int writers, List<Checkpoint> parts) implements OfSavepoint {}
+
+    record PartsSaved(List<Checkpoint> copies) implements OfSavepoint {}
+
+    record SaveEnded(Optional<String> failure) implements OfSavepoint {}
+
     /** Everything, so that the log before it can be trimmed. */
     record Restated(
             long version,
@@ -50,7 +69,9 @@ public sealed interface ControlEvent {
             List<Member> members,
             List<Tenure> tenures,
             List<Long> journalEnds,
-            List<PastPlan> history)
+            List<PastPlan> history,
+            Pedigree pedigree,
+            List<Saving> savings)
             implements ControlEvent {}
 
     /** @param order the nonce of the last order carried out, so that a new leader does not carry out its repeat */

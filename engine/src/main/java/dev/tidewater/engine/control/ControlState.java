@@ -9,6 +9,7 @@ import dev.tidewater.engine.protocol.Admission;
 import dev.tidewater.engine.protocol.JobStatus.Role;
 import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.PastPlan;
+import dev.tidewater.engine.schema.Code;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -23,7 +24,7 @@ import java.util.stream.Stream;
 
 /** What the control log says: the same on every controller that has read as far. */
 final class ControlState {
-    /** Owns the closed, empty epochs that a job starts from. */
+    /** Owns the closed epochs that a job starts from. */
     private static final Term NOBODY = new Term(0);
 
     private static final int PLANS_KEPT = 50;
@@ -34,6 +35,8 @@ final class ControlState {
     private final Map<Term, Set<Epoch>> byOwner = new HashMap<>();
     private final List<Long> journalEnds = new ArrayList<>();
     private final List<PastPlan> history = new ArrayList<>();
+    private final List<Saving> savings = new ArrayList<>();
+    private Pedigree pedigree = Pedigree.NONE;
     private long version;
     private Optional<Layout> layout = Optional.empty();
     private ControlEvent.Plan plan = new ControlEvent.Plan(0, "no plan yet", 0, 0, 0);
@@ -44,10 +47,17 @@ final class ControlState {
         version++;
         switch (event) {
             case ControlEvent.Created created -> create(created);
-            case ControlEvent.Admitted(Admission admission) -> {
+            case ControlEvent.Restored restored -> {
+                layout = Optional.of(restored.layout());
+                pedigree = restored.pedigree();
+                restored.starts().forEach(this::startFrom);
+            }
+            case ControlEvent.OutputAdded(Layout.Topic topic) -> layout = Optional.of(layout().with(topic));
+            case ControlEvent.OfSavepoint step -> Saving.apply(step, savings);
+            case ControlEvent.Admitted(Admission admission, Code code) -> {
                 members.put(
                         admission.term(),
-                        new Member(admission, Role.SPARE, new RecoveryPoint(1, admission.startOffset())));
+                        new Member(admission, code, Role.SPARE, new RecoveryPoint(1, admission.startOffset())));
                 nextTerm = admission.term().number() + 1;
                 while (journalEnds.size() <= admission.journal()) {
                     journalEnds.add(0L);
@@ -55,7 +65,10 @@ final class ControlState {
             }
             case ControlEvent.Planned planned -> {
                 plan = planned.plan();
-                planned.activated().forEach(term -> cast(term, Role.ACTIVE));
+                for (Term term : planned.activated()) {
+                    cast(term, Role.ACTIVE);
+                    pedigree = pedigree.with(member(term).code());
+                }
                 planned.released().forEach(term -> cast(term, Role.LEAVING));
                 move(planned.moves());
             }
@@ -69,7 +82,12 @@ final class ControlState {
             case ControlEvent.Retired(Epoch epoch) -> remove(tenure(epoch));
             case ControlEvent.Advanced(Term term, RecoveryPoint point) ->
                 members.put(
-                        term, new Member(member(term).admission(), member(term).role(), point));
+                        term,
+                        new Member(
+                                member(term).admission(),
+                                member(term).code(),
+                                member(term).role(),
+                                point));
             case ControlEvent.Concluded(PastPlan past) -> {
                 history.add(past);
                 history.subList(0, Math.max(0, history.size() - PLANS_KEPT)).clear();
@@ -88,7 +106,9 @@ final class ControlState {
                 List.copyOf(members.values()),
                 List.copyOf(tenures.values()),
                 List.copyOf(journalEnds),
-                List.copyOf(history));
+                List.copyOf(history),
+                pedigree,
+                List.copyOf(savings));
     }
 
     /** Counts events, across all leaders. */
@@ -111,6 +131,24 @@ final class ControlState {
     /** Oldest first. */
     List<PastPlan> history() {
         return history;
+    }
+
+    Pedigree pedigree() {
+        return pedigree;
+    }
+
+    /** Whether newer code has been at work, which writes what this worker cannot read. */
+    boolean isOutdated(Member member) {
+        return pedigree.obstacleTo(member.code()).isPresent();
+    }
+
+    /** The latest, oldest first. */
+    List<Saving> savings() {
+        return savings;
+    }
+
+    Optional<Saving> savingUnderWay() {
+        return savings.stream().filter(Saving::isUnderWay).findFirst();
     }
 
     Term nextTerm() {
@@ -183,12 +221,16 @@ final class ControlState {
     private void create(ControlEvent.Created created) {
         layout = Optional.of(created.layout());
         for (int partition = 0; partition < created.startOffsets().size(); partition++) {
-            Checkpoint start = Checkpoint.empty(
-                    new Epoch(nextEpoch++),
+            startFrom(Checkpoint.empty(
+                    new Epoch(nextEpoch),
                     Range.whole(partition),
-                    created.startOffsets().get(partition));
-            put(new Tenure(start.epoch(), start.range(), NOBODY, List.of(), List.of(), true, Optional.of(start)));
+                    created.startOffsets().get(partition)));
         }
+    }
+
+    private void startFrom(Checkpoint start) {
+        put(new Tenure(start.epoch(), start.range(), NOBODY, List.of(), List.of(), true, Optional.of(start)));
+        nextEpoch = start.epoch().number() + 1;
     }
 
     private void move(List<ControlEvent.Move> moves) {
@@ -214,7 +256,12 @@ final class ControlState {
 
     private void cast(Term term, Role role) {
         members.put(
-                term, new Member(member(term).admission(), role, member(term).recoveryPoint()));
+                term,
+                new Member(
+                        member(term).admission(),
+                        member(term).code(),
+                        role,
+                        member(term).recoveryPoint()));
     }
 
     private void put(Tenure tenure) {
@@ -246,5 +293,8 @@ final class ControlState {
         history.addAll(restated.history());
         journalEnds.clear();
         journalEnds.addAll(restated.journalEnds());
+        pedigree = restated.pedigree();
+        savings.clear();
+        savings.addAll(restated.savings());
     }
 }

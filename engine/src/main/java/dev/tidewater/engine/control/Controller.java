@@ -28,11 +28,19 @@ public final class Controller {
     private final Settings settings;
     private final Topics topics;
     private final Job job;
+    private final Optional<Origin> origin;
     private final Exchange exchange;
     private final Client client;
     private @Nullable Leader leader;
 
-    private Controller(Ports ports, Settings settings, String jobName, Job job, List<Address> controllers) {
+    private Controller(
+            Ports ports,
+            Settings settings,
+            String jobName,
+            Job job,
+            List<Address> controllers,
+            Optional<Origin> origin) {
+        this.origin = origin;
         this.ports = ports;
         this.settings = settings;
         this.topics = new Topics(jobName);
@@ -42,7 +50,17 @@ public final class Controller {
     }
 
     public static Controller start(Ports ports, Settings settings, String jobName, Job job, List<Address> controllers) {
-        Controller controller = new Controller(ports, settings, jobName, job, controllers);
+        return start(ports, settings, jobName, job, controllers, Optional.empty());
+    }
+
+    public static Controller start(
+            Ports ports,
+            Settings settings,
+            String jobName,
+            Job job,
+            List<Address> controllers,
+            Optional<Origin> origin) {
+        Controller controller = new Controller(ports, settings, jobName, job, controllers, origin);
         controller.standBy();
         return controller;
     }
@@ -80,6 +98,7 @@ public final class Controller {
                     standBy();
                 });
         Council council = new Council(lifetime.ports(), settings, topics, job, exchange, state, decisions);
-        Creation.ensure(council, () -> leader = Leader.start(council));
+        Creation.ensure(
+                council, origin, () -> Restoration.claim(council, origin, () -> leader = Leader.start(council)));
     }
 }

@@ -1,11 +1,16 @@
 package dev.tidewater.engine.control;
 
 import dev.tidewater.api.Job;
+import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Exchange;
+import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Topics;
+import java.util.function.Consumer;
 
 /** What the parts of one leader share. */
 record Council(
@@ -26,5 +31,17 @@ record Council(
 
     Partition journal(int index) {
         return new Partition(topics.journal(), index);
+    }
+
+    /** Calls a worker. */
+    <T extends Response> void ask(Address worker, Request request, Class<T> answer, Consumer<Result<T>> then) {
+        // The exchange outlives this leader, whose loop does not.
+        exchange.call(
+                worker,
+                state.layout().instance(),
+                request,
+                answer,
+                settings.failureTimeout(),
+                result -> ports.loop().schedule(0, () -> then.accept(result)));
     }
 }

@@ -8,6 +8,7 @@ import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.Topics;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -22,7 +23,7 @@ final class Creation {
 
     private Creation() {}
 
-    static void ensure(Council council, Runnable then) {
+    static void ensure(Council council, Optional<Origin> origin, Runnable then) {
         if (council.state().isCreated()) {
             then.run();
             return;
@@ -37,8 +38,12 @@ final class Creation {
                             layout.inputPartitions(),
                             (i, answer) -> log.extent(layout.locate(i), answer),
                             extents -> {
-                                create(council, layout, extents);
-                                then.run();
+                                if (origin.isEmpty()) {
+                                    create(council, layout, extents);
+                                    then.run();
+                                } else if (Restoration.create(council, origin.get(), layout, extents)) {
+                                    then.run();
+                                }
                             });
                 });
     }

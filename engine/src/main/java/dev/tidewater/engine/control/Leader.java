@@ -36,18 +36,20 @@ final class Leader implements Exchange.Handler {
     private final Chronicle chronicle;
     private final Trends trends;
     private final Overview overview;
+    private final Savepoints savepoints;
 
     private Leader(Council council) {
         this.council = council;
         this.state = council.state();
         this.decisions = council.decisions();
         this.roster = new Roster(council);
-        this.admissions = new Admissions(council);
+        this.collector = new Collector(council, roster);
+        this.admissions = new Admissions(council, new Vetting(council, collector::jobRoots));
         this.assignments = new Assignments(council, roster);
         this.detector = new FailureDetector(council, roster, admissions, this::fence);
         this.plans = new Plans(council, roster, admissions);
         this.orders = new Orders(plans, new Introductions(council, roster));
-        this.collector = new Collector(council, roster);
+        this.savepoints = new Savepoints(council, roster);
         this.chronicle = new Chronicle(council, roster);
         this.trends = new Trends(council, roster);
         this.overview = new Overview(council, roster, admissions, chronicle);
@@ -61,6 +63,7 @@ final class Leader implements Exchange.Handler {
         });
         council.exchange().handleWith(leader);
         leader.collector.start();
+        leader.savepoints.start();
         leader.overview.watchInput();
         leader.chronicle.start();
         leader.trends.start();
@@ -80,14 +83,23 @@ final class Leader implements Exchange.Handler {
                 LOG.warn("Ignored {}, which runs job {}; check its list of controllers", join.info(), join.job());
             case Message.Join join -> admissions.consider(join).ifPresent(assignments::resend);
             case Message.Heartbeat heartbeat -> onHeartbeat(heartbeat);
-            case Message.Assignment _, Message.Unchanged _, Message.Evicted _, Message.Handover _ -> {}
+            case Message.Assignment _,
+                    Message.Unchanged _,
+                    Message.Evicted _,
+                    Message.Handover _,
+                    Message.Trial _,
+                    Message.Unfit _ -> {}
         }
     }
 
     @Override
     public void onRequest(Request request, Consumer<Response> reply) {
         switch (request) {
-            case Request.Locate(byte[] key) -> reply.accept(overview.locate(key));
+            case Request.Locate(String stage, byte[] key) -> reply.accept(overview.locate(stage, key));
+            case Request.OfSavepoints ofSavepoints -> {
+                Response saves = savepoints.serve(ofSavepoints);
+                decisions.whenConfirmed(() -> reply.accept(saves));
+            }
             case Request.Describe _ -> {
                 Response status = new Response.Status(overview.status());
                 decisions.whenDurable(() -> reply.accept(status));
@@ -99,8 +111,12 @@ final class Leader implements Exchange.Handler {
             }
             case Request.Order order ->
                 orders.take(order, verdict -> decisions.whenDurable(() -> reply.accept(new Response.Decided(verdict))));
-            case Request.OfSource _, Request.BeforeMove _, Request.Read _ ->
-                Exchange.Handler.super.onRequest(request, reply);
+            case Request.OfSource _,
+                    Request.BeforeMove _,
+                    Request.Read _,
+                    Request.Cut _,
+                    Request.Resume _,
+                    Request.CopyParts _ -> Exchange.Handler.super.onRequest(request, reply);
         }
     }
 

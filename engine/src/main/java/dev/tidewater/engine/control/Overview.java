@@ -52,12 +52,15 @@ final class Overview {
         });
     }
 
-    Response locate(byte[] key) {
-        int stage = Layout.answeringStage(council.job());
+    Response locate(String stageName, byte[] key) {
+        int stage = Layout.stageNamed(council.job(), stageName).orElse(-1);
+        if (stage < 0) {
+            return new Response.Declined("the job has no stage called " + stageName);
+        }
         int partitions = state.layout().inputs().get(stage).partitions();
         Partitioner partitioner = council.job().stages().get(stage).partitioner();
         if (partitioner == Partitioner.NONE) {
-            return new Response.Declined("this job has no view, so it answers no reads");
+            return new Response.Declined("the stage is not keyed, so it answers no reads");
         }
         int partition =
                 state.layout().firstPartitionOf(stage) + Keys.partition(partitioner, key, 0, key.length, partitions);
@@ -136,6 +139,7 @@ final class Overview {
                     state.plan().wantedWorkers() + " workers are wanted and " + active + " are at work; start more");
         }
         council.decisions().problem().ifPresent(problems::add);
+        problems.addAll(admissions.problems());
         admissions
                 .waitingIds()
                 .forEach(id -> problems.add("a worker called " + id + " cannot join while another has that id"));

@@ -101,6 +101,13 @@ final class Plans {
     }
 
     private Verdict enact(Draft.Change change) {
+        return switch (OneWay.enforce(state, change)) {
+            case Draft.Change safe -> log(safe);
+            case Draft.Impossible(String reason) -> new Verdict.Refused(reason);
+        };
+    }
+
+    private Verdict log(Draft.Change change) {
         List<ControlEvent.Move> moves = new ArrayList<>();
         long movedBytes = 0;
         for (Placement placement : change.layout()) {

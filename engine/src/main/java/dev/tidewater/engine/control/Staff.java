@@ -24,7 +24,8 @@ final class Staff {
     List<Term> fill(List<Term> active, int wanted, List<Role> roles) {
         Stream<Term> others = roles.stream()
                 .flatMap(role -> state.members().stream()
-                        .filter(member -> member.role() == role && !state.isDismissed(member))
+                        .filter(member ->
+                                member.role() == role && !state.isDismissed(member) && !state.isOutdated(member))
                         .map(Member::term)
                         .filter(roster::isResponsive));
         return Stream.concat(active.stream(), others).limit(wanted).toList();

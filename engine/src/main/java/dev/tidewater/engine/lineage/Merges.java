@@ -7,11 +7,13 @@ import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.run.Family;
 import dev.tidewater.engine.run.Layer;
 import dev.tidewater.engine.run.MergePolicy;
+import dev.tidewater.engine.savepoint.SavepointId;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 
 /**
  * Merges one lineage's runs of one family. A merge of big runs can take minutes, and snapshots keep coming meanwhile, so long merges
@@ -58,7 +60,9 @@ final class Merges {
         }
         List<Layer> layers = lineage.layers(family);
         if (inLongMerge.isEmpty()) {
-            MergePolicy.choose(layers, shelf.files()::isLocal).ifPresentOrElse(this::merge, backoff::succeeded);
+            borrowed(layers)
+                    .or(() -> MergePolicy.choose(layers, shelf.files()::isLocal))
+                    .ifPresentOrElse(this::merge, backoff::succeeded);
         } else {
             List<Layer> above = layers.subList(0, Collections.indexOfSubList(layers, inLongMerge));
             MergePolicy.choose(
@@ -75,6 +79,15 @@ final class Merges {
 
     Optional<String> problem() {
         return backoff.problem().map(why -> "cannot merge runs: " + why);
+    }
+
+    /** The runs of the savepoint that the job started from are rewritten as soon as they are here, to let go of it. */
+    private Optional<MergePolicy.Choice> borrowed(List<Layer> layers) {
+        return IntStream.range(0, layers.size())
+                .filter(i -> SavepointId.anyOwns(layers.get(i).run())
+                        && shelf.files().isLocal(layers.get(i)))
+                .mapToObj(i -> new MergePolicy.Choice(i, i + 1))
+                .findFirst();
     }
 
     private void merge(MergePolicy.Choice choice) {

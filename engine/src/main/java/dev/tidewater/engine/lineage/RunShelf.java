@@ -9,6 +9,7 @@ import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.run.Family;
 import dev.tidewater.engine.run.RunFiles;
+import java.io.IOException;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -84,12 +85,22 @@ public final class RunShelf {
         return deleting.contains(name);
     }
 
+    /** Deletes a file that only the calling task knows of. */
+    void discard(String name) throws IOException {
+        files.forget(name);
+        disk.delete(name);
+    }
+
     RunDraft draft(Set<Family> families, Tasks.Kind kind, Backoff backoff, BooleanSupplier wanted) {
+        return draft(instance, families, kind, backoff, wanted);
+    }
+
+    RunDraft draft(String owner, Set<Family> families, Tasks.Kind kind, Backoff backoff, BooleanSupplier wanted) {
         long first = nextNumber;
         unsettled.add(first);
         Map<Family, RunDraft.File> drafts = new EnumMap<>(Family.class);
         for (Family family : families) {
-            String name = new RunName(instance, term, nextNumber++).toString();
+            String name = new RunName(owner, term, nextNumber++).toString();
             hold(name);
             drafts.put(family, new RunDraft.File(name, disk.track(name)));
         }

@@ -159,7 +159,7 @@ public final class Upkeep {
     }
 
     /** A joined range may have newer runs for the rest of a span's keys, so each span keeps strictly to its own slice. */
-    private static Stream<byte[]> withinSlice(Inherited span) {
+    static Stream<byte[]> withinSlice(Inherited span) {
         return span.sections().stream().map(section -> Groups.within(span.slice(), section));
     }
 }

@@ -29,13 +29,13 @@ public final class JournalReplay {
     private final Topics topics;
     private final Map<Term, List<Want>> gathering = new HashMap<>();
 
-    JournalReplay(Ports ports, Topics topics) {
+    public JournalReplay(Ports ports, Topics topics) {
         this.ports = ports;
         this.topics = topics;
     }
 
     /** Answers with the span's sections, oldest first; or never, if the span is garbage and the asker out of date. */
-    void read(Span span, Consumer<List<byte[]>> then) {
+    public void read(Span span, Consumer<List<byte[]>> then) {
         gathering
                 .computeIfAbsent(span.term(), term -> {
                     ports.loop().schedule(0, () -> scan(Objects.requireNonNull(gathering.remove(term))));

@@ -3,7 +3,9 @@ package dev.tidewater.engine.protocol;
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.port.Partition;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * What is fixed when a job is created. The job numbers the partitions of all its stages' inputs one after another, and a
@@ -37,6 +39,22 @@ public record Layout(String instance, List<Input> inputs, List<Topic> outputs) {
                 .filter(stage -> job.stages().get(stage).view() != null)
                 .findFirst()
                 .orElse(0);
+    }
+
+    /** The stage of this name; for the empty name, the one that answers. */
+    public static OptionalInt stageNamed(Job job, String name) {
+        return name.isEmpty()
+                ? OptionalInt.of(answeringStage(job))
+                : IntStream.range(0, job.stages().size())
+                        .filter(stage -> job.stages().get(stage).name().equals(name))
+                        .findFirst();
+    }
+
+    public Layout with(Topic output) {
+        return new Layout(
+                instance,
+                inputs,
+                Stream.concat(outputs.stream(), Stream.of(output)).toList());
     }
 
     /** Of all stages together. */

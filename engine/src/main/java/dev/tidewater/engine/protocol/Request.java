@@ -1,13 +1,16 @@
 package dev.tidewater.engine.protocol;
 
 import dev.tidewater.engine.cell.PageQuery;
+import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.checkpoint.Span;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.run.Layer;
+import dev.tidewater.engine.savepoint.SavepointId;
 import java.util.List;
+import java.util.Optional;
 
 /** What one node can ask of another. Any request may be answered with {@link Response.Declined}. */
 public sealed interface Request {
@@ -38,14 +41,39 @@ public sealed interface Request {
     /** Likely new owner to its source. */
     record Greet(Address newOwner) implements BeforeMove {}
 
-    /** Of a key's owner. Answered with {@link Response.Value}. */
-    record Read(byte[] key, boolean allowStale) implements Request {}
+    /**
+     * Of a key's owner. Answered with {@link Response.Value}.
+     *
+     * @param stage its name; empty for the first stage that has a view
+     * @param cells what to read instead of the view
+     */
+    record Read(String stage, byte[] key, Optional<Selection> cells, boolean allowStale) implements Request {
+        public Read(byte[] key, boolean allowStale) {
+            this("", key, Optional.empty(), allowStale);
+        }
+    }
+
+    /**
+     * Controller to worker, for a savepoint. Answered with {@link Response.Parts}.
+     *
+     * @param pause whether the ranges are to process nothing more until they are resumed
+     */
+    record Cut(long attempt, List<Reach> ranges, boolean pause) implements Request {}
+
+    /** An epoch, and an input offset that it must have come to before it is cut. */
+    record Reach(Epoch epoch, long offset) {}
+
+    /** Answered with {@link Response.Ready} only if the attempt's ranges have been paused all the time since their cut. */
+    record Resume(long attempt) implements Request {}
+
+    /** All that a worker is to copy. Answered at once with {@link Response.PartsCopied}. */
+    record CopyParts(SavepointId savepoint, List<Checkpoint> parts) implements Request {}
 
     /** Requests to the controller. */
     sealed interface OfController extends Request {}
 
     /** Who owns this key's partition? Answered with {@link Response.Owners}. */
-    record Locate(byte[] key) implements OfController {}
+    record Locate(String stage, byte[] key) implements OfController {}
 
     /** Answered with {@link Response.Status}. */
     record Describe() implements OfController {}
@@ -58,4 +86,15 @@ public sealed interface Request {
 
     /** Answered with {@link Response.Decided}. A repeat has the same nonce, and is not carried out again. */
     record Order(long nonce, Command command) implements OfController {}
+
+    /** Answered with {@link Response.Saves}. */
+    sealed interface OfSavepoints extends OfController {}
+
+    /** Begins a savepoint, whose id follows from the nonce. */
+    record Save(long nonce, String label) implements OfSavepoints {}
+
+    /** Gives up on a savepoint if it is under way. */
+    record AbandonSave(SavepointId id) implements OfSavepoints {}
+
+    record DescribeSaves() implements OfSavepoints {}
 }

@@ -2,7 +2,10 @@ package dev.tidewater.engine.protocol;
 
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.engine.cell.KeyPages;
+import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.savepoint.SavepointId;
 import java.util.List;
+import java.util.Optional;
 
 /** The answers to {@link Request}s. */
 public sealed interface Response {
@@ -31,4 +34,18 @@ public sealed interface Response {
     record Observed(Observation observation) implements Response {}
 
     record Decided(Verdict verdict) implements Response {}
+
+    record Parts(List<Checkpoint> checkpoints) implements Response {}
+
+    record PartsCopied(List<Checkpoint> copies, Optional<String> problem) implements Response {}
+
+    /** The job's latest savepoints, oldest first. */
+    record Saves(String job, Optional<String> refusal, List<SaveStatus> latest) implements Response {
+        public Saves only(SavepointId id) {
+            return new Saves(
+                    job,
+                    refusal,
+                    latest.stream().filter(status -> status.id().equals(id)).toList());
+        }
+    }
 }

@@ -62,6 +62,13 @@ final class LayerScan extends CellSource {
         }
     }
 
+    static void visit(LayerReader reader, RunFiles.GroupVisitor visitor) throws IOException {
+        LayerScan scan = new LayerScan(reader, 0, () -> false);
+        do {
+            scan.advance();
+        } while (!scan.ended && visitor.visit(scan.group));
+    }
+
     /** When this returns false, the scan has ended or stands on the first group of its next key. */
     @Override
     boolean nextGroup() throws IOException {

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.run;
 
+import dev.tidewater.engine.cell.Groups;
 import dev.tidewater.engine.cell.Page;
 import dev.tidewater.engine.cell.PageQuery;
 import dev.tidewater.engine.keyspace.Slice;
@@ -22,6 +23,11 @@ import java.util.function.BooleanSupplier;
 public final class RunFiles {
     /** A stretch of a file. */
     public record Extent(long position, int length) {}
+
+    /** Is shown one group after another, and returns whether to go on. */
+    public interface GroupVisitor {
+        boolean visit(Groups group) throws IOException;
+    }
 
     private interface Content {
         void writeTo(RunWriter out) throws IOException;
@@ -97,6 +103,15 @@ public final class RunFiles {
         } catch (MalformedException e) {
             List<String> names = newestFirst.stream().map(it -> it.run().name()).toList();
             throw new IOException("one of the runs " + names + " was written malformed: " + e.getMessage(), e);
+        }
+    }
+
+    /** Goes through one layer in order. A big key has several groups. */
+    public void scan(Layer layer, GroupVisitor visitor) throws IOException {
+        try {
+            LayerScan.visit(readersOf(List.of(layer), false).getFirst(), visitor);
+        } catch (MalformedException e) {
+            throw Copies.noGoodCopy(layer.run(), e);
         }
     }
 

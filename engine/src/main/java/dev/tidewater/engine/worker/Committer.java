@@ -115,6 +115,11 @@ final class Committer {
         wanted = true;
     }
 
+    /** Runs an action once the outputs of all commits that count by now are in their topics. */
+    void whenPublished(Runnable action) {
+        publisher.whenPublished(action);
+    }
+
     void sealIfDue(Cadence.Intake intake) {
         long now = loop.nanos();
         // Even an idle term commits now and then, which is how it would find that it cannot.

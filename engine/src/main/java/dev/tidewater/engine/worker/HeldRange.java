@@ -180,6 +180,10 @@ final class HeldRange {
         return phase == Phase.CLOSED ? restate() : Optional.empty();
     }
 
+    Epoch epoch() {
+        return grant.epoch();
+    }
+
     Range range() {
         return grant.range();
     }

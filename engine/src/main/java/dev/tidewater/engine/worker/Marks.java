@@ -22,6 +22,7 @@ final class Marks {
 
     private final Workshop workshop;
     private final Collection<HeldRange> ranges;
+    private final Cuts cuts;
     private final List<Feed> feeds = new ArrayList<>();
     private final long repeatNanos;
 
@@ -39,7 +40,8 @@ final class Marks {
         }
     }
 
-    Marks(Workshop workshop, Job job, Layout layout, Collection<HeldRange> ranges) {
+    Marks(Workshop workshop, Job job, Layout layout, Collection<HeldRange> ranges, Cuts cuts) {
+        this.cuts = cuts;
         this.workshop = workshop;
         this.ranges = ranges;
         this.repeatNanos = workshop.facilities().settings().failureTimeout().toNanos() / 2;
@@ -65,7 +67,9 @@ final class Marks {
     }
 
     private List<Mark> marksFor(Feed feed) {
+        // A savepoint must not find a later stage's time ahead of this one's cut.
         return ranges.stream()
+                .filter(range -> !cuts.isPaused(range))
                 .filter(range ->
                         workshop.stages().of(range.range().partition()).stage().sendsTo(feed.reader.input()))
                 .flatMap(range -> range.whileOpen().map(open -> new Mark(range.range(), open.firedThrough())).stream())

@@ -1,10 +1,14 @@
 package dev.tidewater.engine.worker;
 
+import dev.tidewater.api.Stage;
 import dev.tidewater.engine.cell.PageQuery;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
+import dev.tidewater.engine.protocol.Selection;
+import dev.tidewater.engine.schema.JobSchema;
 import dev.tidewater.engine.state.CachedKey;
+import dev.tidewater.engine.state.CellRange;
 import dev.tidewater.engine.state.RangeCache;
 import java.util.Collection;
 import java.util.Optional;
@@ -27,7 +31,10 @@ final class Reads {
     }
 
     void serve(Request.Read read, Consumer<Response> reply) {
-        int partition = workshop.stages().answering().partitionOf(read.key());
+        int partition = workshop.stages()
+                .answering(read.stage())
+                .map(call -> call.partitionOf(read.key()))
+                .orElse(-1);
         int hash = Keys.hash(read.key());
         Optional<Processor> owner = ranges.stream()
                 .filter(range -> range.range().contains(partition, hash))
@@ -38,20 +45,43 @@ final class Reads {
         } else if (waiting >= MOST_WAITING || owner.get().state().cache().loadsInFlight() >= MOST_WAITING) {
             reply.accept(new Response.Declined("too many reads are waiting"));
         } else {
-            evaluate(owner.get(), read, reply);
+            evaluate(owner.get(), workshop.stages().of(partition), read, reply);
         }
     }
 
-    private void evaluate(Processor owner, Request.Read read, Consumer<Response> reply) {
+    private void evaluate(Processor owner, JobCall<?, ?> call, Request.Read read, Consumer<Response> reply) {
         RangeCache cache = owner.state().cache();
         CachedKey key = cache.key(read.key());
-        switch (workshop.stages().answering().view(key, view -> answer(owner, key, view, read.allowStale(), reply))) {
+        if (read.cells().isPresent()) {
+            Selection cells = read.cells().get();
+            if (isUnreadable(call.stage(), cells)) {
+                reply.accept(
+                        new Response.Declined("this node's code is too old to decode that state; ask a newer one"));
+                return;
+            }
+            CellRange.read(
+                            key,
+                            cells.from(),
+                            cells.until(),
+                            cells.limit(),
+                            found -> answer(owner, key, Optional.of(found), read.allowStale(), reply))
+                    .ifPresent(query -> cache.load(key, query, () -> serve(read, reply)));
+            return;
+        }
+        switch (call.view(key, view -> answer(owner, key, view, read.allowStale(), reply))) {
             // Ownership is looked up afresh after the load, since the range may have been released meanwhile.
             case JobCall.Outcome.Missed(PageQuery query) -> cache.load(key, query, () -> serve(read, reply));
             case JobCall.Outcome.Failed(Throwable error) ->
                 reply.accept(new Response.Declined("the job's view threw " + error));
             case JobCall.Outcome.Done _, JobCall.Outcome.Rejected _, JobCall.Outcome.Late _ -> {}
         }
+    }
+
+    private static boolean isUnreadable(Stage<?, ?> stage, Selection cells) {
+        return stage.states().stream()
+                .filter(spec -> spec.name().equals(cells.state()))
+                .anyMatch(spec -> !cells.reader()
+                        .canRead(JobSchema.describe(spec).values().written()));
     }
 
     private void answer(

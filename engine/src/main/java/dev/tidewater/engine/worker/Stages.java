@@ -36,9 +36,12 @@ final class Stages {
         return calls.get(layout.stageOf(partition));
     }
 
-    /** The stage that reads go to. */
-    JobCall<?, ?> answering() {
-        return calls.get(Layout.answeringStage(job));
+    /** The stage that a read goes to, unless there is no such stage with keys. */
+    Optional<JobCall<?, ?>> answering(String name) {
+        return Layout.stageNamed(job, name).stream()
+                .<JobCall<?, ?>>mapToObj(calls::get)
+                .filter(JobCall::isKeyed)
+                .findFirst();
     }
 
     /** Empty for a stage that reads a Kafka topic without event time. */

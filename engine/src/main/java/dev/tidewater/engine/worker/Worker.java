@@ -15,9 +15,11 @@ import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.TermFigures;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.protocol.WorkerInfo;
+import dev.tidewater.engine.schema.Code;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +39,8 @@ public final class Worker {
     private final Client client;
     private @Nullable WorkerTerm current;
     private Runnable onGranted = () -> {};
+    private Consumer<String> onRefused = _ -> {};
+    private Code code;
 
     private Worker(
             Ports ports,
@@ -50,6 +54,7 @@ public final class Worker {
         this.settings = settings;
         this.topics = new Topics(jobName);
         this.job = job.requireWhole();
+        this.code = Code.of(job, "", List.of());
         this.info = info;
         this.controllers = List.copyOf(controllers);
         this.onDismissed = onDismissed;
@@ -69,6 +74,21 @@ public final class Worker {
         Worker worker = new Worker(ports, settings, jobName, job, info, controllers, onDismissed);
         worker.beginLife();
         return worker;
+    }
+
+    /**
+     * Says more exactly what code this is. It must be called in the same turn of the loop as {@link #start}.
+     *
+     * @param onUnfit is told why the job will not have this code, after which the worker does nothing more
+     */
+    public void introduce(Code exactCode, Consumer<String> onUnfit) {
+        code = exactCode;
+        onRefused = onUnfit;
+    }
+
+    /** Whether the job has admitted it. */
+    public boolean hasJoined() {
+        return current != null;
     }
 
     public Client client() {
@@ -99,8 +119,7 @@ public final class Worker {
         exchange.handleWith(new Exchange.Handler() {});
         new Backoff(ports.loop())
                 .<Result.Done>persist(
-                        then -> ports.tasks().submit(Tasks.Kind.UPKEEP, this::clearDisk, then),
-                        done -> new Applicant().apply());
+                        then -> ports.tasks().submit(Tasks.Kind.UPKEEP, this::clearDisk, then), done -> apply());
     }
 
     /** Nothing says how old a file from an earlier life is, or whether it is whole. */
@@ -128,25 +147,12 @@ public final class Worker {
         }
     }
 
-    /** Asks to join until it is admitted. Its nonce keeps it from taking up a term that an earlier life has used. */
-    private final class Applicant implements Exchange.Handler {
-        private final long nonce = ports.random().nextLong();
-        private boolean admitted;
-
-        void apply() {
-            if (!admitted) {
-                exchange.handleWith(this);
-                controllers.forEach(
-                        controller -> exchange.send(controller, new Message.Join(topics.job(), nonce, info)));
-                ports.loop().schedule(settings.heartbeatInterval(), this::apply);
-            }
-        }
-
-        @Override
-        public void onNotice(Message.Notice notice) {
-            if (notice instanceof Message.Assignment assignment
-                    && assignment.admission().nonce() == nonce) {
-                admitted = true;
+    private void apply() {
+        Message.Join join =
+                new Message.Join(topics.job(), ports.random().nextLong(), info, code, false, Optional.empty());
+        Applicant.Outcome outcome = new Applicant.Outcome() {
+            @Override
+            public void onAdmitted(Message.Assignment assignment) {
                 Term term = assignment.admission().term();
                 LOG.info("Joined as term {}", term);
                 current = WorkerTerm.start(
@@ -160,6 +166,21 @@ public final class Worker {
                         () -> onGranted.run(),
                         ending -> onTermEnded(term, ending));
             }
-        }
+
+            @Override
+            public void onRefused(String reason) {
+                LOG.error("The job has refused this worker's code: {}", reason);
+                onRefused.accept(reason);
+            }
+        };
+        new Applicant(
+                        ports.loop(),
+                        settings,
+                        exchange,
+                        controllers,
+                        join,
+                        new Trial(ports, settings, topics, job),
+                        outcome)
+                .apply();
     }
 }

@@ -55,6 +55,8 @@ final class WorkerTerm implements Exchange.Handler {
     private final Reads reads;
     private final Greetings greetings;
     private final Marks marks;
+    private final Cuts cuts;
+    private final PartCopies partCopies;
     private final ControllerLink link;
 
     /** A handover can outrun the assignment that asks for it, but never begins an epoch by itself. */
@@ -100,7 +102,9 @@ final class WorkerTerm implements Exchange.Handler {
         this.departures = new Departures(
                 facilities, epoch -> Optional.ofNullable(ranges.get(epoch)).flatMap(HeldRange::frozenCopy));
         this.greetings = new Greetings(facilities, layout);
-        this.marks = new Marks(workshop, job, layout, ranges.values());
+        this.cuts = new Cuts(workshop, ranges);
+        this.partCopies = new PartCopies(facilities);
+        this.marks = new Marks(workshop, job, layout, ranges.values(), cuts);
         this.reads = new Reads(workshop, ranges.values());
     }
 
@@ -147,7 +151,12 @@ final class WorkerTerm implements Exchange.Handler {
             case Message.Unchanged(Address controller) -> link.heardFrom(controller);
             case Message.Evicted(long nonce)
             when nonce == facilities.admission().nonce() -> end(Ending.FENCED);
-            case Message.Handover _, Message.Evicted _, Message.Join _, Message.Heartbeat _ -> {}
+            case Message.Handover _,
+                    Message.Evicted _,
+                    Message.Join _,
+                    Message.Heartbeat _,
+                    Message.Trial _,
+                    Message.Unfit _ -> {}
         }
     }
 
@@ -157,6 +166,9 @@ final class WorkerTerm implements Exchange.Handler {
             case Request.OfSource ofSource -> departures.serve(ofSource, reply);
             case Request.BeforeMove beforeMove -> greetings.serve(beforeMove, reply);
             case Request.Read read -> reads.serve(read, reply);
+            case Request.Cut cut -> cuts.serve(cut, reply);
+            case Request.Resume resume -> reply.accept(cuts.resume(resume));
+            case Request.CopyParts copy -> reply.accept(partCopies.serve(copy));
             case Request.OfController _ -> Exchange.Handler.super.onRequest(request, reply);
         }
     }
@@ -218,10 +230,11 @@ final class WorkerTerm implements Exchange.Handler {
         inTurn.sort(Comparator.comparingLong(HeldRange::placeInBacklog));
         boolean more = false;
         for (HeldRange range : inTurn) {
-            if (workshop.committer().hasRoom() && snapshots.hasRoomFor(range)) {
+            if (workshop.committer().hasRoom() && snapshots.hasRoomFor(range) && !cuts.isPaused(range)) {
                 more |= range.process(deadlineNanos);
             }
         }
+        cuts.takeDue();
         marks.sendIfDue();
         Inputs inputs = workshop.inputs();
         workshop.committer().sealIfDue(new Cadence.Intake(inputs.isRoundUnfinished(), more ? inputs.lag() : 0));
@@ -242,6 +255,7 @@ final class WorkerTerm implements Exchange.Handler {
         snapshots.startDue(workshop.committer().counted());
         wake();
         workshop.pulse().tick();
+        partCopies.tick();
         Duration interval = facilities.settings().tickInterval();
         long dueNanos = ports.loop().nanos() + interval.toNanos();
         ports.loop().schedule(interval, () -> {
@@ -281,6 +295,7 @@ final class WorkerTerm implements Exchange.Handler {
 
     private void end(Ending ending) {
         ranges.values().forEach(HeldRange::drop);
+        partCopies.close();
         lifetime.end();
         onEnded.accept(ending);
     }

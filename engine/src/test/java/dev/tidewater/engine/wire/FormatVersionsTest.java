@@ -21,12 +21,12 @@ class FormatVersionsTest {
 
     @Test
     void theControlLogsFormatHasNotChangedUnderItsVersion() {
-        requireUnchanged(ControlRecord.FORMAT, ControlRecord.class, "version 3, shape df88fb92");
+        requireUnchanged(ControlRecord.FORMAT, ControlRecord.class, "version 4, shape 158c3be1");
     }
 
     @Test
     void theMessagesFormatHasNotChangedUnderItsVersion() {
-        requireUnchanged(Message.FORMAT, Message.class, "version 3, shape 4dad72d3");
+        requireUnchanged(Message.FORMAT, Message.class, "version 4, shape fa5f7eab");
     }
 
     private static <T> void requireUnchanged(WireFormat<T> format, Class<T> type, String recorded) {

@@ -39,6 +39,7 @@ public final class Metering implements JobProvider {
     @Override
     public Job job(Parameters parameters) {
         return Job.reading("readings", METER_ID, new EventCodec())
+                .keeping(METER, OUTLOOK, SLOTS)
                 .writing(USAGE, NOTICES)
                 .deadLetters("rejects")
                 .answering(Metering::read)

@@ -7,6 +7,7 @@ import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.Admission;
+import dev.tidewater.engine.schema.Code;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -91,7 +92,7 @@ final class Chronicle implements SimPartition.Observer {
 
     private void onDecision(ControlEvent event) {
         LOG.debug("decided: {}", event);
-        if (event instanceof ControlEvent.Admitted(Admission admission)) {
+        if (event instanceof ControlEvent.Admitted(Admission admission, Code _)) {
             Life life = new Life(admission);
             Life before = lastInJournal.put(admission.journal(), life);
             if (lives.put(admission.term(), life) != null || (before != null && before.firstFence < 0)) {

@@ -11,6 +11,7 @@ import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.Admission;
 import dev.tidewater.engine.protocol.WorkerInfo;
+import dev.tidewater.engine.schema.Code;
 import dev.tidewater.verify.sim.Oracle.History;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -66,7 +67,7 @@ final class OwnershipChecker {
     void onDecision(ControlEvent event) {
         switch (event) {
             case ControlEvent.Created created -> created.startOffsets().forEach(this::createPartition);
-            case ControlEvent.Admitted(Admission admission) -> workers.put(admission.term(), admission.info());
+            case ControlEvent.Admitted(Admission admission, Code _) -> workers.put(admission.term(), admission.info());
             case ControlEvent.Planned planned -> plan(planned);
             case ControlEvent.Closed(Checkpoint closing) -> close(closing);
             case ControlEvent.Retired(Epoch epoch) -> reign(epoch).retired = true;

@@ -53,7 +53,7 @@ final class StaleRouteReader {
         byte[] bytes = Codecs.STRING.encode(key.key());
         Address controller = dice.pick(cluster.controllers()).address(0);
         Duration timeout = Duration.ofNanos(MOST_GAP_NANOS);
-        exchange.call(controller, "", new Request.Locate(bytes), Response.Owners.class, timeout, result -> {
+        exchange.call(controller, "", new Request.Locate("", bytes), Response.Owners.class, timeout, result -> {
             if (result instanceof Result.Ok<Response.Owners>(Response.Owners found)) {
                 found.owners().stream()
                         .filter(owner -> owner.range().slice().contains(Keys.hash(bytes)))

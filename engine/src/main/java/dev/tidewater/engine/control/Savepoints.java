@@ -1,0 +1,187 @@
+package dev.tidewater.engine.control;
+
+import dev.tidewater.api.Stage;
+import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.port.Backoff;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Response;
+import dev.tidewater.engine.protocol.SaveStatus;
+import dev.tidewater.engine.run.Layer;
+import dev.tidewater.engine.savepoint.Catalog;
+import dev.tidewater.engine.savepoint.SavepointId;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Takes a job's savepoints, one at a time. {@link Saving} has the steps. */
+final class Savepoints {
+    private static final Logger LOG = LoggerFactory.getLogger(Savepoints.class);
+    private static final int TIMEOUTS_TO_FIND_A_CUT = 20;
+    private static final int MOST_PAUSES = 5;
+    private static final int COLLECTIONS_UNTIL_LAST_SWEEP = 24;
+
+    private final Council council;
+    private final ControlState state;
+    private final Roster roster;
+    private @Nullable Copying copying;
+    private long cutDeadlineNanos;
+    private int pauses;
+    private String cutProblem = "";
+
+    Savepoints(Council council, Roster roster) {
+        this.council = council;
+        this.state = council.state();
+        this.roster = roster;
+    }
+
+    void start() {
+        state.savings().stream().filter(saving -> !saving.isUnderWay()).forEach(this::sweepSoon);
+        state.savingUnderWay().ifPresent(this::carryOn);
+    }
+
+    Response serve(Request.OfSavepoints request) {
+        Optional<String> refusal = switch (request) {
+            case Request.Save(long nonce, String label) ->
+                begin(SavepointId.of(council.topics().job(), nonce), label);
+            case Request.AbandonSave(SavepointId id) -> abandon(id);
+            case Request.DescribeSaves _ -> Optional.empty();
+        };
+        return new Response.Saves(
+                council.topics().job(),
+                refusal,
+                state.savings().stream().map(this::statusOf).toList());
+    }
+
+    private Optional<String> begin(SavepointId id, String label) {
+        if (state.savings().stream().anyMatch(saving -> saving.id().equals(id))) {
+            return Optional.empty();
+        }
+        if (state.savingUnderWay().isPresent()) {
+            return state.savingUnderWay()
+                    .map(other -> "savepoint " + other.id() + " is still being taken; wait for it, or delete it");
+        }
+        LOG.info("Taking savepoint {}", id);
+        council.decisions()
+                .decide(new ControlEvent.SaveBegun(
+                        id, label, council.ports().loop().wallMillis()));
+        carryOn(state.savings().getLast());
+        return Optional.empty();
+    }
+
+    private Optional<String> abandon(SavepointId id) {
+        Optional<Saving> saving = underWay(id);
+        if (saving.filter(it ->
+                        it.phase() == SaveStatus.Phase.COPYING && it.partsLeft().isEmpty())
+                .isPresent()) {
+            return Optional.of("savepoint " + id + " is all but complete; delete it when it is");
+        }
+        saving.ifPresent(_ -> end(Optional.of("it was deleted before it was complete")));
+        return Optional.empty();
+    }
+
+    private void carryOn(Saving saving) {
+        if (saving.phase() == SaveStatus.Phase.COPYING) {
+            copying = new Copying(council, roster, saving.id(), () -> end(Optional.empty()));
+            copying.start();
+            return;
+        }
+        cutDeadlineNanos = council.nanos() + TIMEOUTS_TO_FIND_A_CUT * council.failureTimeoutNanos();
+        pauses = 0;
+        cutProblem = "";
+        tryToCut(saving.id());
+    }
+
+    private void tryToCut(SavepointId id) {
+        Runnable cut = () -> Cut.make(council, roster, unlessFailed(id, this::onCut));
+        if (council.job().stages().stream().noneMatch(Stage::isInternal)) {
+            cut.run();
+            return;
+        }
+        Cut.rehearse(council, roster, unlessFailed(id, _ -> {
+            pauses++;
+            cut.run();
+        }));
+    }
+
+    private void onCut(List<Checkpoint> parts) {
+        council.decisions()
+                .decide(new ControlEvent.SaveCut(state.pedigree().writers().size(), parts));
+        carryOn(state.savings().getLast());
+    }
+
+    private Consumer<Result<List<Checkpoint>>> unlessFailed(SavepointId id, Consumer<List<Checkpoint>> then) {
+        return result -> underWay(id).ifPresent(_ -> {
+            switch (result) {
+                case Result.Ok<List<Checkpoint>>(List<Checkpoint> parts) -> then.accept(parts);
+                case Result.Failed<List<Checkpoint>> failed -> retry(id, failed.detail());
+            }
+        });
+    }
+
+    private void retry(SavepointId id, String why) {
+        cutProblem = why;
+        if (council.nanos() > cutDeadlineNanos || pauses >= MOST_PAUSES) {
+            end(Optional.of("no consistent cut could be made; the last attempt failed because " + why
+                    + ". Try again when every range has an owner and later stages keep up with their input"));
+        } else {
+            council.ports()
+                    .loop()
+                    .schedule(
+                            council.settings().failureTimeout().dividedBy(2),
+                            () -> underWay(id).ifPresent(_ -> tryToCut(id)));
+        }
+    }
+
+    private void end(Optional<String> failure) {
+        council.decisions().decide(new ControlEvent.SaveEnded(failure));
+        copying = null;
+        Saving ended = state.savings().getLast();
+        LOG.info(
+                "Savepoint {} {}",
+                ended.id(),
+                failure.map(why -> "has failed: " + why).orElse("is complete"));
+        council.decisions().whenDurable(() -> sweepSoon(ended));
+    }
+
+    /** The second sweep is for a worker that was cut off, and went on uploading for a while. */
+    private void sweepSoon(Saving ended) {
+        Tasks.Task<Result.Done> task = () -> {
+            new Catalog(council.ports().store()).sweep(ended.id(), ended.phase() == SaveStatus.Phase.FAILED);
+            return Result.Done.DONE;
+        };
+        Ports ports = council.ports();
+        for (int collections : List.of(0, COLLECTIONS_UNTIL_LAST_SWEEP)) {
+            ports.loop()
+                    .schedule(
+                            council.settings().collectionInterval().multipliedBy(collections),
+                            () -> new Backoff(ports.loop())
+                                    .<Result.Done>persist(
+                                            then -> ports.tasks().submit(Tasks.Kind.UPKEEP, task, then), _ -> {}));
+        }
+    }
+
+    private Optional<Saving> underWay(SavepointId id) {
+        return state.savingUnderWay().filter(saving -> saving.id().equals(id));
+    }
+
+    private SaveStatus statusOf(Saving saving) {
+        List<Checkpoint> left = saving.partsLeft();
+        long bytesLeft = left.stream()
+                .flatMap(part -> part.layers().stream())
+                .mapToLong(Layer::bytes)
+                .sum();
+        String problem = switch (saving.phase()) {
+            case CUTTING -> cutProblem;
+            case COPYING -> copying == null ? "" : copying.problem().orElse("");
+            case DONE, FAILED -> saving.failure();
+        };
+        return new SaveStatus(
+                saving.id(), saving.label(), saving.startedMillis(), saving.phase(), left.size(), bytesLeft, problem);
+    }
+}

@@ -1,0 +1,29 @@
+package dev.tidewater.engine.protocol;
+
+import dev.tidewater.engine.cell.CellNames;
+import dev.tidewater.engine.schema.JobSchema;
+
+/**
+ * Which of a key's cells a read wants. Its answer is those cells, encoded as usual; if there are more than it could hold,
+ * the name of the next follows them as a deletion.
+ *
+ * @param from a name of the state; {@code until} is a later one, or the state's end
+ * @param reader what the asker can decode, since in the middle of an upgrade it may be older than the owner
+ */
+public record Selection(byte[] from, byte[] until, int limit, JobSchema.Formats reader) {
+    public static final int MOST_CELLS = 10_000;
+
+    public Selection {
+        if (limit < 1 || limit > MOST_CELLS) {
+            throw new IllegalArgumentException("the limit must be from 1 to " + MOST_CELLS + ", not " + limit);
+        }
+        if (CellNames.stateOf(from, from.length).isEmpty()
+                || CellNames.compare(until, CellNames.endOfState(from)) > 0) {
+            throw new IllegalArgumentException("a read must keep within one state");
+        }
+    }
+
+    public String state() {
+        return CellNames.stateOf(from, from.length);
+    }
+}

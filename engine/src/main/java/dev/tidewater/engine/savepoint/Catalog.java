@@ -1,0 +1,194 @@
+package dev.tidewater.engine.savepoint;
+
+import dev.tidewater.engine.checkpoint.RunName;
+import dev.tidewater.engine.port.Store;
+import dev.tidewater.engine.wire.ByteReader;
+import dev.tidewater.engine.wire.ByteWriter;
+import dev.tidewater.engine.wire.MalformedException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * The savepoints in a store, whichever jobs they were taken of.
+ *
+ * <p>A store has no locks. So a job that starts from a savepoint leaves its claim and then looks for a deletion, while a
+ * deletion leaves its mark and then looks for claims. At least one of the two sees the other, and gives way.
+ */
+public final class Catalog {
+    /** Whether a savepoint can be used. */
+    public enum Condition {
+        COMPLETE,
+        /** It has no manifest: it is being taken, or its job was stopped for good meanwhile. */
+        INCOMPLETE,
+        /** A run is missing, or this build cannot read its manifest. */
+        UNREADABLE,
+        DELETING
+    }
+
+    /**
+     * @param problem why it cannot be used, unless it is complete
+     * @param usedBy the instances of the jobs that still read its runs
+     */
+    public record Entry(
+            SavepointId id, Condition condition, Optional<Savepoint> manifest, String problem, List<String> usedBy) {}
+
+    private static final String MANIFEST = "manifest";
+    private static final String DELETING = "deleting";
+    private static final String CLAIM = ".claim";
+    private static final int MOST_MANIFEST_BYTES = 256 << 20;
+
+    private final Store store;
+
+    public Catalog(Store store) {
+        this.store = store;
+    }
+
+    /** Oldest first. */
+    public List<Entry> list() throws IOException {
+        Map<String, Set<String>> namesById = new TreeMap<>();
+        for (String name : store.list(SavepointId.PREFIX)) {
+            namesById
+                    .computeIfAbsent(name.split("\\.", 3)[1], _ -> new TreeSet<>())
+                    .add(name);
+        }
+        List<Entry> entries = new ArrayList<>();
+        for (Map.Entry<String, Set<String>> names : namesById.entrySet()) {
+            entries.add(entryOf(new SavepointId(names.getKey()), names.getValue()));
+        }
+        entries.sort(Comparator.comparingLong(
+                entry -> entry.manifest().map(Savepoint::takenMillis).orElse(Long.MAX_VALUE)));
+        return entries;
+    }
+
+    public Optional<Entry> find(SavepointId id) throws IOException {
+        Set<String> names = new TreeSet<>(store.list(id.prefix()));
+        return names.isEmpty() ? Optional.empty() : Optional.of(entryOf(id, names));
+    }
+
+    /** Makes a savepoint exist. All its runs must be in the store. */
+    public void publish(Savepoint savepoint) throws IOException {
+        byte[] body = Savepoint.FORMAT.encode(savepoint);
+        // A store does not say how long an object is.
+        put(
+                savepoint.id().prefix() + MANIFEST,
+                new ByteWriter(body.length + 4)
+                        .writeInt(body.length)
+                        .write(body)
+                        .toArray());
+    }
+
+    /** Keeps a savepoint from being deleted. Returns why that came too late, if it did. */
+    public Optional<String> claim(SavepointId id, String instance) throws IOException {
+        put(id.prefix() + instance + CLAIM, new byte[1]);
+        return find(id).map(Entry::problem).filter(problem -> !problem.isEmpty());
+    }
+
+    public void release(SavepointId id, String instance) throws IOException {
+        store.delete(id.prefix() + instance + CLAIM);
+    }
+
+    /**
+     * Returns why it was left alone, if it was.
+     *
+     * @param force whether to delete one that is claimed or incomplete, because its jobs are known to be gone
+     */
+    public Optional<String> delete(Entry entry, boolean force) throws IOException {
+        SavepointId id = entry.id();
+        if (!force && entry.condition() == Condition.INCOMPLETE) {
+            return Optional.of(entry.problem() + ". Force the deletion if no job is still taking it");
+        }
+        if (!force && !entry.usedBy().isEmpty()) {
+            return Optional.of(inUse(id, entry.usedBy()));
+        }
+        String mark = id.prefix() + DELETING;
+        put(mark, new byte[1]);
+        List<String> names = store.list(id.prefix());
+        if (!force && !claimsAmong(id, names).isEmpty()) {
+            // The mark stays, since another deletion may be relying on it.
+            return Optional.of(inUse(id, claimsAmong(id, names)));
+        }
+        store.delete(id.prefix() + MANIFEST);
+        for (String name : names) {
+            if (!name.equals(mark)) {
+                store.delete(name);
+            }
+        }
+        store.delete(mark);
+        return Optional.empty();
+    }
+
+    /**
+     * Deletes what workers uploaded in vain for a savepoint that is no longer being taken.
+     *
+     * @param failed whether it will never have a manifest
+     */
+    public void sweep(SavepointId id, boolean failed) throws IOException {
+        Set<String> names = new TreeSet<>(store.list(id.prefix()));
+        Optional<Savepoint> manifest = entryOf(id, names).manifest();
+        if (failed || manifest.isPresent()) {
+            manifest.ifPresent(savepoint -> savepoint.runs().forEach(run -> names.remove(run.name())));
+            for (String name : names) {
+                if (RunName.parse(name).isPresent()) {
+                    store.delete(name);
+                }
+            }
+        }
+    }
+
+    private Entry entryOf(SavepointId id, Set<String> names) throws IOException {
+        List<String> usedBy = claimsAmong(id, names);
+        String subject = "savepoint " + id;
+        if (names.contains(id.prefix() + DELETING)) {
+            return new Entry(id, Condition.DELETING, Optional.empty(), subject + " is being deleted", usedBy);
+        }
+        if (!names.contains(id.prefix() + MANIFEST)) {
+            return new Entry(id, Condition.INCOMPLETE, Optional.empty(), subject + " is not complete", usedBy);
+        }
+        try {
+            Savepoint savepoint = readManifest(id);
+            String problem = savepoint.runs().stream()
+                    .filter(run -> !names.contains(run.name()))
+                    .map(run -> subject + " has lost its run " + run.name())
+                    .findFirst()
+                    .orElse("");
+            Condition condition = problem.isEmpty() ? Condition.COMPLETE : Condition.UNREADABLE;
+            return new Entry(id, condition, Optional.of(savepoint), problem, usedBy);
+        } catch (MalformedException e) {
+            String problem = subject + " cannot be read: " + e.getMessage();
+            return new Entry(id, Condition.UNREADABLE, Optional.empty(), problem, usedBy);
+        }
+    }
+
+    private Savepoint readManifest(SavepointId id) throws IOException {
+        String name = id.prefix() + MANIFEST;
+        int length = new ByteReader(store.read(name, 0, Integer.BYTES)).readInt();
+        if (length <= 0 || length > MOST_MANIFEST_BYTES) {
+            throw new MalformedException("its manifest claims to have " + length + " bytes");
+        }
+        return Savepoint.FORMAT.decode(store.read(name, Integer.BYTES, length));
+    }
+
+    private void put(String name, byte[] content) throws IOException {
+        store.upload(name, new OneFile(content), content.length);
+    }
+
+    private static List<String> claimsAmong(SavepointId id, Collection<String> names) {
+        return names.stream()
+                .filter(name -> name.endsWith(CLAIM))
+                .map(name -> name.substring(id.prefix().length(), name.length() - CLAIM.length()))
+                .toList();
+    }
+
+    private static String inUse(SavepointId id, List<String> instances) {
+        return "savepoint " + id + " is still read by " + String.join(", ", instances)
+                + ", which started from it. Wait until that job has made its own copy, or force the deletion if the job is gone for good";
+    }
+}

@@ -1,0 +1,40 @@
+package dev.tidewater.engine.savepoint;
+
+import dev.tidewater.engine.cell.CellReader;
+import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.port.Store;
+import dev.tidewater.engine.run.Layer;
+import dev.tidewater.engine.run.RunFiles;
+import java.io.IOException;
+import java.util.Arrays;
+
+/** Reads all that a savepoint holds, straight from the store and in bounded memory. */
+public final class SavedCells {
+    /** Is shown one cell after another. The cursor is valid only during the call. */
+    public interface Visitor {
+        void visit(byte[] key, CellReader cell) throws IOException;
+    }
+
+    private static final int UNUSED_BLOCK_BYTES = 4096;
+    private static final int CACHE_BYTES = 4 << 20;
+
+    private final RunFiles files;
+
+    public SavedCells(Store store) {
+        this.files = new RunFiles(OneFile.EMPTY, store, UNUSED_BLOCK_BYTES, CACHE_BYTES);
+    }
+
+    /** Goes through the part's values and then its entries, each by key and name. */
+    public void forEach(Checkpoint part, Visitor visitor) throws IOException {
+        CellReader cell = new CellReader();
+        for (Layer layer : part.layers()) {
+            files.scan(layer, group -> {
+                byte[] key = Arrays.copyOfRange(group.array(), group.keyStart(), group.keyStart() + group.keyLength());
+                for (cell.reset(group.array(), group.cellsStart(), group.cellsLength()); cell.next(); ) {
+                    visitor.visit(key, cell);
+                }
+                return true;
+            });
+        }
+    }
+}

@@ -1,0 +1,72 @@
+package dev.tidewater.engine.schema;
+
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.ListSpec;
+import dev.tidewater.api.MapSpec;
+import dev.tidewater.api.Stage;
+import dev.tidewater.api.StateSpec;
+import dev.tidewater.api.ValueSpec;
+import dev.tidewater.engine.cell.CellNames;
+import dev.tidewater.engine.cell.CellReader;
+import dev.tidewater.engine.cell.Groups;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/** Tries one stage's codecs on stored cells. It finds what a schema cannot: a format that changed under the same name. */
+public final class CellTrial {
+    private final Stage<?, ?> stage;
+    private final Map<String, StateSpec> states;
+    private final CellReader cell = new CellReader();
+    private Optional<String> obstacle = Optional.empty();
+
+    public CellTrial(Stage<?, ?> stage) {
+        this.stage = stage;
+        this.states = stage.states().stream().collect(Collectors.toMap(StateSpec::name, spec -> spec));
+    }
+
+    /** The first cell that could not be read, in words that speak of the code as "it". */
+    public Optional<String> obstacle() {
+        return obstacle;
+    }
+
+    /** Tries the group that a cursor stands on. */
+    public void run(Groups group) {
+        cell.reset(group.array(), group.cellsStart(), group.cellsLength());
+        while (obstacle.isEmpty() && cell.next()) {
+            StateSpec spec = states.get(CellNames.stateOf(cell.name(), cell.nameLength()));
+            if (spec != null && !cell.isDeletion()) {
+                try {
+                    stage.keyCodec().decode(group.array(), group.keyStart(), group.keyLength());
+                    decode(spec);
+                } catch (RuntimeException | LinkageError | AssertionError e) {
+                    obstacle = Optional.of("its stage %s cannot decode a stored sample of the state '%s': %s"
+                            .formatted(stage.name(), spec.name(), e));
+                }
+            }
+        }
+    }
+
+    private void decode(StateSpec spec) {
+        Codec<?> values = switch (spec) {
+            case ValueSpec<?> _ when !cell.isWholeState() -> throw new IllegalStateException("it is not a value");
+            case ValueSpec<?> value -> value.codec();
+            case ListSpec<?> list -> cell.isWholeState() ? Codecs.LONG : list.codec();
+            case MapSpec<?, ?> map -> {
+                requireSameKey(map.keyCodec());
+                yield map.valueCodec();
+            }
+        };
+        values.decode(cell.array(), cell.valueStart(), cell.valueLength());
+    }
+
+    private <K> void requireSameKey(Codec<K> codec) {
+        byte[] stored = Arrays.copyOfRange(
+                cell.name(), CellNames.stateLength(cell.name(), cell.nameLength()), cell.nameLength());
+        if (!Arrays.equals(stored, codec.encode(codec.decode(stored, 0, stored.length)))) {
+            throw new IllegalStateException("a map's key is now encoded differently, so its entry would not be found");
+        }
+    }
+}

@@ -1,0 +1,17 @@
+package dev.tidewater.engine.schema;
+
+import dev.tidewater.api.Job;
+import java.util.List;
+
+/**
+ * What a worker runs.
+ *
+ * @param build differs whenever the code might, as a hash of its jar does
+ * @param outputs the topics that it writes
+ */
+public record Code(String build, JobSchema schema, List<String> outputs) {
+    /** @param abandoned the names of state that earlier code declared, and that an operator has said may be left unread */
+    public static Code of(Job job, String build, List<String> abandoned) {
+        return new Code(build, JobSchema.of(job, abandoned), job.outputTopics());
+    }
+}

@@ -1,0 +1,86 @@
+package dev.tidewater.engine.schema;
+
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.ListSpec;
+import dev.tidewater.api.MapSpec;
+import dev.tidewater.api.Stage;
+import dev.tidewater.api.StateSpec;
+import dev.tidewater.api.ValueSpec;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The parts of a job's code that its stored state depends on.
+ *
+ * @param abandoned the names of state that it may leave unread
+ */
+public record JobSchema(List<StageSchema> stages, List<String> abandoned) {
+    /**
+     * @param wiring everything that decides which records reach which key, when, and where ranges may be cut, in words for an error message
+     * @param records the values in its input, if that is an internal topic
+     */
+    public record StageSchema(
+            String name, String wiring, String keyFormat, Optional<Formats> records, List<StateSchema> states) {}
+
+    /** @param keyFormat that of a map's keys */
+    public record StateSchema(String name, Kind kind, String keyFormat, Formats values) {}
+
+    /** How a state is laid out in cells. */
+    public enum Kind {
+        VALUE,
+        MAP,
+        LIST
+    }
+
+    /** What a codec writes, and what else it reads. One that does not name its format is taken at its word. */
+    public record Formats(String written, List<String> older) {
+        public static Formats of(Codec<?> codec) {
+            return new Formats(
+                    codec.format(), codec.olderFormats().stream().sorted().toList());
+        }
+
+        public boolean canRead(String format) {
+            return areAlike(written, format) || older.contains(format);
+        }
+    }
+
+    public static JobSchema of(Job job, List<String> abandoned) {
+        return new JobSchema(
+                job.stages().stream().map(stage -> describe(job, stage)).toList(),
+                abandoned.stream().sorted().toList());
+    }
+
+    static boolean areAlike(String oneFormat, String other) {
+        return oneFormat.isEmpty() || other.isEmpty() || oneFormat.equals(other);
+    }
+
+    private static StageSchema describe(Job job, Stage<?, ?> stage) {
+        String source = stage.isInternal()
+                ? "reads the internal topic %s from %s"
+                        .formatted(
+                                stage.input(),
+                                job.sendersTo(stage).stream().map(Stage::name).toList())
+                : "reads %s partitioned by %s".formatted(stage.input(), stage.partitioner());
+        return new StageSchema(
+                stage.name(),
+                source + (job.hasEventTime(stage) ? ", with" : ", without") + " event time"
+                        + (stage.onTimer() == null ? " and without" : " and with") + " onTimer(...)",
+                stage.keyCodec().format(),
+                stage.isInternal() ? Optional.of(Formats.of(stage.valueCodec())) : Optional.empty(),
+                stage.states().stream()
+                        .map(JobSchema::describe)
+                        .sorted(Comparator.comparing(StateSchema::name))
+                        .toList());
+    }
+
+    public static StateSchema describe(StateSpec spec) {
+        return switch (spec) {
+            case ValueSpec<?> value -> new StateSchema(spec.name(), Kind.VALUE, "", Formats.of(value.codec()));
+            case ListSpec<?> list -> new StateSchema(spec.name(), Kind.LIST, "", Formats.of(list.codec()));
+            case MapSpec<?, ?> map ->
+                new StateSchema(spec.name(), Kind.MAP, map.keyCodec().format(), Formats.of(map.valueCodec()));
+        };
+    }
+}

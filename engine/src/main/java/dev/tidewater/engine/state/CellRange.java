@@ -1,0 +1,68 @@
+package dev.tidewater.engine.state;
+
+import dev.tidewater.engine.cell.CellNames;
+import dev.tidewater.engine.cell.CellReader;
+import dev.tidewater.engine.cell.CellWriter;
+import dev.tidewater.engine.cell.PageQuery;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Copies a key's first cells between two names out of memory. Unlike a job's scan, it needs no page beyond its limit. */
+public final class CellRange {
+    private static final int MOST_BYTES = 1 << 20;
+    private static final int LOAD_BYTES_PER_CELL = 64;
+
+    private final CellWriter out = new CellWriter();
+    private final int limit;
+    private int count;
+
+    private CellRange(int limit) {
+        this.limit = limit;
+    }
+
+    /**
+     * Returns what memory lacks, or else hands over the cells. If it stops early, the next cell's name follows them as a
+     * deletion.
+     */
+    public static Optional<PageQuery> read(CachedKey key, byte[] from, byte[] until, int limit, Consumer<byte[]> then) {
+        CellRange range = new CellRange(limit);
+        Optional<PageQuery> missed = range.collect(key, from, until);
+        if (missed.isEmpty()) {
+            then.accept(range.out.toArray());
+        }
+        return missed;
+    }
+
+    private Optional<PageQuery> collect(CachedKey key, byte[] from, byte[] until) {
+        byte[] next = from;
+        // Only a value can be held, and its name is the first of its state.
+        if (key.held != null && Arrays.equals(key.held.name(), from)) {
+            byte[] value = key.held.encode();
+            out.add(from, from.length, value, 0, value.length);
+            count++;
+            next = CellNames.after(from);
+        }
+        CellReader cell = new CellReader();
+        while (CellNames.compare(next, until) < 0) {
+            int index = key.find(next);
+            if (index < 0) {
+                int wantedBytes = LOAD_BYTES_PER_CELL * (limit - count + 1) + 4 * out.size();
+                return Optional.of(new PageQuery(key.key, next, until, Math.min(wantedBytes, MOST_BYTES)));
+            }
+            CachedPage page = key.page(index);
+            page.use(RangeCache.NO_EVENT);
+            for (boolean more = cell.reset(page.cells).seek(next);
+                    more && cell.compareTo(until) < 0;
+                    more = cell.next()) {
+                if (count++ == limit || out.size() >= MOST_BYTES) {
+                    out.add(cell.name(), cell.nameLength(), cell.array(), 0, -1);
+                    return Optional.empty();
+                }
+                out.add(cell);
+            }
+            next = page.until;
+        }
+        return Optional.empty();
+    }
+}

@@ -1,0 +1,121 @@
+package dev.tidewater.engine.worker;
+
+import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.migration.Facilities;
+import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Response;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Gives the controller the checkpoints that a savepoint is made of. Each is given only once it counts and the outputs up
+ * to it are published, so a job that starts from it owes nothing for the input before it.
+ *
+ * <p>Ranges that feed a later stage are paused from their cut until the controller has cut that stage too. A pause ends by
+ * itself after a failure timeout, and the controller, which asks afterwards whether it held, then tries again.
+ */
+final class Cuts {
+    private static final int REMEMBERED_ATTEMPTS = 64;
+
+    private record Waiting(Request.Cut request, Consumer<Response> reply) {}
+
+    private final Workshop workshop;
+    private final Map<Epoch, HeldRange> ranges;
+    private final List<Waiting> waiting = new ArrayList<>();
+
+    /** The epochs that each attempt keeps paused. */
+    private final Map<Long, Set<Epoch>> pauses = new HashMap<>();
+
+    /** A request that comes late must not renew a pause that has lapsed, or it would seem to have held. */
+    private final SequencedSet<Long> ended = new LinkedHashSet<>();
+
+    Cuts(Workshop workshop, Map<Epoch, HeldRange> ranges) {
+        this.workshop = workshop;
+        this.ranges = ranges;
+    }
+
+    void serve(Request.Cut request, Consumer<Response> reply) {
+        Waiting cut = new Waiting(request, reply);
+        waiting.add(cut);
+        afterTimeout(() -> waiting.remove(cut));
+        workshop.wake().run();
+    }
+
+    Response resume(Request.Resume request) {
+        return end(request.attempt()) ? new Response.Ready() : new Response.Declined("its pause ran out");
+    }
+
+    boolean isPaused(HeldRange range) {
+        return !pauses.isEmpty() && pauses.values().stream().anyMatch(epochs -> epochs.contains(range.epoch()));
+    }
+
+    /** Makes the cuts whose ranges have come far enough. */
+    void takeDue() {
+        if (waiting.isEmpty()) {
+            return;
+        }
+        for (Waiting cut : List.copyOf(waiting)) {
+            if (cut.request().ranges().stream().allMatch(this::isReached)) {
+                waiting.remove(cut);
+                take(cut.request(), cut.reply());
+            }
+        }
+    }
+
+    private boolean isReached(Request.Reach reach) {
+        return checkpointOf(reach)
+                .filter(checkpoint -> checkpoint.offset() >= reach.offset())
+                .isPresent();
+    }
+
+    private void take(Request.Cut request, Consumer<Response> reply) {
+        if (ended.contains(request.attempt())) {
+            reply.accept(new Response.Declined("its pause ran out"));
+            return;
+        }
+        if (request.pause()) {
+            Set<Epoch> paused = pauses.computeIfAbsent(request.attempt(), _ -> new HashSet<>());
+            request.ranges().forEach(reach -> paused.add(reach.epoch()));
+            afterTimeout(() -> end(request.attempt()));
+        }
+        Committer committer = workshop.committer();
+        committer.afterNextCommit(() -> {
+            // Only one commit is in flight at a time, so just now the last that was sealed is the last that counts.
+            List<Checkpoint> parts = request.ranges().stream()
+                    .flatMap(reach -> checkpointOf(reach).stream())
+                    .toList();
+            committer.whenPublished(() -> reply.accept(
+                    parts.size() == request.ranges().size()
+                            ? new Response.Parts(parts)
+                            : new Response.Declined("a range has moved on")));
+        });
+        committer.restateNow();
+    }
+
+    private Optional<Checkpoint> checkpointOf(Request.Reach reach) {
+        return Optional.ofNullable(ranges.get(reach.epoch())).flatMap(HeldRange::restate);
+    }
+
+    /** Returns whether the attempt's pause had held until now. */
+    private boolean end(long attempt) {
+        if (ended.add(attempt) && ended.size() > REMEMBERED_ATTEMPTS) {
+            ended.removeFirst();
+        }
+        workshop.wake().run();
+        return pauses.remove(attempt) != null;
+    }
+
+    private void afterTimeout(Runnable action) {
+        Facilities facilities = workshop.facilities();
+        facilities.ports().loop().schedule(facilities.settings().failureTimeout(), action);
+    }
+}

@@ -1,0 +1,122 @@
+package dev.tidewater.engine.worker;
+
+import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.checkpoint.Span;
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.lineage.LineageCopy;
+import dev.tidewater.engine.lineage.Upkeep;
+import dev.tidewater.engine.migration.Facilities;
+import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Response;
+import dev.tidewater.engine.savepoint.SavepointId;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This worker's share of copying a savepoint. The controller keeps naming the parts that it wants from here, and is told
+ * of those that are done. What it stops naming is dropped, so nothing needs to be cancelled or remembered elsewhere.
+ */
+final class PartCopies {
+    private static final int TIMEOUTS_UNTIL_FORSAKEN = 8;
+
+    private static final class Part {
+        final LineageCopy copy;
+        final TreeMap<Integer, Upkeep.Inherited> spans = new TreeMap<>();
+        final int spanCount;
+        Optional<Checkpoint> saved = Optional.empty();
+
+        Part(LineageCopy copy, int spanCount) {
+            this.copy = copy;
+            this.spanCount = spanCount;
+        }
+    }
+
+    private record Name(SavepointId savepoint, Epoch epoch) {}
+
+    private final Facilities facilities;
+    private final Map<Name, Part> parts = new LinkedHashMap<>();
+    private @Nullable Part inHand;
+    private long askedNanos;
+
+    PartCopies(Facilities facilities) {
+        this.facilities = facilities;
+    }
+
+    Response serve(Request.CopyParts request) {
+        askedNanos = facilities.ports().loop().nanos();
+        keepOnly(request.parts().stream()
+                .map(part -> new Name(request.savepoint(), part.epoch()))
+                .collect(Collectors.toSet()));
+        for (Checkpoint source : request.parts()) {
+            parts.computeIfAbsent(new Name(request.savepoint(), source.epoch()), name -> begin(name, source));
+        }
+        copyNext();
+        return new Response.PartsCopied(
+                parts.values().stream().flatMap(part -> part.saved.stream()).toList(),
+                inHand == null ? Optional.empty() : inHand.copy.problem());
+    }
+
+    void tick() {
+        long patienceNanos =
+                TIMEOUTS_UNTIL_FORSAKEN * facilities.settings().failureTimeout().toNanos();
+        if (!parts.isEmpty() && facilities.ports().loop().nanos() - askedNanos > patienceNanos) {
+            close();
+        }
+    }
+
+    void close() {
+        keepOnly(Set.of());
+    }
+
+    /** The spans of all parts are asked for together, so that they share one pass over each journal. */
+    private Part begin(Name name, Checkpoint source) {
+        Part part = new Part(
+                new LineageCopy(
+                        facilities.ports().loop(),
+                        facilities.shelf(),
+                        name.savepoint().instance(),
+                        source),
+                source.spans().size());
+        for (int i = 0; i < part.spanCount; i++) {
+            int index = i;
+            Span span = source.spans().get(i);
+            facilities.replay().read(span, sections -> {
+                part.spans.put(index, new Upkeep.Inherited(span.slice(), sections));
+                copyNext();
+            });
+        }
+        return part;
+    }
+
+    /** One at a time, which bounds the disk that it takes to the size of one range. */
+    private void copyNext() {
+        for (Part part : parts.values()) {
+            if (inHand == null && part.saved.isEmpty() && part.spans.size() == part.spanCount) {
+                inHand = part;
+                part.copy.start(List.copyOf(part.spans.values()), saved -> {
+                    part.saved = Optional.of(saved);
+                    part.spans.clear();
+                    inHand = null;
+                    copyNext();
+                });
+            }
+        }
+    }
+
+    private void keepOnly(Set<Name> wanted) {
+        for (Name name : List.copyOf(parts.keySet())) {
+            if (!wanted.contains(name)) {
+                Part part = Objects.requireNonNull(parts.remove(name));
+                part.copy.cancel();
+                inHand = part.equals(inHand) ? null : inHand;
+            }
+        }
+    }
+}
