@@ -97,7 +97,13 @@ public final class TaskPools implements Tasks, AutoCloseable {
         }
     }
 
+    /** They are started from the loop, whose class loader is the job's, and our libraries must not look in that. */
     private static ThreadFactory threads(String prefix) {
-        return Thread.ofPlatform().name(prefix, 0).daemon().factory();
+        ThreadFactory plain = Thread.ofPlatform().name(prefix, 0).daemon().factory();
+        return task -> {
+            Thread thread = plain.newThread(task);
+            thread.setContextClassLoader(TaskPools.class.getClassLoader());
+            return thread;
+        };
     }
 }

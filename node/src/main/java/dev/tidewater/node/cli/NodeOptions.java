@@ -6,6 +6,7 @@ import dev.tidewater.node.problem.ProblemException;
 import dev.tidewater.node.setup.Endpoint;
 import dev.tidewater.node.setup.Jobs;
 import dev.tidewater.node.setup.Overrides;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,8 +18,8 @@ final class NodeOptions {
     static final String STORE = "For snapshots: a directory, or s3://BUCKET/PREFIX[?endpoint=URL&region=R].";
     static final String SET = "Changes a setting, as in commit-interval=20ms or cache-bytes=1GiB.";
 
-    @Option(names = "--job", required = true, paramLabel = "NAME", description = "The job to run, such as metering.")
-    private String job;
+    @Mixin
+    private JobOptions job;
 
     @Option(names = "--bootstrap", required = true, split = ",", paramLabel = "HOST:PORT", description = "Kafka.")
     private List<Endpoint> bootstrap;
@@ -59,8 +60,7 @@ final class NodeOptions {
                 Stream.concat(Stream.of(cacheFromHeap), assignments.stream()).toList());
         String host = advertise != null ? advertise : listen.host();
         return new NodeConfig(
-                job,
-                Jobs.named(job),
+                Jobs.load(job.toChoice(), Path.of("")),
                 settings,
                 bootstrap,
                 controllers,

@@ -8,13 +8,16 @@ import dev.tidewater.node.local.Blueprint;
 import dev.tidewater.node.local.LocalCluster;
 import dev.tidewater.node.local.LocalSecurity;
 import dev.tidewater.node.problem.ProblemException;
+import dev.tidewater.node.setup.JobChoice;
 import dev.tidewater.node.setup.Jobs;
+import dev.tidewater.node.setup.LoadedJob;
 import dev.tidewater.node.setup.Overrides;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -29,8 +32,8 @@ final class UpCommand implements Runnable {
     @Option(names = "--dir", required = true, paramLabel = "DIR", description = "Holds the cluster's data and logs.")
     private Path directory;
 
-    @Option(names = "--job", paramLabel = "NAME", description = "The job to run, such as metering.")
-    private @Nullable String job;
+    @Mixin
+    private JobOptions job;
 
     @Option(names = "--workers", paramLabel = "N", description = "How many workers run it.")
     private @Nullable Integer workers;
@@ -78,8 +81,10 @@ final class UpCommand implements Runnable {
     public void run() {
         LocalCluster cluster = new LocalCluster(directory);
         Optional<Blueprint> before = cluster.blueprint();
-        Blueprint blueprint = blueprint(before);
-        Job definition = Jobs.named(blueprint.job());
+        LoadedJob loaded =
+                Jobs.load(job.toChoice().over(before.map(Blueprint::job).orElse(JobChoice.NONE)), directory);
+        Job definition = loaded.job();
+        Blueprint blueprint = blueprint(loaded.choice(), before);
         Overrides.apply(Settings.DEFAULTS, blueprint.settings());
         before.ifPresent(old -> requireSameData(old, blueprint));
         blueprint.security().check(blueprint.bootstrap().isEmpty());
@@ -87,7 +92,7 @@ final class UpCommand implements Runnable {
         blueprint
                 .bootstrap()
                 .ifPresent(kafka -> Services.requireKafka(
-                        blueprint.security().accessTo(kafka), blueprint.job(), definition, blueprint.partitions()));
+                        blueprint.security().accessTo(kafka), loaded.name(), definition, blueprint.partitions()));
         blueprint.store().ifPresent(Services::requireStore);
         Status status = cluster.up(blueprint, workers != null);
         System.out.printf(
@@ -104,12 +109,12 @@ final class UpCommand implements Runnable {
         status.problems().forEach(problem -> System.out.println("Problem: " + problem));
     }
 
-    private Blueprint blueprint(Optional<Blueprint> before) {
+    private Blueprint blueprint(JobChoice choice, Optional<Blueprint> before) {
         if (workerHeap != null && !workerHeap.matches("[0-9]+[mMgG]")) {
             throw new ProblemException("--worker-heap " + workerHeap + ": give a size such as 512m or 2g");
         }
         return new Blueprint(
-                given(job, before.map(Blueprint::job)).orElseThrow(() -> missing("--job")),
+                choice,
                 atLeast(
                         1,
                         "--workers",
@@ -137,8 +142,9 @@ final class UpCommand implements Runnable {
 
     /** The control log names snapshots, so neither is any use with a different other. A server's address may change. */
     private void requireSameData(Blueprint old, Blueprint now) {
-        if (!old.job().equals(now.job())) {
-            throw differs("runs the job " + old.job());
+        if (!old.job().name().equals(now.job().name())
+                || !old.job().provider().equals(now.job().provider())) {
+            throw differs("runs the job " + old.job().name().orElseThrow());
         }
         if (old.bootstrap().isPresent() != now.bootstrap().isPresent()) {
             throw differs("runs its own Kafka");

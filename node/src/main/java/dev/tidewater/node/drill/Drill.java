@@ -21,6 +21,7 @@ import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.WorkerInfo;
 import dev.tidewater.engine.worker.Worker;
+import dev.tidewater.node.setup.LoadedJob;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -85,10 +86,11 @@ public final class Drill {
     private volatile boolean storeIsWarm;
     private boolean lostAWorker;
 
-    private Drill(Job job, boolean storeIsS3, Optional<MutualTls> tls, Path directory) {
+    private Drill(LoadedJob job, boolean storeIsS3, Optional<MutualTls> tls, Path directory) {
         this.tls = tls;
         this.storeIsS3 = storeIsS3;
-        this.job = SampleFeed.drillable(job);
+        this.job = SampleFeed.drillable(job.job());
+        loop.execute(job::claimThread);
         this.directory = directory;
         this.feed = new SampleFeed(this.job, log, loop, WORKERS);
     }
@@ -101,7 +103,7 @@ public final class Drill {
      * @param tls the node's own, so that the drill's ports are as closed to strangers, and that code is warmed too
      * @param directory is used and then deleted
      */
-    public static Drill begin(Job job, String store, Optional<MutualTls> tls, Path directory, Duration patience) {
+    public static Drill begin(LoadedJob job, String store, Optional<MutualTls> tls, Path directory, Duration patience) {
         Drill drill = new Drill(job, store.startsWith("s3://"), tls, directory);
         Thread thread = Thread.ofPlatform()
                 .name("warm-up")

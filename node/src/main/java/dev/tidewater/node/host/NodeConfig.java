@@ -6,6 +6,7 @@ import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.node.security.KafkaAccess;
 import dev.tidewater.node.security.Protection;
 import dev.tidewater.node.setup.Endpoint;
+import dev.tidewater.node.setup.LoadedJob;
 import java.util.List;
 
 /**
@@ -14,8 +15,7 @@ import java.util.List;
  * @param advertisedHost the name by which other nodes reach this one
  */
 public record NodeConfig(
-        String jobName,
-        Job job,
+        LoadedJob loaded,
         Settings settings,
         List<Endpoint> bootstrap,
         List<Endpoint> controllers,
@@ -24,6 +24,14 @@ public record NodeConfig(
         Endpoint http,
         String advertisedHost,
         Protection protection) {
+
+    public String jobName() {
+        return loaded.name();
+    }
+
+    public Job job() {
+        return loaded.job();
+    }
 
     KafkaAccess kafka() {
         return new KafkaAccess(bootstrap, protection.kafkaConfig());

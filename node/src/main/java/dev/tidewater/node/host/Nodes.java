@@ -53,6 +53,7 @@ public final class Nodes {
         this.store = Services.openStore(config.store());
         this.api = bindApi(config, defences);
         this.loop = new EventLoop("engine", Nodes::crash);
+        loop.execute(config.loaded()::claimThread);
     }
 
     /** Returns when the worker is dismissed. */
@@ -63,7 +64,11 @@ public final class Nodes {
             Optional<Drill> drill = warmUp.isZero()
                     ? Optional.empty()
                     : Optional.of(Drill.begin(
-                            config.job(), config.store(), node.defences.peers(), directory.resolve("warm-up"), warmUp));
+                            config.loaded(),
+                            config.store(),
+                            node.defences.peers(),
+                            directory.resolve("warm-up"),
+                            warmUp));
             node.work(id, directory, new LocalDisk(directory.resolve("runs")), drill);
         }
     }

@@ -1,18 +1,20 @@
 package dev.tidewater.node.local;
 
+import dev.tidewater.node.setup.JobChoice;
 import java.util.List;
 import java.util.Optional;
 
 /**
  * How a local cluster was asked to be. Later commands start their processes from it.
  *
+ * @param job once the cluster has started, its jars are copies, named from the cluster's directory
  * @param bootstrap another Kafka to use; without one, the cluster runs its own
  * @param unflushed whether its own Kafka acknowledges writes that are not yet on the disk
  * @param store another store to use; without one, snapshots stay in the cluster's directory, wherever that is moved
  * @param settings as given to {@code --set}
  */
 public record Blueprint(
-        String job,
+        JobChoice job,
         int workers,
         int spares,
         int controllers,
@@ -24,6 +26,22 @@ public record Blueprint(
         Optional<String> workerHeap,
         List<String> workerJvmOptions,
         LocalSecurity security) {
+
+    Blueprint withJob(JobChoice choice) {
+        return new Blueprint(
+                choice,
+                workers,
+                spares,
+                controllers,
+                partitions,
+                bootstrap,
+                unflushed,
+                store,
+                settings,
+                workerHeap,
+                workerJvmOptions,
+                security);
+    }
 
     Blueprint withWorkers(int count) {
         return new Blueprint(

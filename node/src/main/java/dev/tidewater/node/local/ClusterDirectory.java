@@ -7,6 +7,8 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.tidewater.node.document.Json;
 import dev.tidewater.node.problem.ProblemException;
+import dev.tidewater.node.setup.Digests;
+import dev.tidewater.node.setup.JobChoice;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -35,6 +37,26 @@ record ClusterDirectory(Path root) {
 
     Path worker(String id) {
         return root.resolve("workers").resolve(id);
+    }
+
+    /** Nodes run from copies, since the next build would overwrite a jar under them, or give a later worker other code. */
+    JobChoice keepJars(JobChoice job) {
+        return job.withJars(
+                job.jars().stream().map(root::resolve).map(this::keep).toList());
+    }
+
+    private String keep(Path jar) {
+        Path copy = root.resolve("jars").resolve(Digests.of(jar) + ".jar");
+        try {
+            if (!Files.exists(copy)) {
+                Path draft = Files.createDirectories(root.resolve("jars")).resolve("draft");
+                Files.write(draft, Files.readAllBytes(jar), CREATE, WRITE, TRUNCATE_EXISTING, SYNC);
+                Files.move(draft, copy, StandardCopyOption.ATOMIC_MOVE);
+            }
+            return root.relativize(copy).toString();
+        } catch (IOException e) {
+            throw new ProblemException("cannot copy " + jar + " to " + copy + ": " + e, e);
+        }
     }
 
     Optional<ClusterRecord> find() {

@@ -46,8 +46,9 @@ public final class LocalCluster {
      *
      * @param resize whether the blueprint's size overrules the job's own, which a drain or a remote command may have set
      */
-    public Status up(Blueprint blueprint, boolean resize) {
+    public Status up(Blueprint asked, boolean resize) {
         return directory.locked(() -> {
+            Blueprint blueprint = asked.withJob(directory.keepJars(asked.job()));
             Starter starter = new Starter(directory, recordFor(blueprint));
             return undoingOnFailure(starter, () -> {
                 directory.write(starter.record());
@@ -128,6 +129,10 @@ public final class LocalCluster {
             return ClusterRecord.lay(blueprint, System.getenv().getOrDefault("TIDEWATER_LIB", ""), before);
         }
         Blueprint running = before.get().blueprint();
+        if (!running.job().equals(blueprint.job())) {
+            throw new ProblemException("the cluster in " + directory.root()
+                    + " is running another jar or other parameters; run 'tidewater down' first");
+        }
         if (running.controllers() != blueprint.controllers()
                 || !running.security().equals(blueprint.security())
                 || !running.settings().equals(blueprint.settings())) {

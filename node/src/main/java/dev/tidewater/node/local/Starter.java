@@ -109,7 +109,7 @@ final class Starter {
     private void startNode(String id, String kind, String... own) {
         Endpoint http = FreePorts.next();
         List<String> arguments = new ArrayList<>(List.of(own));
-        arguments.add("--job=" + record.blueprint().job());
+        arguments.addAll(record.blueprint().job().toArguments());
         arguments.add("--bootstrap=" + record.bootstrap());
         arguments.add("--controllers=" + String.join(",", record.controllers()));
         arguments.add(

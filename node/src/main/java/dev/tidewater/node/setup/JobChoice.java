@@ -1,0 +1,40 @@
+package dev.tidewater.node.setup;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Which job an operator has asked for. {@link Jobs#load} finds it.
+ *
+ * @param provider may be left out if the jars hold only one
+ * @param jars the job's own and its libraries; with none, it is one of the examples
+ * @param parameters each as NAME=VALUE
+ * @param name names its topics and its snapshots; without one, it has its provider's
+ */
+public record JobChoice(Optional<String> provider, List<String> jars, List<String> parameters, Optional<String> name) {
+    public static final JobChoice NONE = new JobChoice(Optional.empty(), List.of(), List.of(), Optional.empty());
+
+    /** Whatever this leaves out stays as it was. */
+    public JobChoice over(JobChoice before) {
+        return new JobChoice(
+                provider.or(before::provider),
+                jars.isEmpty() ? before.jars : jars,
+                parameters.isEmpty() ? before.parameters : parameters,
+                name.or(before::name));
+    }
+
+    public JobChoice withJars(List<String> paths) {
+        return new JobChoice(provider, paths, parameters, name);
+    }
+
+    /** The options that make this choice. */
+    public List<String> toArguments() {
+        List<String> arguments = new ArrayList<>();
+        provider.ifPresent(job -> arguments.add("--job=" + job));
+        jars.forEach(jar -> arguments.add("--jar=" + jar));
+        parameters.forEach(parameter -> arguments.add("--param=" + parameter));
+        name.ifPresent(own -> arguments.add("--name=" + own));
+        return arguments;
+    }
+}

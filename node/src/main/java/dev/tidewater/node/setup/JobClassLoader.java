@@ -1,0 +1,26 @@
+package dev.tidewater.node.setup;
+
+import dev.tidewater.api.Job;
+import java.net.URL;
+import java.net.URLClassLoader;
+
+/**
+ * Shows a job the JDK, the API and its own jars, and nothing else of this process, so that its libraries cannot clash with
+ * ours. The API is always ours, even if a jar has a copy. It is no sandbox: a job can do all that the JDK allows.
+ */
+final class JobClassLoader extends URLClassLoader {
+    private static final String API = Job.class.getPackageName() + ".";
+
+    static {
+        registerAsParallelCapable();
+    }
+
+    JobClassLoader(URL[] jars) {
+        super("job", jars, ClassLoader.getPlatformClassLoader());
+    }
+
+    @Override
+    protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+        return name.startsWith(API) ? Job.class.getClassLoader().loadClass(name) : super.loadClass(name, resolve);
+    }
+}

@@ -1,0 +1,19 @@
+package dev.tidewater.node.setup;
+
+import dev.tidewater.api.Job;
+
+/**
+ * A job that is ready to run.
+ *
+ * @param choice names its provider and itself, even if the operator did not
+ * @param build a hash of its jars and its parameters
+ */
+public record LoadedJob(String name, Job job, JobChoice choice, String build, ClassLoader loader) {
+    /**
+     * To be called first on any thread that runs the job's code. Its libraries look for their plug-ins through the
+     * thread's class loader, and would otherwise find ours.
+     */
+    public void claimThread() {
+        Thread.currentThread().setContextClassLoader(loader);
+    }
+}
