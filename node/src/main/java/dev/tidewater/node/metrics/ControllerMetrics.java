@@ -1,0 +1,80 @@
+package dev.tidewater.node.metrics;
+
+import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.engine.protocol.Observation;
+import dev.tidewater.engine.protocol.RangeStatus;
+import dev.tidewater.engine.protocol.Vitals;
+import io.prometheus.metrics.model.snapshots.Labels;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+
+/** What a controller exports. Only the leader speaks for the job, in a number of series that does not grow with it. */
+final class ControllerMetrics {
+    private ControllerMetrics() {}
+
+    static void write(Optional<Observation> observation, Sheet sheet) {
+        sheet.flag("controller_leading", "Whether this controller leads the job.", observation.isPresent());
+        observation.ifPresent(seen -> {
+            writeShape(seen.status(), sheet);
+            writePlan(seen.status().plan(), seen.wallMillis(), sheet);
+            writeLoad(seen, sheet);
+        });
+    }
+
+    private static void writeShape(JobStatus status, Sheet sheet) {
+        List<RangeStatus> ranges = status.workers().stream()
+                .flatMap(worker -> worker.ranges().stream())
+                .toList();
+        sheet.flag("job_running", "Whether every range has an owner that has taken it up.", status.running());
+        sheet.gauge("job_problems", "The number of problems in the status.", status.problems().size());
+        sheet.gauge("job_wanted_workers", "How many workers the job should have.", status.wantedWorkers());
+        sheet.gauges(
+                "job_workers",
+                "The workers that have joined.",
+                List.of(JobStatus.Role.values()),
+                role -> labelled("role", role),
+                role -> status.workers().stream().filter(it -> it.role() == role).count());
+        sheet.gauges(
+                "job_ranges",
+                "Ranges, by how far they are through a move.",
+                List.of(RangeStatus.Phase.values()),
+                phase -> labelled("phase", phase),
+                phase -> ranges.stream().filter(it -> it.phase() == phase).count());
+        sheet.gauge(
+                "job_held_ranges",
+                "Ranges that have a problem.",
+                ranges.stream().filter(it -> it.problem().isPresent()).count());
+        sheet.gauge(
+                "job_state_bytes",
+                "The size of all state.",
+                ranges.stream().mapToLong(RangeStatus::bytes).sum());
+    }
+
+    private static void writePlan(JobStatus.Plan plan, long nowMillis, Sheet sheet) {
+        sheet.gauge("plan_number", "The number of the latest plan.", plan.number());
+        sheet.seconds(
+                "plan_moving",
+                "How long the latest plan's ranges have been moving, or 0 once they have landed.",
+                plan.movingRanges() == 0 || plan.number() == 0 ? 0 : Math.max(0, nowMillis - plan.startedMillis()));
+        sheet.gauge("plan_landed_bytes", "State that the latest plan has moved.", plan.bytesLanded());
+        sheet.gauge("plan_left_bytes", "State that the latest plan has yet to move.", plan.bytesLeft());
+    }
+
+    private static void writeLoad(Observation seen, Sheet sheet) {
+        sheet.gauge(
+                "job_hottest_key_events_per_second",
+                "The rate of the hottest key, or 0 if none stands out.",
+                seen.hotKeys().stream().mapToLong(Vitals.HotKey::eventsPerSecond).max().orElse(0));
+        if (!seen.seconds().isEmpty()) {
+            Observation.Sample last = seen.seconds().getLast();
+            sheet.gauge("job_events_per_second", "Records processed in the last second.", last.eventsPerSecond());
+            sheet.gauge("job_lag_records", "Records from each partition's slowest range to its end.", last.lag());
+            sheet.seconds("job_behind", "The age of the oldest record that is not processed.", last.behindMillis());
+        }
+    }
+
+    private static Labels labelled(String name, Enum<?> value) {
+        return Labels.of(name, value.name().toLowerCase(Locale.ROOT));
+    }
+}
