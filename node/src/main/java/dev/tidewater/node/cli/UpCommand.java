@@ -106,6 +106,7 @@ final class UpCommand implements Runnable {
                 definition.stages().getFirst().input(),
                 Words.count(status.partitions(), "partition"),
                 status.http());
+        System.out.println("Console: " + status.http() + "/");
         status.problems().forEach(problem -> System.out.println("Problem: " + problem));
     }
 

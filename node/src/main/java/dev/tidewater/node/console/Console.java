@@ -51,7 +51,8 @@ public final class Console {
         SharedAnswer scene = new SharedAnswer(
                 () -> Response.unlessFailed(observe.apply(SAMPLES_IN_A_SCENE), seen -> Response.ok(Scene.of(seen))));
         SharedAnswer trends = new SharedAnswer(() -> Response.unlessFailed(
-                observe.apply(SAMPLES_IN_TRENDS), seen -> Response.ok(new Scene.Trends(seen.seconds(), seen.minutes()))));
+                observe.apply(SAMPLES_IN_TRENDS),
+                seen -> Response.ok(new Scene.Trends(seen.seconds(), seen.minutes()))));
         return List.of(
                 Route.get("/", Route.Access.OPEN, _ -> file("index.html")),
                 Route.get(

@@ -3,6 +3,7 @@ package dev.tidewater.node.document;
 import com.fasterxml.jackson.jr.ob.JSON;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -12,6 +13,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Json {
     private static final Pattern CAPITAL = Pattern.compile("(?=[A-Z])");
+
+    private record Field(String name, Method accessor) {}
+
+    /** A large job's status has tens of thousands of fields, and looking each one up took longer than all the rest. */
+    private static final ClassValue<List<Field>> FIELDS = new ClassValue<>() {
+        @Override
+        protected List<Field> computeValue(Class<?> type) {
+            return Stream.of(type.getRecordComponents())
+                    .map(component -> new Field(nameOf(component), component.getAccessor()))
+                    .toList();
+        }
+    };
 
     private Json() {}
 
@@ -59,9 +73,9 @@ public final class Json {
 
     private static Map<String, @Nullable Object> fieldsOf(Record record) {
         Map<String, @Nullable Object> fields = new LinkedHashMap<>();
-        for (RecordComponent component : record.getClass().getRecordComponents()) {
+        for (Field field : FIELDS.get(record.getClass())) {
             try {
-                fields.put(nameOf(component), toTree(component.getAccessor().invoke(record)));
+                fields.put(field.name(), toTree(field.accessor().invoke(record)));
             } catch (ReflectiveOperationException e) {
                 throw new IllegalStateException(record.getClass() + " must be public", e);
             }

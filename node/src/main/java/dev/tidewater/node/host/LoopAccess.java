@@ -4,9 +4,11 @@ import dev.tidewater.engine.client.Client;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.engine.protocol.Observation;
 import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.protocol.Verdict;
 import dev.tidewater.node.http.JobAccess;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -51,6 +53,10 @@ final class LoopAccess implements JobAccess {
     @Override
     public Result<Verdict> preview(Command command) {
         return ask(then -> client.preview(command, then));
+    }
+
+    Result<Observation> observe(Duration samples) {
+        return ask(then -> client.observe(samples.toMillis(), then));
     }
 
     private <T> Result<T> ask(Consumer<Consumer<Result<T>>> call) {

@@ -13,8 +13,10 @@ import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Store;
 import dev.tidewater.engine.protocol.WorkerInfo;
 import dev.tidewater.engine.worker.Worker;
+import dev.tidewater.node.console.Console;
 import dev.tidewater.node.drill.Drill;
 import dev.tidewater.node.http.ApiServer;
+import dev.tidewater.node.metrics.Monitor;
 import dev.tidewater.node.problem.ProblemException;
 import dev.tidewater.node.security.Defences;
 import dev.tidewater.node.setup.Endpoint;
@@ -43,6 +45,7 @@ public final class Nodes {
     private final Store store;
     private final ApiServer api;
     private final EventLoop loop;
+    private final Monitor monitor;
     private final CompletableFuture<Boolean> dismissed = new CompletableFuture<>();
 
     private Nodes(NodeConfig config) {
@@ -54,6 +57,8 @@ public final class Nodes {
         this.api = bindApi(config, defences);
         this.loop = new EventLoop("engine", Nodes::crash);
         loop.execute(config.loaded()::claimThread);
+        this.monitor = new Monitor(loop, System::nanoTime);
+        api.add(monitor.routes());
     }
 
     /** Returns when the worker is dismissed. */
@@ -93,7 +98,7 @@ public final class Nodes {
             drill.ifPresent(Drill::stop);
             LowPriority.forOptimizingCompiler();
         });
-        run(() -> drill.filter(Drill::isRunning).isEmpty(), () -> {
+        run(() -> drill.filter(Drill::isRunning).isEmpty() && monitor.hasJoined(), () -> {
             Worker worker = Worker.start(
                     ports,
                     config.settings(),
@@ -102,6 +107,7 @@ public final class Nodes {
                     info,
                     config.controllerAddresses(),
                     () -> dismissed.complete(true));
+            monitor.watchWorker(worker::figures);
             worker.whenGranted(() -> granted.complete(true));
             drill.ifPresent(running -> exerciseDuring(running, worker));
             return worker.client();
@@ -124,16 +130,21 @@ public final class Nodes {
         Ports ports = ports(network, new NoDisk());
         LOG.info(
                 "A controller of {} listens at {}, with its API at {}", config.jobName(), network.address(), api.url());
-        run(
-                () -> true,
-                () -> Controller.start(
-                                ports, config.settings(), config.jobName(), config.job(), config.controllerAddresses())
-                        .client());
+        run(() -> true, () -> {
+            Controller controller = Controller.start(
+                    ports, config.settings(), config.jobName(), config.job(), config.controllerAddresses());
+            monitor.watchController(controller::observe);
+            return controller.client();
+        });
     }
 
     private void run(BooleanSupplier warm, Supplier<Client> startEngine) {
         Logs.includeKafkaWarnings();
-        loop.execute(() -> api.serve(new LoopAccess(loop, startEngine.get(), warm), Endpoint.join(config.bootstrap())));
+        loop.execute(() -> {
+            LoopAccess access = new LoopAccess(loop, startEngine.get(), warm);
+            api.add(Console.routes(access::observe));
+            api.serve(access, Endpoint.join(config.bootstrap()));
+        });
         dismissed.join();
     }
 

@@ -72,7 +72,7 @@ final class JobRoutes {
         return job.isWarm()
                 ? new Response(HTTP_OK, Map.of(), "{}".getBytes(UTF_8))
                 : Response.error(
-                        HTTP_UNAVAILABLE, "this worker is still warming up; a move to it now would be felt more");
+                        HTTP_UNAVAILABLE, "this worker is warming up or has not joined the job; its log says which");
     }
 
     private Response rescale(Request request) {

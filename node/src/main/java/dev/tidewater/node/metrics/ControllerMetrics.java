@@ -27,14 +27,19 @@ final class ControllerMetrics {
                 .flatMap(worker -> worker.ranges().stream())
                 .toList();
         sheet.flag("job_running", "Whether every range has an owner that has taken it up.", status.running());
-        sheet.gauge("job_problems", "The number of problems in the status.", status.problems().size());
+        sheet.gauge(
+                "job_problems",
+                "The number of problems in the status.",
+                status.problems().size());
         sheet.gauge("job_wanted_workers", "How many workers the job should have.", status.wantedWorkers());
         sheet.gauges(
                 "job_workers",
                 "The workers that have joined.",
                 List.of(JobStatus.Role.values()),
                 role -> labelled("role", role),
-                role -> status.workers().stream().filter(it -> it.role() == role).count());
+                role -> status.workers().stream()
+                        .filter(it -> it.role() == role)
+                        .count());
         sheet.gauges(
                 "job_ranges",
                 "Ranges, by how far they are through a move.",
@@ -65,7 +70,10 @@ final class ControllerMetrics {
         sheet.gauge(
                 "job_hottest_key_events_per_second",
                 "The rate of the hottest key, or 0 if none stands out.",
-                seen.hotKeys().stream().mapToLong(Vitals.HotKey::eventsPerSecond).max().orElse(0));
+                seen.hotKeys().stream()
+                        .mapToLong(Vitals.HotKey::eventsPerSecond)
+                        .max()
+                        .orElse(0));
         if (!seen.seconds().isEmpty()) {
             Observation.Sample last = seen.seconds().getLast();
             sheet.gauge("job_events_per_second", "Records processed in the last second.", last.eventsPerSecond());

@@ -33,6 +33,7 @@ public final class Monitor {
 
     private final LoopWatch watch;
     private volatile Consumer<Sheet> role = _ -> {};
+    private volatile Supplier<Optional<TermFigures>> worker = Optional::empty;
 
     /** Made by the first scrape, so that the classes behind it do not slow a node's start. */
     private static final class Jvm {
@@ -57,7 +58,13 @@ public final class Monitor {
 
     /** @param figures is called on the loop */
     public void watchWorker(Supplier<Optional<TermFigures>> figures) {
+        worker = figures;
         role = sheet -> WorkerMetrics.write(watch.ask(figures), sheet);
+    }
+
+    /** Whether this is a worker that has a term now. It blocks for a moment. */
+    public boolean hasJoined() {
+        return watch.ask(worker).isPresent();
     }
 
     /** @param observe is called on the loop, with how many milliseconds of samples are wanted */

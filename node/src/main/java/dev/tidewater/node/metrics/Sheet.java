@@ -19,7 +19,8 @@ final class Sheet {
     private static final String PREFIX = "tidewater_";
 
     /** Each is one of {@link Histogram}'s own bounds. There are few, since a job may have a thousand workers. */
-    private static final long[] BOUNDS_MILLIS = {5, 10, 25, 50, 100, 160, 250, 500, 1_000, 2_500, 5_000, 10_000, 63_000};
+    private static final long[] BOUNDS_MILLIS = {5, 10, 25, 50, 100, 160, 250, 500, 1_000, 2_500, 5_000, 10_000, 63_000
+    };
 
     private final MetricSnapshots.Builder metrics = MetricSnapshots.builder();
 
@@ -28,7 +29,8 @@ final class Sheet {
         metrics.metricSnapshot(CounterSnapshot.builder()
                 .name(PREFIX + name)
                 .help(help)
-                .dataPoint(CounterDataPointSnapshot.builder().value(value).build())
+                .dataPoint(
+                        CounterDataPointSnapshot.builder().value((double) value).build())
                 .build());
     }
 
@@ -37,7 +39,8 @@ final class Sheet {
     }
 
     void gauge(String name, String help, Labels labels, double value) {
-        metrics.metricSnapshot(gaugeNamed(name, help).dataPoint(point(labels, value)).build());
+        metrics.metricSnapshot(
+                gaugeNamed(name, help).dataPoint(point(labels, value)).build());
     }
 
     void flag(String name, String help, boolean value) {

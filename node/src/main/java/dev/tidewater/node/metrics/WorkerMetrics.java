@@ -48,7 +48,8 @@ final class WorkerMetrics {
         sheet.counter("cache_misses", "Times that a range waited for state that was not in memory.", counters.misses());
         sheet.counter("first_touch_fetches", "Pages that events asked an old owner for.", counters.firstTouchFetches());
         sheet.counter("moved_bytes", "State received in the background.", counters.movedBytes());
-        sheet.counter("twin_reads", "Reads of Kafka or the store for what no old owner could give.", counters.twinReads());
+        sheet.counter(
+                "twin_reads", "Reads of Kafka or the store for what no old owner could give.", counters.twinReads());
         sheet.gauge("cache_bytes", "Memory that holds state.", counters.cacheBytes());
     }
 
@@ -59,15 +60,26 @@ final class WorkerMetrics {
                         .noneMatch(later -> later.range().equals(range.range())
                                 && later.epoch().compareTo(range.epoch()) > 0))
                 .toList();
-        each(ranges, sheet, "range_epoch", "The range's epoch.", it -> it.epoch().number());
+        each(
+                ranges,
+                sheet,
+                "range_epoch",
+                "The range's epoch.",
+                it -> it.epoch().number());
         each(ranges, sheet, "range_lag_records", "How far its partition goes on, as last read.", RangeStatus::lag);
         each(ranges, sheet, "range_state_bytes", "The size of its state.", RangeStatus::bytes);
         each(ranges, sheet, "range_landing_bytes", "State that has yet to land.", RangeStatus::bytesLeft);
-        each(ranges, sheet, "range_held", "Whether it has a problem.", it -> it.problem().isPresent() ? 1 : 0);
+        each(
+                ranges,
+                sheet,
+                "range_held",
+                "Whether it has a problem.",
+                it -> it.problem().isPresent() ? 1 : 0);
     }
 
     private static void each(
             List<RangeStatus> ranges, Sheet sheet, String name, String help, ToDoubleFunction<RangeStatus> value) {
-        sheet.gauges(name, help, ranges, status -> Labels.of("range", status.range().toString()), value);
+        sheet.gauges(
+                name, help, ranges, status -> Labels.of("range", status.range().toString()), value);
     }
 }

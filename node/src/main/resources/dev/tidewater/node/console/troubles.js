@@ -1,0 +1,56 @@
+// Hot keys, held ranges and rejects.
+
+import { byId, fillTable } from './dom.js';
+import { count, moment, plural } from './format.js';
+import { lookUp } from './lookup.js';
+import { findWorker } from './workers.js';
+
+const MOST_ROWS = 50;
+
+const KEY_COLUMN = {
+  title: 'Key',
+  kind: 'key',
+  text: ({ key }) => key.text || '(none)',
+  action: ({ key }) => key.path && (() => lookUp(key.text, key.path)),
+};
+
+export function showTroubles(scene) {
+  const ranges = scene.workers.flatMap((worker) => worker.ranges.map((range) => ({ owner: worker.id, ...range })));
+  showHotKeys(scene.hot_keys, new Map(ranges.map((range) => [range.range, range.owner])));
+  showHeld(ranges.filter((range) => range.problem));
+  showRejects(scene.rejects, scene.now_millis);
+}
+
+function showHotKeys(keys, owners) {
+  fillTable(byId('hot-keys'), [
+    KEY_COLUMN,
+    { title: 'Range', kind: 'prose', text: (hot) => `${hot.range.split(':')[0]} on ${owners.get(hot.range) ?? '?'}` },
+    {
+      title: 'Events/s',
+      kind: 'number',
+      text: (hot) => count(hot.events_per_second),
+      share: (hot) => hot.events_per_second / keys[0].events_per_second,
+    },
+  ], keys, keys.length > 0 ? '' : 'No key stands out from the rest of its worker\'s.');
+}
+
+function showHeld(held) {
+  const note = held.length > MOST_ROWS ? `${MOST_ROWS} of ${plural(held.length, 'range')}.` : '';
+  fillTable(byId('held'), [
+    { title: 'Range', kind: 'prose', text: (range) => `${range.range} e${range.epoch}`, tone: () => 'bad' },
+    { title: 'Worker', text: (range) => range.owner, action: (range) => () => findWorker(range.owner) },
+    { title: 'Reason', kind: 'prose', text: (range) => range.problem },
+  ], held.slice(0, MOST_ROWS), held.length > 0 ? note : 'None. No range reports a problem.');
+}
+
+function showRejects(rejects, now) {
+  fillTable(byId('rejects'), [
+    { title: 'When', text: (reject) => moment(reject.wall_millis, now) },
+    KEY_COLUMN,
+    { title: 'Range', text: (reject) => reject.range },
+    { title: 'Offset', kind: 'number', text: (reject) => reject.offset },
+    { title: 'Reason', kind: 'prose', text: (reject) => reject.reason },
+  ], rejects, rejects.length > 0
+    ? 'Up to three a second from each worker. The dead-letter topic has them all.'
+    : 'None since this controller began to lead.');
+}
