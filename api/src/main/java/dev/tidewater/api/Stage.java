@@ -71,6 +71,7 @@ public record Stage<K, V>(
         private final Codec<V> valueCodec;
         private final Set<StateSpec> states = new LinkedHashSet<>();
         private final List<Output<?, ?>> outputs = new ArrayList<>();
+        private final Expiry expiry = new Expiry();
         private String name;
         private Partitioner partitioner = Partitioner.MURMUR2;
         private boolean takesTombstones;
@@ -157,6 +158,27 @@ public record Stage<K, V>(
             return this;
         }
 
+        /**
+         * Gives a value a time to live, which each write renews. A state with one is stored apart from a state without, so
+         * adding or removing it does not carry the contents over; the lifetime itself may change.
+         */
+        public Builder<K, V> expiring(ValueSpec<?> state, Ttl ttl) {
+            expiry.add(state, ttl);
+            return this;
+        }
+
+        /** Gives each entry of a map a time to live. A write then reads its entry first. */
+        public Builder<K, V> expiring(MapSpec<?, ?> state, Ttl ttl) {
+            expiry.add(state, ttl);
+            return this;
+        }
+
+        /** Gives each element of a list a time to live. Asking for the size then reads the list. */
+        public Builder<K, V> expiring(ListSpec<?> state, Ttl ttl) {
+            expiry.add(state, ttl);
+            return this;
+        }
+
         /** Returns a job of this one stage. */
         public Job process(KeyedFunction<K, V> function) {
             return new Job(List.of(new Stage<>(
@@ -172,10 +194,10 @@ public record Stage<K, V>(
                     outputs,
                     deadLetterTopic,
                     onFailure,
-                    view,
+                    expiry.aroundReads(view),
                     samples,
-                    function,
-                    onTimer)));
+                    expiry.aroundEvents(function),
+                    expiry.aroundTimers(onTimer))));
         }
     }
 }

@@ -1,0 +1,67 @@
+package dev.tidewater.api;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A map whose entries each have a time to live. A new entry's key joins a queue. Writing it again changes only its own
+ * cell, and when its turn comes it goes to the back if it has been renewed.
+ */
+record ExpiringMap<K, V>(MapState<K, Stamped<V>> cells, DueQueue<K> queue, Lease lease)
+        implements MapState<K, V>, Expiry.Handle {
+    @Override
+    public @Nullable V get(K key) {
+        Stamped<V> stored = cells.get(key);
+        return stored == null || lease.isOver(stored) ? null : stored.value();
+    }
+
+    @Override
+    public void put(K key, V value) {
+        Stamped<V> stored = cells.get(key);
+        long endMillis = lease.renew(stored);
+        cells.put(key, new Stamped<>(endMillis, stored == null ? queue.add(endMillis, key) : stored.ticket(), value));
+    }
+
+    @Override
+    public void remove(K key) {
+        cells.remove(key);
+    }
+
+    @Override
+    public List<Map.Entry<K, V>> entries() {
+        return living(cells.entries());
+    }
+
+    @Override
+    public List<Map.Entry<K, V>> entries(K from, K until) {
+        return living(cells.entries(from, until));
+    }
+
+    @Override
+    public void clear() {
+        cells.clear();
+    }
+
+    @Override
+    public void sweep() {
+        queue.sweep((ticket, key) -> {
+            Stamped<V> stored = cells.get(key);
+            if (stored == null || stored.ticket() != ticket) {
+                return;
+            }
+            if (lease.isOver(stored)) {
+                cells.remove(key);
+            } else {
+                cells.put(key, new Stamped<>(stored.endMillis(), queue.add(stored.endMillis(), key), stored.value()));
+            }
+        });
+    }
+
+    private List<Map.Entry<K, V>> living(List<Map.Entry<K, Stamped<V>>> entries) {
+        return entries.stream()
+                .filter(entry -> !lease.isOver(entry.getValue()))
+                .map(entry -> Map.entry(entry.getKey(), entry.getValue().present()))
+                .toList();
+    }
+}

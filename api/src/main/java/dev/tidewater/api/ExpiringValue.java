@@ -1,0 +1,39 @@
+package dev.tidewater.api;
+
+import org.jspecify.annotations.Nullable;
+
+/** A value with a time to live. It has one timer while its cell exists; writes leave that alone, and it catches up. */
+record ExpiringValue<T>(ValueState<Stamped<T>> cell, Lease lease) implements ValueState<T>, Expiry.Handle {
+    @Override
+    public @Nullable T get() {
+        Stamped<T> stored = cell.get();
+        return stored == null || lease.isOver(stored) ? null : stored.value();
+    }
+
+    @Override
+    public void set(T value) {
+        Stamped<T> stored = cell.get();
+        long endMillis = lease.renew(stored == null || stored.value() == null ? null : stored);
+        if (stored == null) {
+            lease.sweepAt(endMillis);
+        }
+        cell.set(new Stamped<>(endMillis, value));
+    }
+
+    @Override
+    public void clear() {
+        if (cell.get() != null) {
+            cell.set(new Stamped<>(Long.MIN_VALUE, null));
+        }
+    }
+
+    @Override
+    public void sweep() {
+        Stamped<T> stored = cell.get();
+        if (stored == null || lease.isOver(stored)) {
+            cell.clear();
+        } else {
+            lease.sweepAt(stored.endMillis());
+        }
+    }
+}

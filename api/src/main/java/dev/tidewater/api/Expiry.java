@@ -1,0 +1,154 @@
+package dev.tidewater.api;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A stage's states that have a {@link Ttl}. It wraps the stage's functions, so the engine knows nothing of it and other
+ * stages do not pay for it. Stamped cells have names of their own, so that they are never taken for plain ones.
+ */
+final class Expiry {
+    /** No tag that a person would choose starts with this. */
+    private static final String TAG_START = "\u0001";
+
+    private static final String STAMPED = ".ttl";
+    private static final String QUEUE = ".ttl-queue";
+
+    /** A state in the hands of one call. */
+    interface Handle {
+        /** Deletes what has expired, and sets the next timer if anything is left. */
+        void sweep();
+    }
+
+    private record Rule(Class<?> kind, Ttl ttl, String tag, BiFunction<KeyState, Lease, Handle> open) {}
+
+    private final Map<String, Rule> rules = new HashMap<>();
+
+    <T> void add(ValueSpec<T> spec, Ttl ttl) {
+        ValueSpec<Stamped<T>> cell = new ValueSpec<>(spec.name() + STAMPED, Stamped.codec(spec.codec()));
+        add(spec.name(), ValueSpec.class, ttl, (state, lease) -> new ExpiringValue<>(state.state(cell), lease));
+    }
+
+    <K, V> void add(MapSpec<K, V> spec, Ttl ttl) {
+        MapSpec<K, Stamped<V>> cells =
+                new MapSpec<>(spec.name() + STAMPED, spec.keyCodec(), Stamped.codec(spec.valueCodec()));
+        DueQueue.Spec<K> queue = new DueQueue.Spec<>(spec.name() + QUEUE, spec.keyCodec());
+        add(
+                spec.name(),
+                MapSpec.class,
+                ttl,
+                (state, lease) -> new ExpiringMap<>(state.state(cells), queue.open(state, lease), lease));
+    }
+
+    <T> void add(ListSpec<T> spec, Ttl ttl) {
+        DueQueue.Spec<T> queue = new DueQueue.Spec<>(spec.name() + QUEUE, spec.codec());
+        add(spec.name(), ListSpec.class, ttl, (state, lease) -> new ExpiringList<>(queue.open(state, lease)));
+    }
+
+    <K, V> KeyedFunction<K, V> aroundEvents(KeyedFunction<K, V> function) {
+        return rules.isEmpty()
+                ? function
+                : (key, value, context) -> function.process(key, value, new Call(this, context));
+    }
+
+    <K> @Nullable View<K> aroundReads(@Nullable View<K> view) {
+        return rules.isEmpty() || view == null ? view : (key, state) -> view.read(key, new States(this, state, null));
+    }
+
+    <K> @Nullable TimerFunction<K> aroundTimers(@Nullable TimerFunction<K> function) {
+        if (rules.isEmpty()) {
+            return function;
+        }
+        return (key, timer, context) -> {
+            if (timer.tag().startsWith(TAG_START)) {
+                sweep(timer.tag().substring(TAG_START.length()), context);
+            } else if (function != null) {
+                function.onTimer(key, timer, new Call(this, context));
+            } else {
+                throw new IllegalStateException(timer + " is due, but its stage has no onTimer(...)");
+            }
+        };
+    }
+
+    private void add(String name, Class<?> kind, Ttl ttl, BiFunction<KeyState, Lease, Handle> open) {
+        if (rules.putIfAbsent(name, new Rule(kind, ttl, TAG_START + name, open)) != null) {
+            throw new IllegalArgumentException("state '" + name + "' is given a time to live twice");
+        }
+    }
+
+    private void sweep(String name, Context context) {
+        Rule rule = rules.get(name);
+        if (rule != null) {
+            rule.open()
+                    .apply(context, new Lease(rule.ttl(), rule.tag(), context))
+                    .sweep();
+        }
+    }
+
+    private static class States implements KeyState {
+        private final Expiry expiry;
+        private final KeyState stored;
+        private final @Nullable Context context;
+
+        States(Expiry expiry, KeyState stored, @Nullable Context context) {
+            this.expiry = expiry;
+            this.stored = stored;
+            this.context = context;
+        }
+
+        @Override
+        public <T> ValueState<T> state(ValueSpec<T> spec) {
+            return open(spec.name(), ValueSpec.class, () -> stored.state(spec));
+        }
+
+        @Override
+        public <K, V> MapState<K, V> state(MapSpec<K, V> spec) {
+            return open(spec.name(), MapSpec.class, () -> stored.state(spec));
+        }
+
+        @Override
+        public <T> ListState<T> state(ListSpec<T> spec) {
+            return open(spec.name(), ListSpec.class, () -> stored.state(spec));
+        }
+
+        @SuppressWarnings("unchecked") // A rule opens the kind of state that it was made for.
+        private <S> S open(String name, Class<?> kind, Supplier<S> plain) {
+            Rule rule = expiry.rules.get(name);
+            if (rule == null) {
+                return plain.get();
+            }
+            if (rule.kind() != kind) {
+                throw new IllegalArgumentException("state '" + name + "' is declared by both a " + kind.getSimpleName()
+                        + " and a " + rule.kind().getSimpleName() + "; rename one");
+            }
+            return (S) rule.open().apply(stored, new Lease(rule.ttl(), rule.tag(), context));
+        }
+    }
+
+    private static final class Call extends States implements Context {
+        private final Context plain;
+
+        Call(Expiry expiry, Context plain) {
+            super(expiry, plain, plain);
+            this.plain = plain;
+        }
+
+        @Override
+        public <K, V> void emit(Output<K, V> output, K key, V value) {
+            plain.emit(output, key, value);
+        }
+
+        @Override
+        public long timestampMillis() {
+            return plain.timestampMillis();
+        }
+
+        @Override
+        public Timers timers() {
+            return plain.timers();
+        }
+    }
+}

@@ -1,0 +1,40 @@
+package dev.tidewater.api;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One call's dealings with the clock and the timer of one expiring state.
+ *
+ * @param context null in a {@link View}, which has no clock and changes nothing
+ */
+record Lease(Ttl ttl, String tag, @Nullable Context context) {
+    long nowMillis() {
+        if (context == null) {
+            return Long.MIN_VALUE;
+        }
+        return ttl.domain() == Timer.Domain.EVENT_TIME
+                ? context.timestampMillis()
+                : context.timers().nowMillis();
+    }
+
+    /** When something that is written now expires. An event that is out of order never shortens a life. */
+    long renew(@Nullable Stamped<?> earlier) {
+        long end = after(ttl.lifetime().toMillis());
+        return earlier == null ? end : Math.max(end, earlier.endMillis());
+    }
+
+    long after(long millis) {
+        return Math.min(nowMillis(), Long.MAX_VALUE - millis) + millis;
+    }
+
+    boolean isOver(Stamped<?> stamped) {
+        return stamped.endMillis() <= nowMillis();
+    }
+
+    void sweepAt(long millis) {
+        if (context == null) {
+            throw new UnsupportedOperationException("a view may not change state");
+        }
+        context.timers().set(new Timer(ttl.domain(), millis, tag));
+    }
+}

@@ -1,0 +1,51 @@
+package dev.tidewater.api;
+
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Something stored with the time at which it expires.
+ *
+ * @param ticket for a map's entry, its place in the queue of entries to look at
+ * @param value null for a value that was cleared while its timer is still set
+ */
+record Stamped<T>(long endMillis, long ticket, @Nullable T value) {
+    private static final int STAMP_BYTES = 2 * Long.BYTES;
+    private static final long CLEARED = -1;
+
+    Stamped(long endMillis, @Nullable T value) {
+        this(endMillis, 0, value);
+    }
+
+    T present() {
+        return Objects.requireNonNull(value);
+    }
+
+    static <T> Codec<Stamped<T>> codec(Codec<T> codec) {
+        return new StampedCodec<>(codec);
+    }
+
+    private record StampedCodec<T>(Codec<T> codec) implements Codec<Stamped<T>> {
+        @Override
+        public byte[] encode(Stamped<T> stamped) {
+            T value = stamped.value();
+            byte[] bytes = value == null ? new byte[0] : codec.encode(value);
+            return ByteBuffer.allocate(STAMP_BYTES + bytes.length)
+                    .putLong(stamped.endMillis())
+                    .putLong(value == null ? CLEARED : stamped.ticket())
+                    .put(bytes)
+                    .array();
+        }
+
+        @Override
+        public Stamped<T> decode(byte[] bytes, int offset, int length) {
+            ByteBuffer in = ByteBuffer.wrap(bytes, offset, length);
+            long endMillis = in.getLong();
+            long ticket = in.getLong();
+            return ticket == CLEARED
+                    ? new Stamped<>(endMillis, null)
+                    : new Stamped<>(endMillis, ticket, codec.decode(bytes, offset + STAMP_BYTES, length - STAMP_BYTES));
+        }
+    }
+}

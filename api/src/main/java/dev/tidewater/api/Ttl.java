@@ -1,0 +1,29 @@
+package dev.tidewater.api;
+
+import java.time.Duration;
+
+/**
+ * How long state lives after it was last written: a value, or each entry of a map, or each element of a list. From that
+ * moment on no function sees it. It is deleted then or, in a map or a list, up to about one more lifetime later, and a
+ * {@link View} sees it until it is.
+ *
+ * @see Stage.Builder#expiring
+ */
+public record Ttl(Timer.Domain domain, Duration lifetime) {
+    public Ttl {
+        if (lifetime.compareTo(Duration.ofMillis(1)) < 0 || lifetime.toDays() > 365_000) {
+            throw new IllegalArgumentException(
+                    "a time to live must be from a millisecond to a thousand years, not " + lifetime);
+        }
+    }
+
+    /** By the {@linkplain Context#timestampMillis timestamps} of the calls that write and read, so that replays agree. */
+    public static Ttl inEventTime(Duration lifetime) {
+        return new Ttl(Timer.Domain.EVENT_TIME, lifetime);
+    }
+
+    /** By the workers' time of day. */
+    public static Ttl inProcessingTime(Duration lifetime) {
+        return new Ttl(Timer.Domain.PROCESSING_TIME, lifetime);
+    }
+}

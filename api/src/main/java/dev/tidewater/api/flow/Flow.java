@@ -1,0 +1,111 @@
+package dev.tidewater.api.flow;
+
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.Output;
+import dev.tidewater.api.Stage;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records on their way through a stage, each with a key, a value and a timestamp. Operators here cost a method call and
+ * no topic. Any number of them may be attached to one flow, and each gets every record.
+ */
+public final class Flow<K, V> {
+    private final Place<K> place;
+    private final Branches<K, V> branches;
+
+    /** Known until an operator changes the values. */
+    private final @Nullable Codec<V> valueCodec;
+
+    Flow(Place<K> place, Branches<K, V> branches, @Nullable Codec<V> valueCodec) {
+        this.place = place;
+        this.branches = branches;
+        this.valueCodec = valueCodec;
+    }
+
+    public Flow<K, V> filter(Predicate<? super V> keep) {
+        return then(valueCodec, next -> (key, value, context) -> {
+            if (keep.test(value)) {
+                next.accept(key, value, context);
+            }
+        });
+    }
+
+    /** Changes the values. Keys stay as they are. */
+    public <R> Flow<K, R> map(Function<? super V, ? extends R> function) {
+        return mapWithKey((key, value) -> function.apply(value));
+    }
+
+    public <R> Flow<K, R> mapWithKey(BiFunction<? super K, ? super V, ? extends R> function) {
+        return then(null, next -> (key, value, context) -> next.accept(key, function.apply(key, value), context));
+    }
+
+    public <R> Flow<K, R> flatMap(Function<? super V, ? extends Iterable<? extends R>> function) {
+        return then(null, next -> (key, value, context) -> {
+            for (R result : function.apply(value)) {
+                next.accept(key, result, context);
+            }
+        });
+    }
+
+    /**
+     * Groups by any field. The operator that follows gets a stage of its own, behind an internal topic of its name. A
+     * record whose new key is null is a bad record.
+     */
+    public <N> KeyedFlow<N, V> keyBy(Function<? super V, ? extends N> newKey, Codec<N> keyCodec, Codec<V> codec) {
+        Feed<N, V> feed = new Feed<>(
+                place.stage(),
+                sink -> branches.add((key, value, context) -> sink.accept(newKey.apply(value), value, context)));
+        return new KeyedFlow<>(new Route<>(place.pipeline(), List.of(feed), null, keyCodec, codec), false);
+    }
+
+    /**
+     * Groups by the key that the records have. The first operator with state on a topic that is partitioned by key stays
+     * in that topic's stage. Any other is behind an internal topic, as after {@link #keyBy}.
+     */
+    public KeyedFlow<K, V> byKey() {
+        return grouped(valueCodec);
+    }
+
+    /** As {@link #byKey()}, for values that an operator has changed and that have to be stored or sent. */
+    public KeyedFlow<K, V> byKey(Codec<V> codec) {
+        return grouped(codec);
+    }
+
+    /** Writes each record under its key. */
+    public void to(Output<K, V> output) {
+        place.stage().builder().writing(output);
+        branches.add((key, value, context) -> context.emit(output, key, value));
+    }
+
+    /** Writes each record under another key, which needs no internal topic. */
+    public <N> void to(Output<N, V> output, Function<? super V, ? extends N> newKey) {
+        place.stage().builder().writing(output);
+        branches.add((key, value, context) -> context.emit(output, newKey.apply(value), value));
+    }
+
+    /**
+     * Sets options of the stage that these records are in: dead letters, a view, the time to live of a function's state,
+     * or further outputs that it emits to.
+     */
+    public Flow<K, V> inStage(Consumer<Stage.Builder<K, ?>> options) {
+        options.accept(place.stage().builder());
+        return this;
+    }
+
+    private KeyedFlow<K, V> grouped(@Nullable Codec<V> codec) {
+        List<Feed<K, V>> feeds = List.of(new Feed<>(place.stage(), branches::add));
+        StagePlan<K, ?> home = place.admitsState() ? place.stage() : null;
+        return new KeyedFlow<>(new Route<>(place.pipeline(), feeds, home, place.keyCodec(), codec), false);
+    }
+
+    private <R> Flow<K, R> then(@Nullable Codec<R> codec, Function<Sink<K, R>, Sink<K, V>> step) {
+        Branches<K, R> next = new Branches<>();
+        branches.add(step.apply(next));
+        return new Flow<>(place, next, codec);
+    }
+}

@@ -1,0 +1,32 @@
+package dev.tidewater.api.flow;
+
+import java.math.BigInteger;
+
+/** The arithmetic of {@link Windows.Fixed}, in milliseconds. */
+record Grid(long size, long slide, long offset) {
+    static Grid of(Windows.Fixed windows) {
+        return new Grid(
+                windows.size().toMillis(),
+                windows.slide().toMillis(),
+                windows.offset().toMillis());
+    }
+
+    /** The start of the first window that holds a time. */
+    long firstStart(long millis) {
+        return floor(millis - size, slide) + slide;
+    }
+
+    /** The widest stretch that no window begins or ends within, if time is cut evenly. */
+    long pane() {
+        return BigInteger.valueOf(size).gcd(BigInteger.valueOf(slide)).longValue();
+    }
+
+    long floor(long millis, long step) {
+        return millis - Math.floorMod(millis - offset, step);
+    }
+
+    /** Part of a state's name, so that what was stored for one grid is never read as another's. */
+    String label() {
+        return size + "-" + slide + (offset == 0 ? "" : "-" + offset);
+    }
+}

@@ -1,0 +1,114 @@
+package dev.tidewater.api.flow;
+
+import dev.tidewater.api.Codec;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records grouped by key, for operators with state. Each takes a name that is unique in the job. It names the operator's
+ * state, and its stage and internal topic if it has them, so it must stay the same for as long as that state matters.
+ */
+public final class KeyedFlow<K, V> {
+    private final Route<K, V> route;
+    private final boolean inTimeOrder;
+
+    KeyedFlow(Route<K, V> route, boolean inTimeOrder) {
+        this.route = route;
+        this.inTimeOrder = inTimeOrder;
+    }
+
+    /** Runs a function with state and timers of its own. */
+    public <R> Flow<K, R> process(String name, ProcessFunction<K, V, R> function) {
+        return attach(name, null, (named, next) -> new Processing<>(named, function, next));
+    }
+
+    /** Combines each record with its key's result so far, and passes on every new result. */
+    public Flow<K, V> reduce(String name, BinaryOperator<V> function) {
+        return aggregate(name, Aggregate.reducing(route.requireValueCodec(), function));
+    }
+
+    /** Adds each record to its key's aggregate, which is the value state of this name, and passes that on. */
+    public <A> Flow<K, A> aggregate(String name, Aggregate<? super V, A> aggregate) {
+        return attach(name, aggregate.codec(), (named, next) -> new RunningAggregate<>(named, aggregate, next));
+    }
+
+    public WindowedFlow<K, V> window(Windows windows) {
+        return new WindowedFlow<>(this, windows);
+    }
+
+    /**
+     * Holds each record until the watermark reaches it, and so gives the next operator a key's records in the order of
+     * their timestamps, and then of their bytes. That order is the same in every run, however senders interleave. It costs
+     * a stored copy of each record, a timer for each timestamp, and the lateness in latency.
+     */
+    public KeyedFlow<K, V> inTimeOrder() {
+        return new KeyedFlow<>(route, true);
+    }
+
+    /**
+     * The records of both flows, for any operator: often {@link #process} with a {@link CoProcessFunction}, or a window.
+     * They meet in the operator's internal topic, so their own topics need not be partitioned alike.
+     */
+    public <W> KeyedFlow<K, Either<V, W>> connect(KeyedFlow<K, W> other) {
+        return new KeyedFlow<>(route.union(other.route), inTimeOrder || other.inTimeOrder);
+    }
+
+    /** Treats each record as its key's new value. */
+    public Table<K, V> asTable() {
+        return new Table<>(new KeyedFlow<>(route.map(Optional::of, Packing.optional(valueCodec())), false));
+    }
+
+    /**
+     * Joins each record with what the table holds when the record arrives. That is quick and needs no event time, but
+     * which of two nearly simultaneous records arrives first is a race, and so is a backlog against the table's loading.
+     *
+     * @param joiner is given an empty row if the table has none for the key, so that no record is lost unseen
+     */
+    public <T, R> Flow<K, R> join(String name, Table<K, T> table, BiFunction<V, Optional<T>, R> joiner) {
+        KeyedFlow<K, Optional<T>> changes = table.changes();
+        return connect(changes)
+                .attach(name, null, (named, next) -> new TableJoin<>(named, changes.valueCodec(), joiner, next));
+    }
+
+    /**
+     * Joins each record with the table as it was at the record's timestamp, changes at that very time included. Results
+     * wait for the watermarks of both sides, and do not depend on which side is read first.
+     */
+    public <T, R> Flow<K, R> joinAsOf(String name, Table<K, T> table, BiFunction<V, Optional<T>, R> joiner) {
+        return inTimeOrder().join(name, table, joiner);
+    }
+
+    /**
+     * Joins each record with each of the other flow's whose timestamp is from {@code lower} to {@code upper} after its
+     * own, both included; either may be negative. A result has the later of the two timestamps, and comes when the
+     * watermark reaches that. Records are deleted once nothing can match them.
+     */
+    public <W, R> Flow<K, R> intervalJoin(
+            String name, KeyedFlow<K, W> other, Duration lower, Duration upper, BiFunction<V, W, R> joiner) {
+        IntervalJoin.Bounds bounds = IntervalJoin.Bounds.of(lower, upper);
+        return connect(other)
+                .inTimeOrder()
+                .attach(
+                        name,
+                        null,
+                        (named, next) ->
+                                new IntervalJoin<>(named, bounds, valueCodec(), other.valueCodec(), joiner, next));
+    }
+
+    Codec<V> valueCodec() {
+        return route.requireValueCodec();
+    }
+
+    <R> Flow<K, R> attach(
+            String text, @Nullable Codec<R> resultCodec, BiFunction<Name, Sink<K, R>, Operator<K, V>> make) {
+        Name name = route.pipeline().claim(text);
+        Branches<K, R> results = new Branches<>();
+        Operator<K, V> operator = make.apply(name, results);
+        StagePlan<K, ?> stage =
+                route.leadTo(name, inTimeOrder ? new TimeOrder<>(name, valueCodec(), operator) : operator);
+        return new Flow<>(new Place<>(route.pipeline(), stage, route.keyCodec(), false), results, resultCodec);
+    }
+}

@@ -1,0 +1,36 @@
+package dev.tidewater.api.flow;
+
+import dev.tidewater.api.Timer;
+import java.util.regex.Pattern;
+
+/** What a job's author called an operator. All that the operator stores is named after it. */
+record Name(String text) {
+    /** No tag that a person would choose starts with this. */
+    private static final String TAG_START = "\u0002";
+
+    private static final Pattern ALLOWED = Pattern.compile("[A-Za-z0-9_-]{1,100}");
+
+    Name {
+        if (!ALLOWED.matcher(text).matches()) {
+            throw new IllegalArgumentException(
+                    "'" + text + "' cannot name an operator; use up to 100 letters, digits, '-' and '_'");
+        }
+    }
+
+    static boolean isOperators(Timer timer) {
+        return timer.tag().startsWith(TAG_START);
+    }
+
+    String state(String part) {
+        return text + "." + part;
+    }
+
+    String tag(String part) {
+        return TAG_START + text + "." + part;
+    }
+
+    @Override
+    public String toString() {
+        return text;
+    }
+}

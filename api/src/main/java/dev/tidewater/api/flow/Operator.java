@@ -1,0 +1,23 @@
+package dev.tidewater.api.flow;
+
+import dev.tidewater.api.Context;
+import dev.tidewater.api.Timer;
+import java.util.Set;
+
+/** A step with state. It has its results passed on by a sink that it was built with. */
+interface Operator<K, V> extends Sink<K, V> {
+    /** What it asks of its stage. */
+    enum Needs {
+        STATE,
+        /** Timers of its own in event time, and records that are on time. */
+        EVENT_TIME,
+        /** It runs a job's own function, whose state and timers do not carry the operator's name. */
+        WHOLE_CONTEXT
+    }
+
+    Set<Needs> needs();
+
+    default void onTimer(K key, Timer timer, Context context) {
+        throw new IllegalStateException("an operator that sets no timers was given " + timer);
+    }
+}

@@ -1,0 +1,94 @@
+package dev.tidewater.api.flow;
+
+import dev.tidewater.api.BadRecordException;
+import dev.tidewater.api.Codec;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Codecs made from a job's own, for what operators store and send. Their bytes outlive upgrades and must not change. */
+final class Packing {
+    private Packing() {}
+
+    /** A byte for the side, and then the value. */
+    static <L, R> Codec<Either<L, R>> either(Codec<L> left, Codec<R> right) {
+        return new EitherCodec<>(left, right);
+    }
+
+    /** A byte that says whether a value follows. */
+    static <T> Codec<Optional<T>> optional(Codec<T> codec) {
+        return new OptionalCodec<>(codec);
+    }
+
+    /** Each element behind its length. */
+    static <T> Codec<List<T>> list(Codec<T> codec) {
+        return new ListCodec<>(codec);
+    }
+
+    private static byte[] tagged(boolean tag, byte[] value) {
+        return ByteBuffer.allocate(1 + value.length)
+                .put((byte) (tag ? 1 : 0))
+                .put(value)
+                .array();
+    }
+
+    private static boolean tagOf(byte[] bytes, int offset, int length) {
+        if (length == 0 || bytes[offset] >>> 1 != 0) {
+            throw new BadRecordException("it was not written by this operator, or by this version of it");
+        }
+        return bytes[offset] == 1;
+    }
+
+    private record EitherCodec<L, R>(Codec<L> left, Codec<R> right) implements Codec<Either<L, R>> {
+        @Override
+        public byte[] encode(Either<L, R> either) {
+            return either.fold(value -> tagged(false, left.encode(value)), value -> tagged(true, right.encode(value)));
+        }
+
+        @Override
+        public Either<L, R> decode(byte[] bytes, int offset, int length) {
+            return tagOf(bytes, offset, length)
+                    ? new Either.Right<>(right.decode(bytes, offset + 1, length - 1))
+                    : new Either.Left<>(left.decode(bytes, offset + 1, length - 1));
+        }
+    }
+
+    private record OptionalCodec<T>(Codec<T> codec) implements Codec<Optional<T>> {
+        @Override
+        public byte[] encode(Optional<T> value) {
+            return tagged(value.isPresent(), value.map(codec::encode).orElse(new byte[0]));
+        }
+
+        @Override
+        public Optional<T> decode(byte[] bytes, int offset, int length) {
+            return tagOf(bytes, offset, length)
+                    ? Optional.of(codec.decode(bytes, offset + 1, length - 1))
+                    : Optional.empty();
+        }
+    }
+
+    private record ListCodec<T>(Codec<T> codec) implements Codec<List<T>> {
+        @Override
+        public byte[] encode(List<T> values) {
+            List<byte[]> elements = values.stream().map(codec::encode).toList();
+            ByteBuffer out = ByteBuffer.allocate(elements.stream()
+                    .mapToInt(element -> Integer.BYTES + element.length)
+                    .sum());
+            elements.forEach(element -> out.putInt(element.length).put(element));
+            return out.array();
+        }
+
+        @Override
+        public List<T> decode(byte[] bytes, int offset, int length) {
+            List<T> values = new ArrayList<>();
+            ByteBuffer in = ByteBuffer.wrap(bytes, offset, length);
+            while (in.hasRemaining()) {
+                int size = in.getInt();
+                values.add(codec.decode(bytes, in.position(), size));
+                in.position(in.position() + size);
+            }
+            return values;
+        }
+    }
+}

@@ -1,0 +1,78 @@
+package dev.tidewater.api.flow;
+
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Context;
+import dev.tidewater.api.MapSpec;
+import dev.tidewater.api.MapState;
+import dev.tidewater.api.Timer;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BinaryOperator;
+
+/**
+ * Sliding windows from panes: a record changes one pane, and a window merges its panes when it ends. A new pane sets the
+ * timer of its first window only. Each window that ends sets the next one's, while they have a pane in common.
+ */
+final class PanedWindows<K, V, A> implements Operator<K, V> {
+    private final MapSpec<Long, A> byStart;
+    private final String tag;
+    private final Grid grid;
+    private final long paneMillis;
+    private final Aggregate<? super V, A> aggregate;
+    private final BinaryOperator<A> merge;
+    private final Sink<K, Windowed<K, A>> next;
+
+    PanedWindows(Name name, Grid grid, Aggregate<? super V, A> aggregate, Sink<K, Windowed<K, A>> next) {
+        this.byStart = new MapSpec<>(name.state("panes-" + grid.label()), Codecs.LONG, aggregate.codec());
+        this.tag = name.tag("");
+        this.grid = grid;
+        this.paneMillis = grid.pane();
+        this.aggregate = aggregate;
+        this.merge = aggregate.merge().orElseThrow();
+        this.next = next;
+    }
+
+    @Override
+    public Set<Needs> needs() {
+        return Set.of(Needs.EVENT_TIME);
+    }
+
+    @Override
+    public void accept(K key, V value, Context context) {
+        MapState<Long, A> panes = context.state(byStart);
+        long start = grid.floor(context.timestampMillis(), paneMillis);
+        A soFar = panes.get(start);
+        if (soFar == null) {
+            awaitWindow(grid.firstStart(start), context);
+        }
+        panes.put(start, aggregate.add(soFar, value));
+    }
+
+    @Override
+    public void onTimer(K key, Timer timer, Context context) {
+        MapState<Long, A> panes = context.state(byStart);
+        long end = timer.atMillis() + 1;
+        long start = end - grid.size();
+        long nextStart = start + grid.slide();
+        A result = null;
+        boolean shared = false;
+        for (Map.Entry<Long, A> pane : panes.entries(start, end)) {
+            result = result == null ? pane.getValue() : merge.apply(result, pane.getValue());
+            if (pane.getKey() < nextStart) {
+                panes.remove(pane.getKey());
+            } else {
+                shared = true;
+            }
+        }
+        if (shared) {
+            awaitWindow(nextStart, context);
+        }
+        if (result != null) {
+            next.accept(key, new Windowed<>(key, start, end, result), context);
+        }
+    }
+
+    private void awaitWindow(long start, Context context) {
+        context.timers().set(Timer.inEventTime(start + grid.size() - 1).tagged(tag));
+    }
+}

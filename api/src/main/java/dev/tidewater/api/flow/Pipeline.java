@@ -1,0 +1,80 @@
+package dev.tidewater.api.flow;
+
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Partitioner;
+import dev.tidewater.api.Stage;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** Where a job of operators is described: start flows with {@link #from}, and finish with {@link #job}. */
+public final class Pipeline {
+    private final List<StagePlan<?, ?>> stages = new ArrayList<>();
+    private final Set<Name> names = new HashSet<>();
+
+    /**
+     * The records of a topic. To use them twice, attach two operators to the one flow.
+     *
+     * @param source {@link Job#reading} with any of its options, such as event time and dead letters
+     */
+    public <K, V> Flow<K, V> from(Stage.Builder<K, V> source) {
+        StagePlan<K, V> stage = addStage(source, List.of());
+        if (stage.settings().takesTombstones()) {
+            throw new IllegalArgumentException("a flow holds no nulls, so it cannot take the tombstones of "
+                    + stage.settings().input() + "; read that with table(...)");
+        }
+        return start(stage);
+    }
+
+    /** A topic as each key's latest value. A tombstone deletes its key. */
+    public <K, V> Table<K, V> table(Stage.Builder<K, V> source) {
+        StagePlan<K, V> stage = addStage(source.takingTombstones(), List.of());
+        return new Table<>(start(stage).map(Optional::ofNullable).byKey(Packing.optional(valueCodecOf(stage))));
+    }
+
+    /**
+     * Compiles what has been described. The order of the stages follows from their names and their connections, and not
+     * from the order of the code.
+     *
+     * @throws IllegalArgumentException if an operator goes by event time and a topic before it does not provide for that
+     */
+    public Job job() {
+        return new Job(stages.stream()
+                        .sorted(Comparator.<StagePlan<?, ?>>comparingInt(StagePlan::depth)
+                                .thenComparing(stage -> stage.settings().name()))
+                        .<Stage<?, ?>>map(StagePlan::build)
+                        .toList())
+                .requireWhole();
+    }
+
+    <K, V> StagePlan<K, V> addStage(Stage.Builder<K, V> builder, List<StagePlan<?, ?>> senders) {
+        StagePlan<K, V> stage = new StagePlan<>(builder, senders);
+        stages.add(stage);
+        return stage;
+    }
+
+    Name claim(String text) {
+        Name name = new Name(text);
+        if (!names.add(name)) {
+            throw new IllegalArgumentException("two operators are called " + name + "; rename one");
+        }
+        return name;
+    }
+
+    @SuppressWarnings("unchecked") // The stage was made by a builder of these types.
+    private <K, V> Flow<K, V> start(StagePlan<K, V> stage) {
+        Stage<K, V> settings = (Stage<K, V>) stage.settings();
+        boolean isAtHome = settings.partitioner() != Partitioner.NONE;
+        return new Flow<>(
+                new Place<>(this, stage, settings.keyCodec(), isAtHome), stage.input(), settings.valueCodec());
+    }
+
+    @SuppressWarnings("unchecked") // As above.
+    private static <V> Codec<V> valueCodecOf(StagePlan<?, V> stage) {
+        return (Codec<V>) stage.settings().valueCodec();
+    }
+}

@@ -1,0 +1,65 @@
+package dev.tidewater.api.flow;
+
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Context;
+import dev.tidewater.api.MapSpec;
+import dev.tidewater.api.MapState;
+import dev.tidewater.api.Timer;
+import dev.tidewater.api.ValueSpec;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One side of an interval join: records that come in time order and are kept for a while. One timer deletes many. */
+final class RecentRecords<V> {
+    private static final int SWEEPS_PER_STAY = 4;
+
+    private final MapSpec<Long, List<V>> byTime;
+    private final ValueSpec<Long> lastSweep;
+    private final String tag;
+    private final long stayMillis;
+    private final long sweepMillis;
+
+    /** @param stayMillis how long after its own time a record can be matched; nothing is kept unless this is positive */
+    RecentRecords(Name name, String side, Codec<V> codec, long stayMillis) {
+        this.byTime = new MapSpec<>(name.state(side), Codecs.LONG, Packing.list(codec));
+        this.lastSweep = new ValueSpec<>(name.state(side + "-sweep"), Codecs.LONG);
+        this.tag = name.tag(side);
+        this.stayMillis = stayMillis;
+        this.sweepMillis = Math.max(1, stayMillis / SWEEPS_PER_STAY);
+    }
+
+    /** Both ends are included. */
+    List<V> between(long fromMillis, long toMillis, Context context) {
+        List<V> found = new ArrayList<>();
+        if (stayMillis > 0) {
+            context.state(byTime).entries(fromMillis, toMillis + 1).forEach(entry -> found.addAll(entry.getValue()));
+        }
+        return found;
+    }
+
+    /** Takes all the records of the call's instant. */
+    void add(List<V> values, Context context) {
+        if (values.isEmpty() || stayMillis <= 0) {
+            return;
+        }
+        context.state(byTime).put(context.timestampMillis(), values);
+        long sweep = (Math.floorDiv(context.timestampMillis() + stayMillis, sweepMillis) + 1) * sweepMillis;
+        if (context.state(lastSweep).orElse(Long.MIN_VALUE) < sweep) {
+            context.state(lastSweep).set(sweep);
+            context.timers().set(Timer.inEventTime(sweep).tagged(tag));
+        }
+    }
+
+    void onTimer(Timer timer, Context context) {
+        if (!timer.tag().equals(tag)) {
+            return;
+        }
+        MapState<Long, List<V>> records = context.state(byTime);
+        boolean isLast = context.state(lastSweep).orElse(Long.MIN_VALUE) <= timer.atMillis();
+        records.entries(Long.MIN_VALUE, timer.atMillis() - stayMillis).forEach(entry -> records.remove(entry.getKey()));
+        if (isLast) {
+            context.state(lastSweep).clear();
+        }
+    }
+}

@@ -1,0 +1,94 @@
+package dev.tidewater.api.flow;
+
+import dev.tidewater.api.BadRecordException;
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Output;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How records reach an operator with state. No topic exists until the operator does, so that it can have the operator's
+ * name, and so that re-keying both sides of a join is one hop and not two.
+ *
+ * @param home the stage that the records are in, if the operator can run there
+ */
+record Route<K, V>(
+        Pipeline pipeline,
+        List<Feed<K, V>> feeds,
+        @Nullable StagePlan<K, ?> home,
+        Codec<K> keyCodec,
+        @Nullable Codec<V> valueCodec) {
+
+    Codec<V> requireValueCodec() {
+        if (valueCodec == null) {
+            throw new IllegalArgumentException("the values from stage "
+                    + feeds.get(0).stage().settings().name()
+                    + " have to be stored or sent, but an operator has changed them; give their codec to byKey(...)");
+        }
+        return valueCodec;
+    }
+
+    <R> Route<K, R> map(Function<V, R> function, Codec<R> codec) {
+        return new Route<>(
+                pipeline, feeds.stream().map(feed -> feed.map(function)).toList(), home, keyCodec, codec);
+    }
+
+    /** Both sides go through one topic, which fixes one order between them for every replay, and one watermark. */
+    <W> Route<K, Either<V, W>> union(Route<K, W> other) {
+        if (pipeline != other.pipeline) {
+            throw new IllegalArgumentException("two flows can meet only if they come from one pipeline");
+        }
+        List<Feed<K, Either<V, W>>> both = new ArrayList<>();
+        feeds.forEach(feed -> both.add(feed.map(Either.Left::new)));
+        other.feeds.forEach(feed -> both.add(feed.map(Either.Right::new)));
+        return new Route<>(
+                pipeline, both, null, keyCodec, Packing.either(requireValueCodec(), other.requireValueCodec()));
+    }
+
+    /** Connects an operator, and returns the stage that it is in. */
+    StagePlan<K, ?> leadTo(Name name, Operator<K, V> operator) {
+        Sink<K, V> entry = operator.needs().contains(Operator.Needs.EVENT_TIME) ? onTime(name, operator) : operator;
+        StagePlan<K, ?> stage = home == null ? hopTo(name, entry) : home;
+        stage.add(name, operator);
+        if (home != null) {
+            feeds.forEach(feed -> feed.attach().accept(entry));
+        }
+        return stage;
+    }
+
+    private StagePlan<K, V> hopTo(Name name, Sink<K, V> entry) {
+        Output<K, V> topic = Output.internal(name.text(), keyCodec, requireValueCodec());
+        List<StagePlan<?, ?>> senders = new ArrayList<>();
+        for (Feed<K, V> feed : feeds) {
+            feed.stage().builder().writing(topic);
+            feed.attach().accept((key, value, context) -> {
+                if (key == null) {
+                    throw new BadRecordException("it has no key for operator " + name);
+                }
+                context.emit(topic, key, value);
+            });
+            senders.add(feed.stage());
+        }
+        StagePlan<K, V> stage = pipeline.addStage(Job.reading(topic), senders);
+        stage.input().add(entry);
+        return stage;
+    }
+
+    /** Sources send late events elsewhere. Only a function that sets a timer in the past can still make one. */
+    private static <K, V> Sink<K, V> onTime(Name name, Sink<K, V> operator) {
+        return (key, value, context) -> {
+            long millis = context.timestampMillis();
+            if (Math.abs(millis / Spans.MOST_TIMESTAMP) > 0) {
+                throw new BadRecordException("the timestamp " + millis + " is out of range for operator " + name);
+            }
+            if (millis <= context.timers().watermarkMillis()) {
+                throw new BadRecordException("a record for the time " + millis + " is late at operator " + name
+                        + "; an earlier function must have emitted it from a timer that was set in the past");
+            }
+            operator.accept(key, value, context);
+        };
+    }
+}

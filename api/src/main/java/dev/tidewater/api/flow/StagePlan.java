@@ -1,0 +1,91 @@
+package dev.tidewater.api.flow;
+
+import dev.tidewater.api.Context;
+import dev.tidewater.api.Stage;
+import dev.tidewater.api.Timer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * One stage while it is being described. Its operators with state stand side by side and never feed each other, so the
+ * order in which their timers fire at one instant does not matter.
+ */
+final class StagePlan<K, V> {
+    private record Placed<K>(Name name, String tagStart, Operator<K, ?> operator) {}
+
+    private final Stage.Builder<K, V> builder;
+    private final List<StagePlan<?, ?>> senders;
+    private final Branches<K, V> input = new Branches<>();
+    private final List<Placed<K>> operators = new ArrayList<>();
+
+    StagePlan(Stage.Builder<K, V> builder, List<StagePlan<?, ?>> senders) {
+        this.builder = builder;
+        this.senders = List.copyOf(senders);
+    }
+
+    Stage.Builder<K, V> builder() {
+        return builder;
+    }
+
+    Branches<K, V> input() {
+        return input;
+    }
+
+    /** What the builder has been told so far. */
+    Stage<?, ?> settings() {
+        return builder.process(input::accept).stages().get(0);
+    }
+
+    /** How many internal topics lie on the longest way here. */
+    int depth() {
+        return senders.stream().mapToInt(sender -> sender.depth() + 1).max().orElse(0);
+    }
+
+    void add(Name name, Operator<K, ?> operator) {
+        if (operator.needs().contains(Operator.Needs.WHOLE_CONTEXT)) {
+            first(Operator.Needs.WHOLE_CONTEXT).ifPresent(other -> {
+                throw new IllegalArgumentException("the functions " + other.name() + " and " + name
+                        + " would share state and timers in stage " + settings().name()
+                        + "; make them one function, or give one a stage of its own with keyBy(...)");
+            });
+        }
+        operators.add(new Placed<>(name, name.tag(""), operator));
+    }
+
+    Stage<?, ?> build() {
+        Optional<Placed<K>> timed = first(Operator.Needs.EVENT_TIME);
+        timed.ifPresent(placed -> requireEventTime(placed.name()));
+        if (timed.isPresent() || first(Operator.Needs.WHOLE_CONTEXT).isPresent()) {
+            builder.onTimer(this::onTimer);
+        }
+        return settings();
+    }
+
+    /** A timer that matches no operator was left by one that an upgrade removed. */
+    private void onTimer(K key, Timer timer, Context context) {
+        boolean isOperators = Name.isOperators(timer);
+        for (Placed<K> placed : operators) {
+            if (isOperators
+                    ? timer.tag().startsWith(placed.tagStart())
+                    : placed.operator().needs().contains(Operator.Needs.WHOLE_CONTEXT)) {
+                placed.operator().onTimer(key, timer, context);
+            }
+        }
+    }
+
+    private void requireEventTime(Name operator) {
+        senders.forEach(sender -> sender.requireEventTime(operator));
+        if (senders.isEmpty() && settings().lateTopic() == null) {
+            throw new IllegalArgumentException("operator " + operator + " goes by event time, so the topic "
+                    + settings().input() + " needs a watermark and a place for its late events;"
+                    + " read it with eventTime(EventTime.of(...).lateTo(\"a-topic\"))");
+        }
+    }
+
+    private Optional<Placed<K>> first(Operator.Needs need) {
+        return operators.stream()
+                .filter(placed -> placed.operator().needs().contains(need))
+                .findFirst();
+    }
+}
