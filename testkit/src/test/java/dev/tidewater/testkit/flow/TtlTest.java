@@ -1,0 +1,176 @@
+package dev.tidewater.testkit.flow;
+
+import static dev.tidewater.testkit.flow.Rig.OUT;
+import static dev.tidewater.testkit.flow.Rig.topic;
+import static java.time.Duration.ofMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Context;
+import dev.tidewater.api.KeyedFunction;
+import dev.tidewater.api.ListSpec;
+import dev.tidewater.api.ListState;
+import dev.tidewater.api.MapSpec;
+import dev.tidewater.api.MapState;
+import dev.tidewater.api.Stage;
+import dev.tidewater.api.Timer;
+import dev.tidewater.api.Ttl;
+import dev.tidewater.api.ValueSpec;
+import dev.tidewater.api.ValueState;
+import dev.tidewater.api.flow.Pipeline;
+import dev.tidewater.testkit.Disruption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TtlTest {
+    private static final long LIFETIME = 40;
+    private static final ValueSpec<String> VALUE = new ValueSpec<>("value", Codecs.STRING);
+    private static final MapSpec<String, String> MAP = new MapSpec<>("map", Codecs.STRING, Codecs.STRING);
+    private static final ListSpec<String> LIST = new ListSpec<>("list", Codecs.STRING);
+
+    @ParameterizedTest
+    @CsvSource({
+        "EVENT_TIME, NONE, 600", "EVENT_TIME, MOVE, 40", "EVENT_TIME, CRASH, 40",
+        "PROCESSING_TIME, NONE, 600", "PROCESSING_TIME, MOVE, 25", "PROCESSING_TIME, CRASH, 25"
+    })
+    void stateIsSeenForExactlyItsLifetimeAndThenDeleted(Timer.Domain domain, Disruption disruption, int steps) {
+        Rig rig = new Rig(disruption, pipeline -> describe(pipeline, new Ttl(domain, ofMillis(LIFETIME))));
+        Model model = new Model();
+        Random random = new Random(4);
+        long now = 0;
+        for (int step = 0; step < steps; step++) {
+            now += random.nextInt(20) == 0 ? LIFETIME : random.nextInt(10);
+            if (domain == Timer.Domain.PROCESSING_TIME) {
+                rig.harness.advanceTo(now);
+            }
+            String command = "ppppppppplllllrrrc".charAt(random.nextInt(18)) + "" + random.nextInt(5);
+            assertThat(rig.send("left", "k", command, domain == Timer.Domain.EVENT_TIME ? now : 0)
+                            .results())
+                    .containsExactly("k " + model.run(command, now));
+        }
+
+        rig.send("left", "k", "p0", now);
+        assertThat(stored(rig)).doesNotContain(0);
+        rig.watermark(now + 3 * LIFETIME);
+        for (int lifetimes = 1; lifetimes <= 3; lifetimes++) {
+            rig.harness.advanceTo(now + lifetimes * LIFETIME);
+        }
+        assertThat(stored(rig)).containsOnly(0);
+    }
+
+    @Test
+    void aWriteThatIsOutOfOrderDoesNotShortenALife() {
+        Rig rig = new Rig(Disruption.NONE, pipeline -> describe(pipeline, Ttl.inEventTime(ofMillis(LIFETIME))));
+
+        rig.send("left", "k", "p1", 20).send("left", "k", "p1", 5).send("left", "k", "l", 59);
+
+        assertThat(rig.results().getLast()).isEqualTo("k 1 [1=1] [1] 1");
+    }
+
+    @Test
+    void aMapTooLargeForOneSweepIsDeletedAndAViewSeesItUntilThen() {
+        Rig rig = new Rig(
+                Disruption.NONE,
+                pipeline -> pipeline.from(topic("left")
+                                .expiring(MAP, Ttl.inEventTime(ofMillis(LIFETIME)))
+                                .answering((_, state) -> Codecs.STRING.encode(
+                                        "" + state.state(MAP).entries().size())))
+                        .byKey()
+                        .process(
+                                "fill",
+                                (_, value, context, _) -> context.state(MAP).put(value, value)));
+
+        rig.harness.atOnce(() -> IntStream.range(0, 1000).forEach(i -> rig.send("left", "k", "entry" + i, 0)));
+
+        assertThat(rig.watermark(LIFETIME - 1).harness.view("left", "k")).contains("1000");
+        assertThat(rig.watermark(LIFETIME).harness.view("left", "k")).contains("0");
+    }
+
+    @Test
+    void writesSeldomSetATimer() {
+        Meter meter = new Meter();
+
+        meter.run(Rig.job(pipeline -> describe(pipeline, Ttl.inEventTime(ofMillis(LIFETIME)))), 1000, "p1");
+
+        assertThat(meter.timersSet).isBetween(3, 60);
+    }
+
+    @Test
+    void aStageWithoutATtlKeepsItsOwnFunctionAndHasNoTimers() {
+        KeyedFunction<String, String> function = (_, _, _) -> {};
+
+        Stage<?, ?> stage = topic("left").process(function).stages().getFirst();
+
+        assertThat(stage.function()).isSameAs(function);
+        assertThat(stage.onTimer()).isNull();
+    }
+
+    /** A command puts, removes, clears or only looks; the result is all that can be seen afterwards. */
+    private static void describe(Pipeline pipeline, Ttl ttl) {
+        pipeline.from(topic("left").expiring(VALUE, ttl).expiring(MAP, ttl).expiring(LIST, ttl))
+                .byKey()
+                .process("run", (String _, String command, Context context, Consumer<String> out) -> {
+                    ValueState<String> value = context.state(VALUE);
+                    MapState<String, String> map = context.state(MAP);
+                    ListState<String> list = context.state(LIST);
+                    String argument = command.substring(1);
+                    if (command.startsWith("p")) {
+                        value.set(argument);
+                        map.put(argument, argument);
+                        list.add(argument);
+                    } else if (command.startsWith("r")) {
+                        value.clear();
+                        map.remove(argument);
+                    } else if (command.startsWith("c")) {
+                        map.clear();
+                        list.clear();
+                    }
+                    out.accept(value.get() + " " + map.entries() + " " + list.get() + " " + map.get("1"));
+                })
+                .to(OUT);
+    }
+
+    private static List<Integer> stored(Rig rig) {
+        return Stream.concat(
+                        Stream.of("map.ttl", "map.ttl-queue", "list.ttl-queue").map(map -> rig.cells("left", "k", map)),
+                        Stream.of("value.ttl", "map.ttl-queue-ends", "list.ttl-queue-ends")
+                                .map(value -> rig.hasValue("left", "k", value) ? 1 : 0))
+                .toList();
+    }
+
+    private static final class Model {
+        private record Write(String text, long millis) {}
+
+        private final List<Write> value = new ArrayList<>();
+        private final List<Write> map = new ArrayList<>();
+        private final List<Write> list = new ArrayList<>();
+
+        String run(String command, long now) {
+            String argument = command.substring(1);
+            List<List<Write>> all = List.of(value, map, list);
+            all.forEach(writes -> writes.removeIf(write -> write.millis() + LIFETIME <= now));
+            if (command.startsWith("p")) {
+                all.forEach(writes -> writes.add(new Write(argument, now)));
+            } else if (command.startsWith("r")) {
+                value.clear();
+                map.removeIf(write -> write.text().equals(argument));
+            } else if (command.startsWith("c")) {
+                map.clear();
+                list.clear();
+            }
+            Map<String, String> entries = new TreeMap<>();
+            map.forEach(write -> entries.put(write.text(), write.text()));
+            return (value.isEmpty() ? null : value.getLast().text()) + " " + entries.entrySet() + " "
+                    + list.stream().map(Write::text).toList() + " " + entries.get("1");
+        }
+    }
+}
