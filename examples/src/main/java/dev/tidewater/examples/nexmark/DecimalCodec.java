@@ -1,0 +1,26 @@
+package dev.tidewater.examples.nexmark;
+
+import dev.tidewater.api.BadRecordException;
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.Codecs;
+
+/** A number as its digits, which any tool can write and show. */
+public final class DecimalCodec implements Codec<Long> {
+    public static final Codec<Long> ID = new DecimalCodec();
+
+    private DecimalCodec() {}
+
+    @Override
+    public byte[] encode(Long value) {
+        return Codecs.STRING.encode(value.toString());
+    }
+
+    @Override
+    public Long decode(byte[] bytes, int offset, int length) {
+        try {
+            return Long.valueOf(Codecs.STRING.decode(bytes, offset, length));
+        } catch (NumberFormatException e) {
+            throw new BadRecordException("its key is not a number");
+        }
+    }
+}
