@@ -1,9 +1,13 @@
 package dev.tidewater.api;
 
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,9 +30,11 @@ final class Expiry {
     private record Rule(Class<?> kind, Ttl ttl, String tag, BiFunction<KeyState, Lease, Handle> open) {}
 
     private final Map<String, Rule> rules = new HashMap<>();
+    private final List<StateSpec> storage = new ArrayList<>();
 
     <T> void add(ValueSpec<T> spec, Ttl ttl) {
         ValueSpec<Stamped<T>> cell = new ValueSpec<>(spec.name() + STAMPED, Stamped.codec(spec.codec()));
+        storage.add(cell);
         add(spec.name(), ValueSpec.class, ttl, (state, lease) -> new ExpiringValue<>(state.state(cell), lease));
     }
 
@@ -36,6 +42,7 @@ final class Expiry {
         MapSpec<K, Stamped<V>> cells =
                 new MapSpec<>(spec.name() + STAMPED, spec.keyCodec(), Stamped.codec(spec.valueCodec()));
         DueQueue.Spec<K> queue = new DueQueue.Spec<>(spec.name() + QUEUE, spec.keyCodec());
+        storage.addAll(List.of(cells, queue.ends(), queue.items()));
         add(
                 spec.name(),
                 MapSpec.class,
@@ -45,7 +52,14 @@ final class Expiry {
 
     <T> void add(ListSpec<T> spec, Ttl ttl) {
         DueQueue.Spec<T> queue = new DueQueue.Spec<>(spec.name() + QUEUE, spec.codec());
+        storage.addAll(List.of(queue.ends(), queue.items()));
         add(spec.name(), ListSpec.class, ttl, (state, lease) -> new ExpiringList<>(queue.open(state, lease)));
+    }
+
+    /** The states as they are really stored, so that an upgrade which adds or removes a time to live is refused. */
+    List<StateSpec> asStored(Collection<StateSpec> declared) {
+        return Stream.concat(declared.stream().filter(spec -> !rules.containsKey(spec.name())), storage.stream())
+                .toList();
     }
 
     <K, V> KeyedFunction<K, V> aroundEvents(KeyedFunction<K, V> function) {

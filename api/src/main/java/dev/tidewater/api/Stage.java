@@ -159,8 +159,8 @@ public record Stage<K, V>(
         }
 
         /**
-         * Gives a value a time to live, which each write renews. A state with one is stored apart from a state without, so
-         * adding or removing it does not carry the contents over; the lifetime itself may change.
+         * Declares a value with a time to live, which each write renews. An upgrade may change the lifetime, but not add
+         * or remove it: such a state is stored differently, under its name and {@code .ttl}.
          */
         public Builder<K, V> expiring(ValueSpec<?> state, Ttl ttl) {
             expiry.add(state, ttl);
@@ -190,7 +190,7 @@ public record Stage<K, V>(
                     partitioner,
                     takesTombstones,
                     eventTime,
-                    List.copyOf(states),
+                    expiry.asStored(states),
                     outputs,
                     deadLetterTopic,
                     onFailure,

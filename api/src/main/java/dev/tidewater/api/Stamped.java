@@ -2,6 +2,8 @@ package dev.tidewater.api;
 
 import java.nio.ByteBuffer;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Stamped<T>(long endMillis, long ticket, @Nullable T value) {
     private static final int STAMP_BYTES = 2 * Long.BYTES;
+    private static final String LAYOUT = "stamped/1 of ";
     private static final long CLEARED = -1;
 
     Stamped(long endMillis, @Nullable T value) {
@@ -27,6 +30,16 @@ record Stamped<T>(long endMillis, long ticket, @Nullable T value) {
     }
 
     private record StampedCodec<T>(Codec<T> codec) implements Codec<Stamped<T>> {
+        @Override
+        public String format() {
+            return codec.format().isEmpty() ? "" : LAYOUT + codec.format();
+        }
+
+        @Override
+        public Set<String> olderFormats() {
+            return codec.olderFormats().stream().map(LAYOUT::concat).collect(Collectors.toSet());
+        }
+
         @Override
         public byte[] encode(Stamped<T> stamped) {
             T value = stamped.value();

@@ -10,6 +10,7 @@ import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.ReadAnswer;
+import dev.tidewater.engine.protocol.Request;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.AbstractMap;
@@ -162,7 +163,8 @@ public final class JobHarness {
                 .orElseThrow(() -> unknown(
                         "stage", name, job.stages().stream().map(Stage::name).toList()));
         byte[] bytes = encodeKey(stage, key);
-        return cluster.<ReadAnswer>ask((client, then) -> client.read(bytes, false, then))
+        return cluster.<ReadAnswer>ask(
+                        (client, then) -> client.read(new Request.Read(name, bytes, Optional.empty(), false), then))
                 .view();
     }
 

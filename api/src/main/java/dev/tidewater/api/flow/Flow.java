@@ -89,8 +89,8 @@ public final class Flow<K, V> {
     }
 
     /**
-     * Sets options of the stage that these records are in: dead letters, a view, the time to live of a function's state,
-     * or further outputs that it emits to.
+     * Sets options of the stage that these records are in: dead letters, a view, or a function's state, its time to
+     * live and the further outputs that it emits to.
      */
     public Flow<K, V> inStage(Consumer<Stage.Builder<K, ?>> options) {
         options.accept(place.stage().builder());

@@ -2,12 +2,14 @@ package dev.tidewater.api.flow;
 
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Context;
+import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 
 /**
  * Joins records that a {@link TimeOrder} gives it. A pair is made when its later record comes, so it has that record's
@@ -37,6 +39,11 @@ final class IntervalJoin<K, A, B, R> implements TimeOrder.Batched<K, Either<A, B
         this.rights = new RecentRecords<>(name, "right", right, -bounds.lower());
         this.joiner = joiner;
         this.next = next;
+    }
+
+    @Override
+    public List<StateSpec> states() {
+        return Stream.concat(lefts.states(), rights.states()).toList();
     }
 
     @Override

@@ -1,7 +1,9 @@
 package dev.tidewater.api.flow;
 
 import dev.tidewater.api.Context;
+import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
+import java.util.List;
 import java.util.Set;
 
 /** A step with state. It has its results passed on by a sink that it was built with. */
@@ -16,6 +18,8 @@ interface Operator<K, V> extends Sink<K, V> {
     }
 
     Set<Needs> needs();
+
+    List<StateSpec> states();
 
     default void onTimer(K key, Timer timer, Context context) {
         throw new IllegalStateException("an operator that sets no timers was given " + timer);

@@ -40,7 +40,17 @@ final class Packing {
         return bytes[offset] == 1;
     }
 
-    private record EitherCodec<L, R>(Codec<L> left, Codec<R> right) implements Codec<Either<L, R>> {
+    private record EitherCodec<L, R>(Codec<L> left, Codec<R> right) implements Wrapper<Either<L, R>> {
+        @Override
+        public String layout() {
+            return "either/1";
+        }
+
+        @Override
+        public List<Codec<?>> parts() {
+            return List.of(left, right);
+        }
+
         @Override
         public byte[] encode(Either<L, R> either) {
             return either.fold(value -> tagged(false, left.encode(value)), value -> tagged(true, right.encode(value)));
@@ -54,7 +64,17 @@ final class Packing {
         }
     }
 
-    private record OptionalCodec<T>(Codec<T> codec) implements Codec<Optional<T>> {
+    private record OptionalCodec<T>(Codec<T> codec) implements Wrapper<Optional<T>> {
+        @Override
+        public String layout() {
+            return "optional/1";
+        }
+
+        @Override
+        public List<Codec<?>> parts() {
+            return List.of(codec);
+        }
+
         @Override
         public byte[] encode(Optional<T> value) {
             return tagged(value.isPresent(), value.map(codec::encode).orElse(new byte[0]));
@@ -68,7 +88,17 @@ final class Packing {
         }
     }
 
-    private record ListCodec<T>(Codec<T> codec) implements Codec<List<T>> {
+    private record ListCodec<T>(Codec<T> codec) implements Wrapper<List<T>> {
+        @Override
+        public String layout() {
+            return "list/1";
+        }
+
+        @Override
+        public List<Codec<?>> parts() {
+            return List.of(codec);
+        }
+
         @Override
         public byte[] encode(List<T> values) {
             List<byte[]> elements = values.stream().map(codec::encode).toList();

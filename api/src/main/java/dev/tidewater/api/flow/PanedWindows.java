@@ -4,7 +4,9 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.MapState;
+import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BinaryOperator;
@@ -30,6 +32,11 @@ final class PanedWindows<K, V, A> implements Operator<K, V> {
         this.aggregate = aggregate;
         this.merge = aggregate.merge().orElseThrow();
         this.next = next;
+    }
+
+    @Override
+    public List<StateSpec> states() {
+        return List.of(byStart);
     }
 
     @Override

@@ -1,12 +1,19 @@
 package dev.tidewater.api.flow;
 
 import dev.tidewater.api.Context;
+import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
+import java.util.List;
 import java.util.Set;
 
 /** Runs a {@link ProcessFunction}. */
 record Processing<K, V, R>(Name name, ProcessFunction<K, V, R> function, Sink<K, R> next) implements Operator<K, V> {
     private static final Set<Needs> NEEDS = Set.of(Needs.WHOLE_CONTEXT);
+
+    @Override
+    public List<StateSpec> states() {
+        return List.of();
+    }
 
     @Override
     public Set<Needs> needs() {

@@ -5,10 +5,12 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.MapState;
+import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.ValueSpec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** One side of an interval join: records that come in time order and are kept for a while. One timer deletes many. */
 final class RecentRecords<V> {
@@ -27,6 +29,10 @@ final class RecentRecords<V> {
         this.tag = name.tag(side);
         this.stayMillis = stayMillis;
         this.sweepMillis = Math.max(1, stayMillis / SWEEPS_PER_STAY);
+    }
+
+    Stream<StateSpec> states() {
+        return Stream.of(byTime, lastSweep);
     }
 
     /** Both ends are included. */

@@ -1,8 +1,10 @@
 package dev.tidewater.api.flow;
 
 import dev.tidewater.api.Context;
+import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;
+import java.util.List;
 import java.util.Set;
 
 /** An aggregate over all of a key's records so far. */
@@ -15,6 +17,11 @@ final class RunningAggregate<K, V, A> implements Operator<K, V> {
         this.spec = new ValueSpec<>(name.text(), aggregate.codec());
         this.aggregate = aggregate;
         this.next = next;
+    }
+
+    @Override
+    public List<StateSpec> states() {
+        return List.of(spec);
     }
 
     @Override

@@ -4,7 +4,9 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.MapState;
+import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
+import java.util.List;
 import java.util.Set;
 
 /** One cell and one timer for each window: tumbling windows, and sliding ones whose aggregates cannot merge. */
@@ -21,6 +23,11 @@ final class SeparateWindows<K, V, A> implements Operator<K, V> {
         this.grid = grid;
         this.aggregate = aggregate;
         this.next = next;
+    }
+
+    @Override
+    public List<StateSpec> states() {
+        return List.of(byStart);
     }
 
     @Override

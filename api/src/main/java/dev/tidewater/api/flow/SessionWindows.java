@@ -5,8 +5,10 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.MapState;
+import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 
@@ -37,6 +39,11 @@ final class SessionWindows<K, V, A> implements Operator<K, V> {
                 .orElseThrow(() -> new IllegalArgumentException("a record can join two sessions of " + name
                         + " into one, so its aggregate needs merging(...)"));
         this.next = next;
+    }
+
+    @Override
+    public List<StateSpec> states() {
+        return List.of(byStep);
     }
 
     @Override
@@ -86,8 +93,18 @@ final class SessionWindows<K, V, A> implements Operator<K, V> {
         context.timers().set(Timer.inEventTime(millis + gap - 1).tagged(tag));
     }
 
-    private record PartCodec<A>(Codec<A> codec) implements Codec<Part<A>> {
+    private record PartCodec<A>(Codec<A> codec) implements Wrapper<Part<A>> {
         private static final int TIMES_BYTES = 2 * Long.BYTES;
+
+        @Override
+        public String layout() {
+            return "session/1";
+        }
+
+        @Override
+        public List<Codec<?>> parts() {
+            return List.of(codec);
+        }
 
         @Override
         public byte[] encode(Part<A> part) {

@@ -50,6 +50,7 @@ final class StagePlan<K, V> {
                         + "; make them one function, or give one a stage of its own with keyBy(...)");
             });
         }
+        operator.states().forEach(builder::keeping);
         operators.add(new Placed<>(name, name.tag(""), operator));
     }
 

@@ -2,6 +2,7 @@ package dev.tidewater.api.flow;
 
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Context;
+import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;
 import java.util.List;
@@ -19,6 +20,11 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Batched<K, Either<V, Opti
         this.row = new ValueSpec<>(name.state("row"), rowCodec);
         this.joiner = joiner;
         this.next = next;
+    }
+
+    @Override
+    public List<StateSpec> states() {
+        return List.of(row);
     }
 
     @Override

@@ -5,6 +5,7 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.MapState;
+import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Holds records back, and gives another operator all of a key's records of one instant when the watermark reaches it. */
 final class TimeOrder<K, V> implements Operator<K, V> {
@@ -48,6 +50,12 @@ final class TimeOrder<K, V> implements Operator<K, V> {
                         .sorted(Map.Entry.comparingByKey(Arrays::compareUnsigned))
                         .map(Map.Entry::getValue)
                         .toList();
+    }
+
+    @Override
+    public List<StateSpec> states() {
+        return Stream.concat(Stream.of(counts, waiting), operator.states().stream())
+                .toList();
     }
 
     @Override

@@ -51,6 +51,7 @@ final class Queries {
                 .keyBy(Person::id, Codecs.LONG, Person.JSON)
                 .connect(bySeller)
                 .process("q3-sellers", new SellerJoin())
+                .inStage(stage -> stage.keeping(SellerJoin.SELLER, SellerJoin.EARLY_AUCTIONS))
                 .to(Result.Q3);
         return this;
     }

@@ -14,16 +14,23 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
+import dev.tidewater.api.Ttl;
+import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.flow.Aggregate;
+import dev.tidewater.api.flow.Flow;
 import dev.tidewater.api.flow.KeyedFlow;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.ProcessFunction;
 import dev.tidewater.api.flow.Windowed;
 import dev.tidewater.api.flow.Windows;
+import dev.tidewater.engine.schema.Compatibility;
+import dev.tidewater.engine.schema.JobSchema;
 import dev.tidewater.testkit.Disruption;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -218,6 +225,31 @@ class PipelineTest {
         });
         refused("read that with table", pipeline -> pipeline.from(topic("left").takingTombstones()));
         refused("would leave records out", _ -> Windows.sliding(ofMillis(1), ofMillis(2)));
+    }
+
+    @Test
+    void anUpgradeIsRefusedIfAnOperatorCouldNotReadItsState() {
+        ValueSpec<Long> own = new ValueSpec<>("own", Codecs.LONG);
+        Ttl day = Ttl.inEventTime(Duration.ofDays(1));
+        Aggregate<Object, Integer> small =
+                Aggregate.of(Codecs.INT, () -> 0, (count, _) -> count + 1).merging(Integer::sum);
+        Function<Consumer<Flow<String, String>>, JobSchema> schema = code -> JobSchema.of(
+                Rig.job(pipeline -> code.accept(pipeline.from(topic("left").keeping(own)))), List.of());
+        JobSchema running = schema.apply(flow -> sessions(flow, 5, Aggregate.count()));
+        Function<Consumer<Flow<String, String>>, String> obstacle = code ->
+                Compatibility.ofState(schema.apply(code), List.of(running)).orElse("");
+
+        assertThat(obstacle.apply(flow -> sessions(flow.map(String::trim), 5, Aggregate.count())))
+                .isEmpty();
+        assertThat(obstacle.apply(flow -> sessions(flow, 6, Aggregate.count()))).contains("visits.sessions-5");
+        assertThat(obstacle.apply(flow -> sessions(flow, 5, small))).contains("session/1 of int");
+        assertThat(obstacle.apply(
+                        flow -> sessions(flow.inStage(stage -> stage.expiring(own, day)), 5, Aggregate.count())))
+                .contains("'own'");
+    }
+
+    private static void sessions(Flow<String, String> flow, long gap, Aggregate<Object, ?> aggregate) {
+        flow.byKey().window(Windows.session(ofMillis(gap))).aggregate("visits", aggregate);
     }
 
     private static void refused(String message, Consumer<Pipeline> describe) {
