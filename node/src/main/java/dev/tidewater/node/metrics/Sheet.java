@@ -12,7 +12,7 @@ import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.util.Collection;
 import java.util.function.Function;
-import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
 
 /** One scrape's metrics, as they are written down. Every name gets the prefix {@code tidewater_}. */
 final class Sheet {
@@ -34,13 +34,8 @@ final class Sheet {
                 .build());
     }
 
-    void gauge(String name, String help, double value) {
-        gauge(name, help, Labels.EMPTY, value);
-    }
-
-    void gauge(String name, String help, Labels labels, double value) {
-        metrics.metricSnapshot(
-                gaugeNamed(name, help).dataPoint(point(labels, value)).build());
+    void gauge(String name, String help, long value) {
+        single(name, help, (double) value);
     }
 
     void flag(String name, String help, boolean value) {
@@ -48,13 +43,13 @@ final class Sheet {
     }
 
     void seconds(String name, String help, long millis) {
-        gauge(name + "_seconds", help, millis / 1000.0);
+        single(name + "_seconds", help, millis / 1000.0);
     }
 
     <T> void gauges(
-            String name, String help, Collection<T> items, Function<T, Labels> labels, ToDoubleFunction<T> value) {
+            String name, String help, Collection<T> items, Function<T, Labels> labels, ToLongFunction<T> value) {
         GaugeSnapshot.Builder gauge = gaugeNamed(name, help);
-        items.forEach(item -> gauge.dataPoint(point(labels.apply(item), value.applyAsDouble(item))));
+        items.forEach(item -> gauge.dataPoint(point(labels.apply(item), (double) value.applyAsLong(item))));
         metrics.metricSnapshot(gauge.build());
     }
 
@@ -82,6 +77,11 @@ final class Sheet {
 
     MetricSnapshots finish() {
         return metrics.build();
+    }
+
+    private void single(String name, String help, double value) {
+        metrics.metricSnapshot(
+                gaugeNamed(name, help).dataPoint(point(Labels.EMPTY, value)).build());
     }
 
     private static GaugeSnapshot.Builder gaugeNamed(String name, String help) {
