@@ -40,10 +40,19 @@ final class History implements Outlook.ClosedSlots {
         if (first <= meter.newest && meter.newest < first + wh.length) {
             before[(int) (meter.newest - first)] = get(meter.newest);
         }
+        boolean wasFull = isFull();
         advanceTo(first + wh.length - 1);
         for (int i = 0; i < wh.length; i++) {
             write(first + i, before[i], wh[i]);
         }
+        if (isFull() && !wasFull) {
+            // Histories are loaded for many meters at once, and their first readings would all go to the disk together.
+            outlook.renew();
+        }
+    }
+
+    private boolean isFull() {
+        return meter.open != null && meter.newest - meter.oldest + 1 >= Slot.PER_MONTH;
     }
 
     void lookAhead(long ts) {

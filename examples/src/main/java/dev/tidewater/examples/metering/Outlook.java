@@ -61,8 +61,12 @@ final class Outlook {
         if (meter.outlookUntil <= next
                 && next - Slot.PER_DAY >= meter.oldest
                 && ts - meter.newest * Slot.MILLIS >= Long.remainderUnsigned(turn(), Slot.MILLIS)) {
-            stored.set(readFrom(next));
+            renew();
         }
+    }
+
+    void renew() {
+        stored.set(readFrom(meter.newest + 1));
     }
 
     /** Forgets what was read ahead, if a closed slot that has changed is part of it. */

@@ -150,6 +150,15 @@ class MeteringTest {
     }
 
     @Test
+    void theFirstReadingAfterAFullHistoryReadsNoneOfIt() throws Exception {
+        for (int day = 35; day > 0; day--) {
+            send(meter, new Profile(NOW - day * 96 * SLOT_MILLIS, new int[96]));
+        }
+        send(meter, new Reading(Slot.of(NOW) * SLOT_MILLIS, 5, 230));
+        assertThat(meter.mapReads).isZero();
+    }
+
+    @Test
     void agreesWithTheLiteralSpecificationWhenLateEventsChangeWhatWasReadAhead() throws Exception {
         for (int seed = 0; seed < 10; seed++) {
             Random random = new Random(seed);
