@@ -1,7 +1,10 @@
 package dev.tidewater.bench.compare;
 
+import static dev.tidewater.bench.report.LatencyPlot.LEFT;
+import static dev.tidewater.bench.report.LatencyPlot.RIGHT;
 import static dev.tidewater.bench.report.Words.format;
 
+import dev.tidewater.bench.report.LatencyPlot;
 import dev.tidewater.bench.report.Stretch;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -14,10 +17,7 @@ import java.util.Optional;
  * each command, in which their clocks all start at that command.
  */
 final class Chart {
-    private static final int WIDTH = 960;
     private static final int HEIGHT = 440;
-    private static final int LEFT = 64;
-    private static final int RIGHT = WIDTH - 20;
     private static final int TOP = 96;
     private static final int BOTTOM = HEIGHT - 52;
     private static final int GAP = 20;
@@ -31,9 +31,7 @@ final class Chart {
 
     private final List<String> engines;
     private final List<Outcome> runs;
-    private final int lowestDecade;
-    private final int highestDecade;
-    private final List<String> shapes = new ArrayList<>();
+    private final LatencyPlot plot;
 
     private record Panel(String title, String stretch, long seconds, double left, double width) {
         double x(double second) {
@@ -52,29 +50,24 @@ final class Chart {
         millis.accept(1000);
         runs.forEach(
                 run -> disturbances(run).forEach(stretch -> p99s(run, stretch).forEach(millis::accept)));
-        this.lowestDecade = (int) Math.floor(Math.log10(millis.getMin()));
-        this.highestDecade = (int) Math.ceil(Math.log10(millis.getMax()));
+        this.plot = new LatencyPlot(HEIGHT, TOP, BOTTOM, millis);
     }
 
     String svg() {
-        shapes.add(format("<rect width='%d' height='%d' fill='white'/>", WIDTH, HEIGHT));
-        text(LEFT, 28, "font-size='16' font-weight='bold' fill='#222'", "End-to-end p99 latency, second by second");
+        plot.text(
+                LEFT, 28, "font-size='16' font-weight='bold' fill='#222'", "End-to-end p99 latency, second by second");
         drawLegend();
-        for (int decade = lowestDecade; decade <= highestDecade; decade++) {
-            double millis = Math.pow(10, decade);
-            String label = millis < 1000 ? format("%.0f ms", millis) : format("%.0f s", millis / 1000);
-            text(LEFT - 8, y(millis) + 4, "text-anchor='end'", label);
-        }
         for (Panel panel : panels()) {
             drawFrame(panel);
             engines.reversed().forEach(engine -> drawLines(panel, engine));
         }
         String note = runs.size() > engines.size() ? "; heavy lines are the median runs, faint ones the others" : "";
-        text((LEFT + RIGHT) / 2.0, HEIGHT - 12, "text-anchor='middle'", "seconds from the command or the kill" + note);
-        return format(
-                "<svg xmlns='http://www.w3.org/2000/svg' width='%1$d' height='%2$d' viewBox='0 0 %1$d %2$d'"
-                        + " font-family='Helvetica, Arial, sans-serif' font-size='12' fill='#555'>%n%3$s%n</svg>%n",
-                WIDTH, HEIGHT, String.join("\n", shapes));
+        plot.text(
+                (LEFT + RIGHT) / 2.0,
+                HEIGHT - 12,
+                "text-anchor='middle'",
+                "seconds from the command or the kill" + note);
+        return plot.svg();
     }
 
     private List<Panel> panels() {
@@ -108,8 +101,8 @@ final class Chart {
         for (int i = 0; i < engines.size(); i++) {
             String engine = engines.get(i);
             double left = LEFT + 170 * i;
-            line(left, 50, left + 22, 50, "stroke-width='3' stroke='" + colour(engine) + "'");
-            text(
+            plot.line(left, 50, left + 22, 50, "stroke-width='3' stroke='" + colour(engine) + "'");
+            plot.text(
                     left + 28,
                     54,
                     "font-size='13' fill='#222'",
@@ -118,20 +111,14 @@ final class Chart {
     }
 
     private void drawFrame(Panel panel) {
-        double right = panel.left() + panel.width();
-        for (int decade = lowestDecade; decade <= highestDecade; decade++) {
-            for (int step = 1; step < (decade < highestDecade ? 10 : 2); step++) {
-                double y = y(step * Math.pow(10, decade));
-                line(panel.left(), y, right, y, step == 1 ? "stroke='#ccc'" : "stroke='#f2f2f2'");
-            }
-        }
+        plot.grid(panel.left(), panel.left() + panel.width());
         int tickSeconds = panel.seconds() <= 30 ? 5 : 10 * Math.ceilDiv((int) panel.seconds(), 90);
         for (int second = 0; second <= panel.seconds(); second += tickSeconds) {
-            line(panel.x(second), BOTTOM, panel.x(second), BOTTOM + 4, "stroke='#999'");
-            text(panel.x(second), BOTTOM + 18, "text-anchor='middle'", Integer.toString(second));
+            plot.line(panel.x(second), BOTTOM, panel.x(second), BOTTOM + 4, "stroke='#999'");
+            plot.text(panel.x(second), BOTTOM + 18, "text-anchor='middle'", Integer.toString(second));
         }
-        line(panel.x(0), TOP - 22, panel.x(0), BOTTOM, "stroke='#555' stroke-dasharray='4 3'");
-        text(panel.x(0) + 6, TOP - 10, "font-size='13' font-weight='bold' fill='#222'", panel.title());
+        plot.line(panel.x(0), TOP - 22, panel.x(0), BOTTOM, "stroke='#555' stroke-dasharray='4 3'");
+        plot.text(panel.x(0) + 6, TOP - 10, "font-size='13' font-weight='bold' fill='#222'", panel.title());
     }
 
     private void drawLines(Panel panel, String engine) {
@@ -141,13 +128,10 @@ final class Chart {
             List<Double> millis = p99s(run, run.stretch(panel.stretch()).orElseThrow());
             List<String> points = new ArrayList<>();
             for (int second = 0; second < millis.size(); second++) {
-                points.add(format("%.1f,%.1f", panel.x(second - LEAD_SECONDS + 0.5), y(millis.get(second))));
+                points.add(plot.point(panel.x(second - LEAD_SECONDS + 0.5), millis.get(second)));
             }
-            shapes.add(format(
-                    "<polyline fill='none' stroke-linejoin='round' stroke='%s' %s points='%s'/>",
-                    colour(engine),
-                    i == own.size() / 2 ? "stroke-width='2'" : "stroke-opacity='0.3'",
-                    String.join(" ", points)));
+            String weight = i == own.size() / 2 ? "stroke-width='2'" : "stroke-opacity='0.3'";
+            plot.curve(points, format("stroke='%s' %s", colour(engine), weight));
         }
     }
 
@@ -169,17 +153,5 @@ final class Chart {
 
     private String colour(String engine) {
         return COLOURS.get(engines.indexOf(engine) % COLOURS.size());
-    }
-
-    private double y(double millis) {
-        return BOTTOM - (BOTTOM - TOP) * (Math.log10(millis) - lowestDecade) / (highestDecade - lowestDecade);
-    }
-
-    private void line(double x1, double y1, double x2, double y2, String style) {
-        shapes.add(format("<line x1='%.1f' y1='%.1f' x2='%.1f' y2='%.1f' %s/>", x1, y1, x2, y2, style));
-    }
-
-    private void text(double x, double y, String style, String words) {
-        shapes.add(format("<text x='%.1f' y='%.1f' %s>%s</text>", x, y, style, words));
     }
 }
