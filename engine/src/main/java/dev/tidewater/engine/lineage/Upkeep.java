@@ -116,7 +116,13 @@ public final class Upkeep {
     }
 
     public boolean isFarBehind() {
-        return merges.getFirst().isFarBehind() || merges.getLast().isFarBehind();
+        // Asked at every turn of every range, so without a stream.
+        for (Merges each : merges) {
+            if (each.isFarBehind()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public Optional<String> problem() {

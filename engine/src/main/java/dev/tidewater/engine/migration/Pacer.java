@@ -8,15 +8,11 @@ import java.util.Comparator;
 import java.util.PriorityQueue;
 
 /**
- * One node's budget for background transfer, sent and received together. The rate rises while events are served as
- * quickly as usual, and falls when commits slow or input queues up, since a queue on the link, the disk or the processor
- * shows there first. It never falls below the rate that would end the move by its deadline.
+ * One node's budget for background transfer, sent and received together. Pieces take turns by rank, at the
+ * {@link TransferRate}. {@link #treatmentOf} has the only exceptions.
  *
  * <p>A rate that is too high builds a queue for as long as it takes to notice. So a node also limits what it has asked for
  * and not received, and the queue that it can cause is never longer than that.
- *
- * <p>"Usual" changes with the load, and a new worker has never seen any. So when backing off has not helped for a while,
- * the pacer pauses, and what it sees then is not of its making.
  */
 public final class Pacer {
     /** Ranks: the lowest goes first. */
@@ -27,15 +23,8 @@ public final class Pacer {
     static final int SPANS = 1;
     static final int RUNS = 2;
 
-    private static final double LEAST_BYTES_PER_SECOND = 4 << 20;
-    private static final double FIRST_BYTES_PER_SECOND = 12 << 20;
-    private static final double RISE = 1.12;
-    private static final double FALL = 0.8;
     private static final long WINDOW_NANOS = Duration.ofMillis(100).toNanos();
     private static final long BURST_NANOS = Duration.ofMillis(2).toNanos();
-    private static final long TOLERATED_DELAY_NANOS = Duration.ofMillis(8).toNanos();
-    private static final int DELAYED_WINDOWS_BEFORE_PAUSE = 6;
-    private static final int WINDOWS_PER_PAUSE = 3;
     private static final double SECONDS_IN_FLIGHT = 0.02;
     private static final int LEAST_PIECES_IN_FLIGHT = 2;
     private static final long FAR_BEHIND_NANOS = Duration.ofMillis(200).toNanos();
@@ -43,7 +32,11 @@ public final class Pacer {
     /** The part of a move's deadline for which it may stand aside. */
     private static final int DEADLINES_PER_ALLOWANCE = 20;
 
-    private static final long UNKNOWN = Long.MAX_VALUE;
+    private enum Treatment {
+        AT_ONCE,
+        IN_TURN,
+        NOT_NOW
+    }
 
     private record Turn(int rank, long serial, int bytes, Runnable action) {
         static final Comparator<Turn> ORDER =
@@ -57,6 +50,7 @@ public final class Pacer {
 
     private final Loop loop;
     private final Settings settings;
+    private final TransferRate rate;
     /** Apart from the asks, or two nodes that asked each other for all that they may would never answer. */
     private final PriorityQueue<Turn> answers = new PriorityQueue<>(Turn.ORDER);
 
@@ -68,21 +62,17 @@ public final class Pacer {
     private long hurryUntilNanos;
     private long asideUntilNanos;
     private long stoodAsideNanos;
-    private double bytesPerSecond = FIRST_BYTES_PER_SECOND;
     private long moveBytes;
 
     private long windowStartNanos;
     private long windowBytes;
+    private boolean windowHadCommit;
     private long recentBytesPerSecond;
-    private long quickestCommitNanos = UNKNOWN;
-    private long longestQueueingNanos;
-    private long usualCommitNanos = UNKNOWN;
-    private int delayedWindows;
-    private int pausedWindowsLeft;
 
     Pacer(Loop loop, Settings settings) {
         this.loop = loop;
         this.settings = settings;
+        this.rate = new TransferRate(settings);
         this.windowStartNanos = loop.nanos();
         this.freeAtNanos = loop.nanos();
         this.hurryUntilNanos = loop.nanos();
@@ -94,9 +84,9 @@ public final class Pacer {
         return RUNS + Long.SIZE - Long.numberOfLeadingZeros(layer.bytes());
     }
 
-    /** Only a window's quickest commit counts: chance slows some, a standing queue slows all. */
     public void onCommit(long latencyNanos) {
-        quickestCommitNanos = Math.min(quickestCommitNanos, latencyNanos);
+        windowHadCommit = true;
+        rate.onCommit(latencyNanos);
     }
 
     /**
@@ -106,7 +96,7 @@ public final class Pacer {
      */
     public void onQueueing(long nanos, boolean couldRun) {
         if (couldRun) {
-            longestQueueingNanos = Math.max(longestQueueingNanos, nanos);
+            rate.onQueueing(nanos);
         }
         if (nanos > FAR_BEHIND_NANOS
                 && moveBytes > 0
@@ -131,15 +121,15 @@ public final class Pacer {
         stoodAsideNanos = bytesToMove == 0 ? 0 : stoodAsideNanos;
         long elapsedNanos = loop.nanos() - windowStartNanos;
         if (elapsedNanos >= WINDOW_NANOS) {
-            if (quickestCommitNanos == UNKNOWN && commitInFlightNanos >= elapsedNanos) {
-                quickestCommitNanos = commitInFlightNanos;
+            if (!windowHadCommit && commitInFlightNanos >= elapsedNanos) {
+                rate.onCommit(commitInFlightNanos);
             }
             recentBytesPerSecond = (long) (windowBytes * 1e9 / elapsedNanos);
-            endWindow((double) recentBytesPerSecond);
+            rate.endWindow((double) recentBytesPerSecond, demand(), moveBytes);
             windowStartNanos += elapsedNanos;
             windowBytes = 0;
-            quickestCommitNanos = UNKNOWN;
-            longestQueueingNanos = 0;
+            windowHadCommit = false;
+            scheduleTurn();
         }
     }
 
@@ -161,7 +151,7 @@ public final class Pacer {
     }
 
     boolean isHurried(int rank) {
-        return rank == LOST_WORKING_SET && loop.nanos() < hurryUntilNanos;
+        return treatmentOf(rank) == Treatment.AT_ONCE;
     }
 
     void answer(int rank, int bytes, Runnable action) {
@@ -185,66 +175,36 @@ public final class Pacer {
         }
     }
 
-    private void endWindow(double usedBytesPerSecond) {
-        if (settings.transferBytesPerSecond() > 0) {
-            bytesPerSecond = (double) settings.transferBytesPerSecond();
-        } else if (moveBytes == 0 && usedBytesPerSecond == 0 && answers.isEmpty() && asks.isEmpty()) {
-            bytesPerSecond = FIRST_BYTES_PER_SECOND;
-            pausedWindowsLeft = 0;
-            learnUsual(8);
-        } else if (pausedWindowsLeft > 0) {
-            // The first window of a pause lets the queue drain.
-            if (pausedWindowsLeft-- < WINDOWS_PER_PAUSE) {
-                learnUsual(2);
-            }
-        } else {
-            steer(usedBytesPerSecond);
+    /** Events come first: what they are waiting for is asked for at once, and what would delay them is not asked for. */
+    private Treatment treatmentOf(int rank) {
+        if (rank == LOST_WORKING_SET && loop.nanos() < hurryUntilNanos) {
+            return Treatment.AT_ONCE;
         }
-        scheduleTurn();
+        return rank >= RUNS && isStandingAside() ? Treatment.NOT_NOW : Treatment.IN_TURN;
     }
 
-    private void learnUsual(int inertia) {
-        if (quickestCommitNanos != UNKNOWN) {
-            usualCommitNanos = usualCommitNanos == UNKNOWN
-                    ? quickestCommitNanos
-                    : usualCommitNanos + (quickestCommitNanos - usualCommitNanos) / inertia;
+    private TransferRate.Demand demand() {
+        if (!asks.isEmpty()) {
+            return TransferRate.Demand.WAITING_TO_ASK;
         }
-    }
-
-    private void steer(double usedBytesPerSecond) {
-        if (usualCommitNanos == UNKNOWN || quickestCommitNanos < usualCommitNanos) {
-            learnUsual(16);
-        }
-        boolean commitsAreSlow = quickestCommitNanos != UNKNOWN
-                && quickestCommitNanos > usualCommitNanos + usualCommitNanos / 3 + TOLERATED_DELAY_NANOS;
-        delayedWindows = commitsAreSlow ? delayedWindows + 1 : Math.max(0, delayedWindows - 1);
-        if (commitsAreSlow || longestQueueingNanos > 3 * TOLERATED_DELAY_NANOS) {
-            // What has been asked for may be well above what the link has been carrying.
-            bytesPerSecond = FALL * Math.min(bytesPerSecond, Math.max(usedBytesPerSecond, bytesPerSecond / 2));
-        } else if (usedBytesPerSecond > (asks.isEmpty() ? 0.6 : 0.25) * bytesPerSecond) {
-            // Where answers take long, it is the bytes in flight that hold asks back, and they follow the rate.
-            bytesPerSecond *= RISE;
-        }
-        // A third is added for the pauses.
-        double floor = moveBytes * 1.33e9 / settings.moveDeadline().toNanos();
-        bytesPerSecond = Math.max(bytesPerSecond, Math.max(floor, LEAST_BYTES_PER_SECOND));
-        if (delayedWindows == DELAYED_WINDOWS_BEFORE_PAUSE) {
-            delayedWindows = 0;
-            pausedWindowsLeft = WINDOWS_PER_PAUSE;
-        }
+        return moveBytes == 0 && windowBytes == 0 && answers.isEmpty()
+                ? TransferRate.Demand.NONE
+                : TransferRate.Demand.SOME;
     }
 
     private void scheduleTurn() {
-        if (!scheduled && pausedWindowsLeft == 0 && !nextQueue().isEmpty()) {
+        if (!scheduled && !rate.isPaused() && !nextQueue().isEmpty()) {
             scheduled = true;
             loop.schedule(Math.max(0, freeAtNanos - loop.nanos()), this::takeTurn);
         }
     }
 
     private PriorityQueue<Turn> nextQueue() {
+        double mostInFlight =
+                Math.max(LEAST_PIECES_IN_FLIGHT * usualBytes(), rate.bytesPerSecond() * SECONDS_IN_FLIGHT);
         boolean mayAsk = !asks.isEmpty()
-                && !(isStandingAside() && asks.element().rank() >= RUNS)
-                && bytesInFlight < Math.max(LEAST_PIECES_IN_FLIGHT * usualBytes(), bytesPerSecond * SECONDS_IN_FLIGHT);
+                && treatmentOf(asks.element().rank()) != Treatment.NOT_NOW
+                && bytesInFlight < mostInFlight;
         return mayAsk && (answers.isEmpty() || Turn.ORDER.compare(asks.element(), answers.element()) < 0)
                 ? asks
                 : answers;
@@ -253,8 +213,8 @@ public final class Pacer {
     private void takeTurn() {
         Turn turn = nextQueue().poll();
         if (turn != null) {
-            freeAtNanos =
-                    Math.max(freeAtNanos, loop.nanos() - BURST_NANOS) + (long) (turn.bytes() * 1e9 / bytesPerSecond);
+            freeAtNanos = Math.max(freeAtNanos, loop.nanos() - BURST_NANOS)
+                    + (long) (turn.bytes() * 1e9 / rate.bytesPerSecond());
             windowBytes += turn.bytes();
             turn.action().run();
         }

@@ -22,8 +22,6 @@ public final class RangeState {
     /** When this many wait for twins, whole runs are a quicker way to their pages than a request for each. */
     private static final int MANY_LOADS = 16;
 
-    private static final int MANY_MISSES = 16;
-
     private final Facilities facilities;
     private final Lineage lineage;
     private final RangeCache cache;
@@ -166,7 +164,7 @@ public final class RangeState {
             then.accept(pages);
         };
         Optional<Grant.Source> source = local ? Optional.empty() : sourceFor(hash);
-        if (!local && cache.loadsInFlight() == MANY_MISSES) {
+        if (!local && cache.loadsInFlight() == MANY_LOADS) {
             Rare mark = source.isPresent() ? Rare.MANY_MISSES_AT_THE_OLD_OWNER : Rare.MANY_MISSES_AT_THE_TWIN;
             facilities.ports().witness().saw(mark);
         }

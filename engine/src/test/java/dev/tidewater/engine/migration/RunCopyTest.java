@@ -16,7 +16,6 @@ import dev.tidewater.engine.lineage.Lineage;
 import dev.tidewater.engine.memory.MemoryDisk;
 import dev.tidewater.engine.memory.MemoryStore;
 import dev.tidewater.engine.port.Address;
-import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Network;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
@@ -44,24 +43,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
-/** The test plays the loop, the tasks, and a network with the old owners on it. */
-class RunCopyTest implements Loop, Tasks, Network {
+/** The test plays the tasks, and a network with the old owners on it. */
+class RunCopyTest implements Tasks, Network {
     private static final byte[] KEY = {7};
     private static final byte[] NAME = CellNames.startOf("value");
     private static final PageQuery QUERY = new PageQuery(KEY, NAME, CellNames.after(NAME), 1);
 
-    private final TreeMap<Long, Runnable> due = new TreeMap<>();
+    private final ManualLoop loop = new ManualLoop();
     private final Map<Address, Slice> held = new HashMap<>();
     private final MemoryDisk sourceDisk = new MemoryDisk();
     private final MemoryStore store = new MemoryStore();
     private Listener listener;
     private Facilities facilities;
     private Lineage lineage;
-    private long now;
     private long landedAt;
     private int failedTasks;
 
@@ -108,14 +105,14 @@ class RunCopyTest implements Loop, Tasks, Network {
     private RunCopy copyOf(Layer layer, List<Slice> earlierSlices) {
         Range range = Range.whole(0);
         Admission admission = new Admission(new Term(2), 0, null, 0, 0, 0);
-        Ports ports = new Ports(this, null, this, this, new MemoryDisk(), store, new Random(1));
+        Ports ports = new Ports(loop, null, this, this, new MemoryDisk(), store, new Random(1));
         facilities = Facilities.open(
                 ports,
                 Settings.DEFAULTS,
                 new Topics("job"),
                 new Layout("job", List.of(), List.of()),
                 admission,
-                new Exchange(this, this, ports.random()));
+                new Exchange(loop, this, ports.random()));
         List<Grant.Source> earlier = new ArrayList<>();
         List<Grant.Predecessor> predecessors = new ArrayList<>();
         for (Slice slice : earlierSlices) {
@@ -155,10 +152,8 @@ class RunCopyTest implements Loop, Tasks, Network {
 
     private void finish(RunCopy copy) {
         copy.resume();
-        while (!due.isEmpty()) {
-            now = due.firstKey();
-            landedAt = lineage.isLocal() ? landedAt : now;
-            due.remove(now).run();
+        for (boolean landed = lineage.isLocal(); loop.runNext(); landed = lineage.isLocal()) {
+            landedAt = landed ? landedAt : loop.nanos();
         }
     }
 
@@ -177,7 +172,7 @@ class RunCopyTest implements Loop, Tasks, Network {
 
     @Override
     public <T> void submit(Kind kind, Task<T> task, Consumer<Result<T>> then) {
-        schedule(0, () -> {
+        loop.schedule(0, () -> {
             try {
                 then.accept(Result.ok(task.run()));
             } catch (IOException e) {
@@ -185,24 +180,6 @@ class RunCopyTest implements Loop, Tasks, Network {
                 then.accept(Result.failed(Result.Fault.UNAVAILABLE, e.toString()));
             }
         });
-    }
-
-    @Override
-    public void schedule(long delayNanos, Runnable action) {
-        long at = now + delayNanos;
-        while (due.putIfAbsent(at, action) != null) {
-            at++;
-        }
-    }
-
-    @Override
-    public long nanos() {
-        return now;
-    }
-
-    @Override
-    public long wallMillis() {
-        return 0;
     }
 
     @Override

@@ -1,0 +1,121 @@
+package dev.tidewater.engine.migration;
+
+import dev.tidewater.engine.protocol.Settings;
+import java.time.Duration;
+
+/**
+ * How fast one node may transfer. The rate rises while events are served as quickly as usual, and falls when commits slow
+ * or input queues up, since a queue on the link, the disk or the processor shows there first. It never falls below the
+ * rate that would end the move by its deadline.
+ *
+ * <p>"Usual" changes with the load, and a new worker has never seen any. So when backing off has not helped for a while,
+ * transfer pauses, and what is seen then is not of its making.
+ */
+final class TransferRate {
+    private static final double LEAST_BYTES_PER_SECOND = 4 << 20;
+    private static final double FIRST_BYTES_PER_SECOND = 12 << 20;
+    private static final double RISE = 1.12;
+    private static final double FALL = 0.8;
+    /** What is remembered of the best window, a window later. */
+    private static final double MEMORY = 0.97;
+
+    private static final long TOLERATED_DELAY_NANOS = Duration.ofMillis(8).toNanos();
+    private static final int DELAYED_WINDOWS_BEFORE_PAUSE = 6;
+    private static final int WINDOWS_PER_PAUSE = 3;
+    private static final long UNKNOWN = Long.MAX_VALUE;
+
+    /** What the node had to transfer as a window ended. */
+    enum Demand {
+        NONE,
+        /** It has a part in a move, but is not waiting to ask for anything. */
+        SOME,
+        WAITING_TO_ASK
+    }
+
+    private final Settings settings;
+    private double bytesPerSecond = FIRST_BYTES_PER_SECOND;
+    /** The most that has been carried lately. One window says little: on a slow link it holds a handful of pieces. */
+    private double carriedBytesPerSecond;
+
+    private long quickestCommitNanos = UNKNOWN;
+    private long longestQueueingNanos;
+    private long usualCommitNanos = UNKNOWN;
+    private int delayedWindows;
+    private int pausedWindowsLeft;
+
+    TransferRate(Settings settings) {
+        this.settings = settings;
+    }
+
+    double bytesPerSecond() {
+        return bytesPerSecond;
+    }
+
+    boolean isPaused() {
+        return pausedWindowsLeft > 0;
+    }
+
+    /** Only a window's quickest commit counts: chance slows some, a standing queue slows all. */
+    void onCommit(long latencyNanos) {
+        quickestCommitNanos = Math.min(quickestCommitNanos, latencyNanos);
+    }
+
+    void onQueueing(long nanos) {
+        longestQueueingNanos = Math.max(longestQueueingNanos, nanos);
+    }
+
+    /** @param moveBytes the size of this node's whole part in the move */
+    void endWindow(double usedBytesPerSecond, Demand demand, long moveBytes) {
+        carriedBytesPerSecond = Math.max(usedBytesPerSecond, MEMORY * carriedBytesPerSecond);
+        if (settings.transferBytesPerSecond() > 0) {
+            bytesPerSecond = (double) settings.transferBytesPerSecond();
+        } else if (demand == Demand.NONE) {
+            bytesPerSecond = FIRST_BYTES_PER_SECOND;
+            pausedWindowsLeft = 0;
+            learnUsual(8);
+        } else if (isPaused()) {
+            // The first window of a pause lets the queue drain.
+            if (pausedWindowsLeft-- < WINDOWS_PER_PAUSE) {
+                learnUsual(2);
+            }
+        } else {
+            steer(demand);
+            // A third is added for the pauses.
+            double floor = moveBytes * 1.33e9 / settings.moveDeadline().toNanos();
+            bytesPerSecond = Math.max(bytesPerSecond, Math.max(floor, LEAST_BYTES_PER_SECOND));
+        }
+        quickestCommitNanos = UNKNOWN;
+        longestQueueingNanos = 0;
+    }
+
+    private void learnUsual(int inertia) {
+        if (quickestCommitNanos != UNKNOWN) {
+            usualCommitNanos = usualCommitNanos == UNKNOWN
+                    ? quickestCommitNanos
+                    : usualCommitNanos + (quickestCommitNanos - usualCommitNanos) / inertia;
+        }
+    }
+
+    private void steer(Demand demand) {
+        if (usualCommitNanos == UNKNOWN || quickestCommitNanos < usualCommitNanos) {
+            learnUsual(16);
+        }
+        // No rate keeps a commit from finding one piece ahead of it, which on a slow link takes a while.
+        double pieceNanos = settings.transferChunkBytes() * 1e9 / carriedBytesPerSecond;
+        long toleratedNanos = TOLERATED_DELAY_NANOS + Math.min(TOLERATED_DELAY_NANOS, (long) pieceNanos);
+        boolean commitsAreSlow = quickestCommitNanos != UNKNOWN
+                && quickestCommitNanos > usualCommitNanos + usualCommitNanos / 3 + toleratedNanos;
+        delayedWindows = commitsAreSlow ? delayedWindows + 1 : Math.max(0, delayedWindows - 1);
+        if (commitsAreSlow || longestQueueingNanos > 3 * toleratedNanos) {
+            // What has been asked for may be well above what the link has been carrying.
+            bytesPerSecond = FALL * Math.min(bytesPerSecond, carriedBytesPerSecond);
+        } else if (carriedBytesPerSecond > (demand == Demand.WAITING_TO_ASK ? 0.33 : 0.6) * bytesPerSecond) {
+            // Where answers take long, it is the bytes in flight that hold asks back, and they follow the rate.
+            bytesPerSecond *= RISE;
+        }
+        if (delayedWindows == DELAYED_WINDOWS_BEFORE_PAUSE) {
+            delayedWindows = 0;
+            pausedWindowsLeft = WINDOWS_PER_PAUSE;
+        }
+    }
+}
