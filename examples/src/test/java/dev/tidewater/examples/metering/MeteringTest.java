@@ -105,14 +105,16 @@ class MeteringTest {
     }
 
     @Test
-    void onlyTheFirstReadingOfAQuarterHourTouchesAFullHistory() throws Exception {
+    void noReadingReadsAHistoryThatHasJustBeenLoaded() throws Exception {
         int[] day = new int[96];
         Arrays.fill(day, 300);
         for (int daysAgo = 35; daysAgo > 0; daysAgo--) {
             send(meter, new Profile(NOW - daysAgo * 96 * SLOT_MILLIS, day));
         }
+        assertThat(meter.mapReads).as("by the profile that filled the month").isEqualTo(3);
+
         send(meter, new Reading(NOW, 5, 230));
-        assertThat(meter.mapReads).isEqualTo(3);
+        assertThat(meter.mapReads).isZero();
         assertThat(meter.mapWrites).isEqualTo(2);
 
         send(meter, new Reading(NOW + 1, 5, 230));
@@ -147,15 +149,6 @@ class MeteringTest {
             send(meter, new Reading(NOW + slot * SLOT_MILLIS, 5, 230));
             assertThat(meter.mapReads).isZero();
         }
-    }
-
-    @Test
-    void theFirstReadingAfterAFullHistoryReadsNoneOfIt() throws Exception {
-        for (int day = 35; day > 0; day--) {
-            send(meter, new Profile(NOW - day * 96 * SLOT_MILLIS, new int[96]));
-        }
-        send(meter, new Reading(Slot.of(NOW) * SLOT_MILLIS, 5, 230));
-        assertThat(meter.mapReads).isZero();
     }
 
     @Test
