@@ -7,21 +7,13 @@ import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.CopyingCodec;
-import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.ValueSpec;
-import dev.tidewater.engine.cell.CellNames;
 import dev.tidewater.engine.cell.CellReader;
 import dev.tidewater.engine.cell.Groups;
-import dev.tidewater.engine.cell.KeyPages;
-import dev.tidewater.engine.cell.Page;
 import dev.tidewater.engine.commit.JournalRecord.OutputBatch;
 import dev.tidewater.engine.port.OutputRecords;
-import dev.tidewater.engine.port.Records;
-import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.state.CachedKey;
-import dev.tidewater.engine.state.Memory;
-import dev.tidewater.engine.state.RangeCache;
 import dev.tidewater.engine.wire.ByteReader;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -34,8 +26,6 @@ import org.junit.jupiter.api.Test;
 
 /** A hot key's values are encoded when the commit is sealed, and nothing but the cost may show it. */
 class LateEncodingTest {
-    private static final byte[] KEY = Codecs.STRING.encode("k");
-
     private int encodings;
 
     /** Mutable, so that a missing copy shows. */
@@ -67,20 +57,11 @@ class LateEncodingTest {
     private final Output<String, StringBuilder> upserts = Output.upserts("out", Codecs.STRING, codec);
     private final Output<String, StringBuilder> appends = Output.appends("out", Codecs.STRING, codec);
 
-    private Consumer<Context> function = _ -> {};
-    private final Job job = Job.reading("in", Codecs.STRING, Codecs.BYTES)
-            .writing(upserts, appends)
-            .process((_, _, context) -> function.accept(context));
-    private final Layout layout =
-            new Layout("test", List.of(new Layout.Input("in", "in", 1, false)), List.of(new Layout.Topic("out", 1)));
-    private final JobCall<?, ?> call = new JobCall<>(job, job.stages().getFirst(), layout, () -> 0);
-    private final CommitDraft draft = new CommitDraft(job, layout);
-    private final RangeCache cache = new RangeCache(new Memory(1 << 20), (_, _, _, _) -> {});
-    private final ChangedCells changes = new ChangedCells(cache, draft);
+    private final OneCommit commit = new OneCommit(upserts, appends);
+    private final CachedKey key = commit.newKey("k");
 
     @BeforeEach
     void makeTheKeyHot() {
-        cache.inherit(new KeyPages(KEY, List.of(new Page(CellNames.FIRST, CellNames.LAST, new byte[0]))));
         event(context -> context.state(first).set(text("0")));
         encodings = 0;
     }
@@ -105,13 +86,13 @@ class LateEncodingTest {
     @Test
     void aCallThatFailsLeavesTheHeldValueAsItWas() {
         event(context -> context.state(first).set(text("1")));
-        function = context -> {
+        Consumer<Context> function = context -> {
             Objects.requireNonNull(context.state(first).get()).append("junk");
             context.state(first).set(text("junk"));
             throw new BadRecordException("changed its mind");
         };
 
-        assertThat(run(cache.key(KEY))).isInstanceOf(JobCall.Outcome.Rejected.class);
+        assertThat(commit.run(key, true, function)).isInstanceOf(JobCall.Outcome.Rejected.class);
         assertThat(journaled()).isEqualTo(Map.of("first", "1"));
     }
 
@@ -145,26 +126,16 @@ class LateEncodingTest {
     void aCodecThatBreaksItsBoundIsNamed() {
         event(context -> context.state(first).set(text("far too long")));
 
-        assertThatThrownBy(changes::drain).hasMessageContaining("wrote 12 bytes, but its maxBytes() is 8");
+        assertThatThrownBy(commit.changes::drain).hasMessageContaining("wrote 12 bytes, but its maxBytes() is 8");
     }
 
     private void event(Consumer<Context> action) {
-        function = action;
-        CachedKey key = cache.key(KEY);
-        assertThat(run(key)).isEqualTo(JobCall.Outcome.DONE);
-        int group = changes.add(key, call.writes());
-        key.mark(draft.number(), group, draft.addOutputs(call.emitted(), key.upsertPosition(draft.number())));
-    }
-
-    private JobCall.Outcome run(CachedKey key) {
-        int[] zero = {0};
-        Records one = new Records(1, KEY, new long[1], new long[1], zero, new int[] {1}, zero, zero, 1, 1);
-        return call.run(key, one, 0, Long.MIN_VALUE, draft.mayPutOffEncoding(key));
+        commit.accept(key, action);
     }
 
     private Map<String, String> journaled() {
         Map<String, String> values = new HashMap<>();
-        byte[] bytes = changes.drain();
+        byte[] bytes = commit.changes.drain();
         for (Groups group = new Groups().reset(bytes, 0, bytes.length); group.next(); ) {
             CellReader cell = new CellReader().reset(bytes, group.cellsStart(), group.cellsLength());
             while (cell.next()) {
@@ -180,7 +151,7 @@ class LateEncodingTest {
 
     private List<String> published() {
         List<String> records = new ArrayList<>();
-        for (OutputBatch batch : draft.seal()) {
+        for (OutputBatch batch : commit.draft.seal()) {
             for (ByteReader in = new ByteReader(batch.records()); in.remaining() > 0; ) {
                 OutputRecords.Entry entry = OutputRecords.read(in);
                 records.add(string(entry.key()) + "=" + string(entry.value()));

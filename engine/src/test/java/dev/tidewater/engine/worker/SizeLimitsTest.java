@@ -5,22 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.CopyingCodec;
-import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.ValueSpec;
-import dev.tidewater.engine.cell.CellNames;
-import dev.tidewater.engine.cell.KeyPages;
-import dev.tidewater.engine.cell.Page;
 import dev.tidewater.engine.commit.OutputBuffer;
-import dev.tidewater.engine.port.Records;
-import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.state.CachedKey;
-import dev.tidewater.engine.state.Memory;
-import dev.tidewater.engine.state.RangeCache;
 import dev.tidewater.engine.worker.JobCall.Outcome;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -54,16 +45,7 @@ class SizeLimitsTest {
     private final Output<String, byte[]> upserts = Output.upserts("out", Codecs.STRING, codec);
     private final Output<String, byte[]> appends = Output.appends("out", Codecs.STRING, Codecs.BYTES);
 
-    private Consumer<Context> function = _ -> {};
-    private final Job job = Job.reading("in", Codecs.STRING, Codecs.BYTES)
-            .writing(upserts, appends)
-            .process((_, _, context) -> function.accept(context));
-    private final Layout layout =
-            new Layout("test", List.of(new Layout.Input("in", "in", 1, false)), List.of(new Layout.Topic("out", 1)));
-    private final JobCall<?, ?> call = new JobCall<>(job, job.stages().getFirst(), layout, () -> 0);
-    private final CommitDraft draft = new CommitDraft(job, layout);
-    private final RangeCache cache = new RangeCache(new Memory(1 << 30), (_, _, _, _) -> {});
-    private final ChangedCells changes = new ChangedCells(cache, draft);
+    private final OneCommit commit = new OneCommit(upserts, appends);
 
     @Test
     void manyTinyUpsertsPassHotOrCold() {
@@ -93,19 +75,20 @@ class SizeLimitsTest {
     @Test
     void theFullestCommitFitsOneAppend() {
         Consumer<Context> write = context -> context.state(value).set(new byte[MOST_VALUE_BYTES]);
-        CachedKey first = key("first");
-        accept(first, write);
-        while (draft.mayPutOffEncoding(first)) {
+        CachedKey first = commit.newKey("first");
+        commit.accept(first, write);
+        while (commit.draft.mayPutOffEncoding(first)) {
             // Held state is the part of a commit that its size does not show until it is sealed.
-            CachedKey key = key("k" + draft.bytes());
-            accept(key, context -> context.state(value).set(new byte[1]));
-            accept(key, write);
+            CachedKey key = commit.newKey("k" + commit.draft.bytes());
+            commit.accept(key, context -> context.state(value).set(new byte[1]));
+            commit.accept(key, write);
         }
-        while (draft.bytes() < Settings.MOST_COMMIT_BYTES - 2_000) {
-            accept(first, context -> context.emit(appends, "k", new byte[1_000]));
+        while (commit.draft.bytes() < Settings.MOST_COMMIT_BYTES - 2_000) {
+            commit.accept(first, context -> context.emit(appends, "k", new byte[1_000]));
         }
-        CachedKey huge = key("k".repeat(2_000_000));
+        CachedKey huge = commit.newKey("k".repeat(2_000_000));
         int records = 90;
+        Consumer<Context> function;
         do {
             int count = records--;
             function = write.andThen(context -> {
@@ -113,39 +96,19 @@ class SizeLimitsTest {
                     context.emit(appends, "k", new byte[100_000]);
                 }
             });
-        } while (!(run(huge, false) instanceof Outcome.Done));
-        accept(huge, function);
+        } while (!(commit.run(huge, false, function) instanceof Outcome.Done));
+        commit.accept(huge, function);
 
-        int groupBytes = changes.drain().length;
-        int outputBytes =
-                draft.seal().stream().mapToInt(batch -> batch.records().length).sum();
+        int groupBytes = commit.changes.drain().length;
+        int outputBytes = commit.draft.seal().stream()
+                .mapToInt(batch -> batch.records().length)
+                .sum();
         assertThat(groupBytes + outputBytes).isBetween(14 << 20, 15 << 20);
     }
 
     private void requireHotAndCold(Class<? extends Outcome> expected, Consumer<Context> action) {
-        function = action;
-        CachedKey key = key("k");
-        assertThat(run(key, false)).as("cold").isInstanceOf(expected);
-        assertThat(run(key, true)).as("hot").isInstanceOf(expected);
-    }
-
-    private CachedKey key(String name) {
-        byte[] bytes = Codecs.STRING.encode(name);
-        cache.inherit(new KeyPages(bytes, List.of(new Page(CellNames.FIRST, CellNames.LAST, new byte[0]))));
-        return cache.key(bytes);
-    }
-
-    private void accept(CachedKey key, Consumer<Context> action) {
-        function = action;
-        assertThat(run(key, draft.mayPutOffEncoding(key))).isEqualTo(Outcome.DONE);
-        int group = changes.add(key, call.writes());
-        key.mark(draft.number(), group, draft.addOutputs(call.emitted(), key.upsertPosition(draft.number())));
-    }
-
-    private Outcome run(CachedKey key, boolean hot) {
-        int[] zero = {0};
-        int[] keyLength = {key.bytes().length};
-        Records one = new Records(1, key.bytes(), new long[1], new long[1], zero, keyLength, zero, zero, 1, 1);
-        return call.run(key, one, 0, Long.MIN_VALUE, hot);
+        CachedKey key = commit.newKey("k");
+        assertThat(commit.run(key, false, action)).as("cold").isInstanceOf(expected);
+        assertThat(commit.run(key, true, action)).as("hot").isInstanceOf(expected);
     }
 }
