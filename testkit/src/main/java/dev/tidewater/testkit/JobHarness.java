@@ -3,9 +3,12 @@ package dev.tidewater.testkit;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.KeyState;
+import dev.tidewater.api.ListSpec;
+import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
+import dev.tidewater.api.ValueSpec;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;
@@ -16,6 +19,7 @@ import java.time.Duration;
 import java.util.AbstractMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -114,10 +118,25 @@ public final class JobHarness {
     }
 
     /**
-     * Looks at a key's state, as in {@code harness.state("clicks", "ann", state -> state.state(COUNT).get())}.
+     * A key's committed value, or null.
      *
      * @param stage its name, which is that of its input unless it was given another
      */
+    public <T> @Nullable T state(String stage, Object key, ValueSpec<T> spec) {
+        return state(stage, key, state -> state.state(spec).get());
+    }
+
+    public <T> List<T> state(String stage, Object key, ListSpec<T> spec) {
+        return Objects.requireNonNull(
+                state(stage, key, state -> state.state(spec).get()));
+    }
+
+    public <K, V> List<Map.Entry<K, V>> state(String stage, Object key, MapSpec<K, V> spec) {
+        return Objects.requireNonNull(
+                state(stage, key, state -> state.state(spec).entries()));
+    }
+
+    /** Looks at any of a key's state, as a view would. */
     public <T> @Nullable T state(String stage, Object key, Function<KeyState, @Nullable T> look) {
         return inspection.look(look, () -> read(stage, key));
     }
@@ -162,9 +181,11 @@ public final class JobHarness {
                 .findFirst()
                 .orElseThrow(() -> unknown(
                         "stage", name, job.stages().stream().map(Stage::name).toList()));
-        byte[] bytes = encodeKey(stage, key);
-        return cluster.<ReadAnswer>ask(
-                        (client, then) -> client.read(new Request.Read(name, bytes, Optional.empty(), false), then))
+        if (stage.partitioner() == Partitioner.NONE) {
+            throw new IllegalArgumentException("stage " + name + " is not keyed, so it has no state");
+        }
+        Request.Read read = new Request.Read(name, encodeKey(stage, key), Optional.empty(), false);
+        return cluster.<ReadAnswer>ask((client, then) -> client.read(read, then))
                 .view();
     }
 

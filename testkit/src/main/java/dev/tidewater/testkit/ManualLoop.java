@@ -31,6 +31,11 @@ final class ManualLoop implements Loop, Tasks {
     }
 
     @Override
+    public long jobNanos() {
+        return wallMillis * 1_000_000;
+    }
+
+    @Override
     public long wallMillis() {
         return wallMillis;
     }

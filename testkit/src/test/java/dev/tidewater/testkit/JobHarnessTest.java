@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.ListSpec;
+import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.ValueSpec;
 import java.io.IOException;
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class JobHarnessTest {
     private static final ValueSpec<Long> COUNT = new ValueSpec<>("count", Codecs.LONG);
     private static final ListSpec<Long> TIMES = new ListSpec<>("times", Codecs.LONG);
+    private static final MapSpec<String, Long> PAGES = new MapSpec<>("pages", Codecs.STRING, Codecs.LONG);
     private static final Output<String, Long> COUNTS = Output.appends("counts", Codecs.STRING, Codecs.LONG);
 
     private static Job counting() {
@@ -34,6 +36,7 @@ class JobHarnessTest {
                     long count = context.state(COUNT).orElse(0L) + 1;
                     context.state(COUNT).set(count);
                     context.state(TIMES).add(context.timestampMillis());
+                    context.state(PAGES).put(page, count);
                     context.emit(COUNTS, user, count);
                 });
     }
@@ -50,11 +53,10 @@ class JobHarnessTest {
         harness.advance(Duration.ofDays(7));
         clicks.send("ann", "/pay");
         assertThat(harness.take(COUNTS)).containsExactly(entry("ann", 3L));
-        List<Long> times =
-                harness.state("clicks", "ann", state -> state.state(TIMES).get());
-        assertThat(times).containsExactly(0L, 77L, Duration.ofDays(7).toMillis());
-        Long absent = harness.state("clicks", "eve", state -> state.state(COUNT).get());
-        assertThat(absent).isNull();
+        assertThat(harness.state("clicks", "ann", TIMES))
+                .containsExactly(0L, 77L, Duration.ofDays(7).toMillis());
+        assertThat(harness.state("clicks", "bob", PAGES)).containsExactly(entry("/", 1L));
+        assertThat(harness.state("clicks", "eve", COUNT)).isNull();
         assertThat(harness.view("clicks", "bob")).contains("1");
     }
 

@@ -78,6 +78,7 @@ class TimeAndStagesTest {
 
         views.send(null, "/b", 1000);
         assertThat(harness.take(RESULTS)).containsExactly(entry("/a", 3L));
+        assertThat(harness.state("by-page", "/b", COUNT)).isEqualTo(2);
 
         clicks(harness).send("eve", "/a", 400);
         assertThat(harness.takeRejects("late")).singleElement().returns("eve", late -> late.key(Codecs.STRING));

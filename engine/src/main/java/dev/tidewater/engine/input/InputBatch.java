@@ -1,6 +1,7 @@
 package dev.tidewater.engine.input;
 
 import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Records;
 
 /**
@@ -8,12 +9,20 @@ import dev.tidewater.engine.port.Records;
  *
  * @param serial counts this term's reads, in the order that they were answered
  * @param askedMillis the time of day when the read began
+ * @param readJobNanos when it was answered, by {@link Loop#jobNanos}
  */
 public record InputBatch(
-        long serial, long askedMillis, long readNanos, long fromOffset, Records records, int[] hashes, int bytes) {
+        long serial,
+        long askedMillis,
+        long readNanos,
+        long readJobNanos,
+        long fromOffset,
+        Records records,
+        int[] hashes,
+        int bytes) {
     private static final int BYTES_PER_RECORD = 48;
 
-    static InputBatch of(long serial, long askedMillis, long readNanos, long fromOffset, Records records) {
+    static InputBatch of(long serial, long askedMillis, Loop loop, long fromOffset, Records records) {
         int[] hashes = new int[records.count()];
         int bytes = 0;
         for (int i = 0; i < hashes.length; i++) {
@@ -21,6 +30,6 @@ public record InputBatch(
             hashes[i] = keyLength >= 0 ? Keys.hash(records.data(), records.keyStarts()[i], keyLength) : 0;
             bytes += BYTES_PER_RECORD + keyLength + records.valueLengths()[i];
         }
-        return new InputBatch(serial, askedMillis, readNanos, fromOffset, records, hashes, bytes);
+        return new InputBatch(serial, askedMillis, loop.nanos(), loop.jobNanos(), fromOffset, records, hashes, bytes);
     }
 }

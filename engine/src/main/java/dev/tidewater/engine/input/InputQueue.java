@@ -171,7 +171,7 @@ public final class InputQueue {
                 queuedBytes += batch.bytes();
             }
         } else if (rule != null && records.count() == 0 && readOffset >= records.endOffset()) {
-            readWatermark = Math.max(readWatermark, rule.atEnd(batch.askedMillis(), batch.readNanos()));
+            readWatermark = Math.max(readWatermark, rule.atEnd(batch.askedMillis(), batch.readJobNanos()));
         }
     }
 

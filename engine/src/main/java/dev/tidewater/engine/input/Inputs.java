@@ -189,8 +189,7 @@ public final class Inputs {
             List<InputQueue> open = queues.getOrDefault(partition, List.of());
             switch (result) {
                 case Result.Ok<Records>(Records records) -> {
-                    InputBatch batch =
-                            InputBatch.of(++serial, askedMillis, ports.loop().nanos(), offset, records);
+                    InputBatch batch = InputBatch.of(++serial, askedMillis, ports.loop(), offset, records);
                     for (InputQueue queue : open) {
                         if (queue.queuedBytes() < 2L * queueBytes) {
                             queue.offer(batch);

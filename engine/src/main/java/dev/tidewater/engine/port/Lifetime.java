@@ -50,6 +50,11 @@ public final class Lifetime {
         }
 
         @Override
+        public long jobNanos() {
+            return outer.loop().jobNanos();
+        }
+
+        @Override
         public long wallMillis() {
             return outer.loop().wallMillis();
         }

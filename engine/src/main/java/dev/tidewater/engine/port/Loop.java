@@ -7,6 +7,11 @@ public interface Loop {
     /** Time for measuring intervals. It never goes back. */
     long nanos();
 
+    /** The same, for intervals that a job has chosen. A test kit keeps these under the test's control. */
+    default long jobNanos() {
+        return nanos();
+    }
+
     /** Time of day. It may jump. */
     long wallMillis();
 
