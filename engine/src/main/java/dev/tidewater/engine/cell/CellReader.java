@@ -11,6 +11,8 @@ public final class CellReader {
     private byte[] name = new byte[32];
     private int nameLength;
     private int shared;
+    private int passedUntil;
+    private int passedMatch;
     private int valueStart;
     private int valueLength;
 
@@ -48,6 +50,8 @@ public final class CellReader {
     public boolean seek(byte[] target) {
         // What a name shares with the one before need not be compared again, which leaves a byte or two for each cell.
         int matched = 0;
+        passedUntil = in.position();
+        passedMatch = 0;
         while (next()) {
             int most = Math.min(nameLength, target.length);
             matched = Math.min(matched, shared);
@@ -57,8 +61,20 @@ public final class CellReader {
             if (matched == target.length || (matched < most && (name[matched] & 0xFF) > (target[matched] & 0xFF))) {
                 return true;
             }
+            passedUntil = in.position();
+            passedMatch = matched;
         }
         return false;
+    }
+
+    /** Where the cells that the last {@link #seek} passed over end in {@link #array}. */
+    int passedUntil() {
+        return passedUntil;
+    }
+
+    /** How much of its target's name the last of those cells has. */
+    int passedMatch() {
+        return passedMatch;
     }
 
     public int compareTo(byte[] other) {

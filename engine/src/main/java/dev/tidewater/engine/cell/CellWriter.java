@@ -36,6 +36,23 @@ public final class CellWriter {
         add(cell.name(), cell.nameLength(), cell.array(), cell.valueStart(), cell.valueLength());
     }
 
+    /** Starts again with the cells before a name, copied as they lie. The reader must have just sought it from their start. */
+    public void beginWithPassed(CellReader reader, byte[] target) {
+        clear();
+        out.write(reader.array(), 0, reader.passedUntil());
+        previousLength = reader.passedMatch();
+        if (previous.length < previousLength) {
+            previous = new byte[previousLength * 2];
+        }
+        System.arraycopy(target, 0, previous, 0, previousLength);
+    }
+
+    /** Adds the cell that a reader stands on, and the rest of its array as it lies. Nothing can be added after that. */
+    public void endWithRest(CellReader reader) {
+        add(reader);
+        out.write(reader.array(), reader.end(), reader.array().length - reader.end());
+    }
+
     public int size() {
         return out.size();
     }

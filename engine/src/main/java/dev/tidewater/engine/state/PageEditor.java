@@ -85,8 +85,9 @@ final class PageEditor {
             int end = first + 1 == writes.size() ? writes.size() : writes.ceiling(page.until);
             page.writtenIn = commit;
             page.usedLately = true;
-            if (end > first + 1 || !overwrite(page, name, writes.value(first))) {
-                growth += rewrite(key, index, writes, first, end);
+            boolean found = reader.reset(page.cells).seek(name);
+            if (end > first + 1 || !found || !overwrite(page, name, writes.value(first))) {
+                growth += rewrite(key, index, writes, first, end, found);
             }
             first = end;
         }
@@ -98,21 +99,23 @@ final class PageEditor {
     }
 
     private boolean overwrite(CachedPage page, byte[] name, byte @Nullable [] value) {
-        boolean fits = value != null
-                && reader.reset(page.cells).seek(name)
-                && reader.compareTo(name) == 0
-                && reader.valueLength() == value.length;
+        boolean fits = value != null && reader.compareTo(name) == 0 && reader.valueLength() == value.length;
         if (fits) {
             System.arraycopy(value, 0, page.cells, reader.valueStart(), reader.valueLength());
         }
         return fits;
     }
 
-    private int rewrite(CachedKey key, int index, WriteSet writes, int first, int end) {
+    /**
+     * Encodes again only the cells from the first write to just after the last.
+     *
+     * @param found what the reader said when it sought the first
+     */
+    private int rewrite(CachedKey key, int index, WriteSet writes, int first, int end, boolean found) {
         CachedPage page = key.page(index);
         key.forgetValueIn(page);
-        writer.clear();
-        boolean more = reader.reset(page.cells).next();
+        writer.beginWithPassed(reader, writes.name(first));
+        boolean more = found;
         for (int i = first; i < end; i++) {
             while (more && reader.compareTo(writes.name(i)) <= 0) {
                 if (reader.compareTo(writes.name(i)) < 0) {
@@ -124,8 +127,8 @@ final class PageEditor {
                 writes.writeTo(writer, i);
             }
         }
-        for (; more; more = reader.next()) {
-            writer.add(reader);
+        if (more) {
+            writer.endWithRest(reader);
         }
         byte[] cells = writer.toArray();
         if (cells.length > LARGEST_PAGE_BYTES) {

@@ -5,25 +5,33 @@ import dev.tidewater.engine.cell.CellNames;
 import dev.tidewater.engine.keyspace.Grains;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.state.RangeCache;
-import java.util.Collections;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** One range's timers of one domain, earliest first. It must hear of every change to their cells. */
 public final class Agenda {
     private static final int FORESEEN_AT_ONCE = 512;
 
+    /** A grain with its bound, as it was when it last changed. */
+    private record Place(byte[] bound, int grain, long millis) implements Comparable<Place> {
+        @Override
+        public int compareTo(Place other) {
+            int order = CellNames.compare(bound, other.bound);
+            return order != 0 ? order : Integer.compare(grain, other.grain);
+        }
+    }
+
     private final int firstGrain;
     private final List<GrainTimers> grains;
+    private final List<Place> places = new ArrayList<>();
+    private final TreeSet<Place> order = new TreeSet<>();
     private final Runnable wake;
-
-    /** The grain with the lowest bound, and that bound's time; to be found again if null. */
-    private @Nullable GrainTimers leading;
-
-    private long earliestMillis;
+    private Place first;
 
     /** @param wake runs when timers that were not in memory have come */
     public Agenda(RangeCache cache, Slice slice, Timer.Domain domain, Runnable wake) {
@@ -35,12 +43,14 @@ public final class Agenda {
                 .mapToObj(grain -> new GrainTimers(cache, grain, domain))
                 .toList();
         this.wake = wake;
+        grains.forEach(grain -> places.add(new Place(grain.bound(), places.size(), grain.earliestMillis())));
+        order.addAll(places);
+        this.first = order.first();
     }
 
     /** No timer is before this time. It may be far too early, until {@link #firstDue} has looked. */
     public long earliestMillis() {
-        leading();
-        return earliestMillis;
+        return first.millis;
     }
 
     /**
@@ -48,33 +58,22 @@ public final class Agenda {
      * timers are being loaded.
      */
     public Optional<KeyedTimer> firstDue(long limitMillis) {
-        if (earliestMillis() <= limitMillis && !leading().knowsFirst()) {
-            for (GrainTimers grain : grains) {
-                if (grain.earliestMillis() <= limitMillis) {
-                    grain.readOn(this::onLoaded);
-                }
-            }
-            leading = null;
+        if (first.millis <= limitMillis && !grains.get(first.grain).knowsFirst()) {
+            readOn(limitMillis);
         }
-        return earliestMillis() <= limitMillis && leading().knowsFirst()
-                ? Optional.of(KeyedTimer.named(leading().bound()))
+        return first.millis <= limitMillis && grains.get(first.grain).knowsFirst()
+                ? Optional.of(KeyedTimer.named(first.bound))
                 : Optional.empty();
     }
 
-    public void onSet(int grainNumber, byte[] name) {
-        GrainTimers grain = grains.get(grainNumber - firstGrain);
-        grain.onSet(name);
-        if (leading != null && CellNames.compare(grain.bound(), leading.bound()) <= 0) {
-            lead(grain);
-        }
+    public void onSet(int grain, byte[] name) {
+        grains.get(grain - firstGrain).onSet(name);
+        reorder(grain - firstGrain);
     }
 
-    public void onRemoved(int grainNumber, byte[] name) {
-        GrainTimers grain = grains.get(grainNumber - firstGrain);
-        grain.onRemoved(name);
-        if (grain == leading) {
-            leading = null;
-        }
+    public void onRemoved(int grain, byte[] name) {
+        grains.get(grain - firstGrain).onRemoved(name);
+        reorder(grain - firstGrain);
     }
 
     /** Shows some more of the timers that are due, so that their keys can be loaded together. */
@@ -82,22 +81,27 @@ public final class Agenda {
         grains.forEach(grain -> grain.foresee(limitMillis, FORESEEN_AT_ONCE / grains.size(), lookout));
     }
 
-    private void onLoaded() {
-        leading = null;
-        wake.run();
-    }
-
-    private GrainTimers leading() {
-        if (leading != null) {
-            return leading;
+    /** For every grain that may have something due, so that their loads go together. */
+    private void readOn(long limitMillis) {
+        for (int i = 0; i < grains.size(); i++) {
+            int index = i;
+            if (places.get(index).millis <= limitMillis && !grains.get(index).knowsFirst()) {
+                grains.get(index).readOn(() -> {
+                    reorder(index);
+                    wake.run();
+                });
+                reorder(index);
+            }
         }
-        GrainTimers lowest = Collections.min(grains, (one, other) -> CellNames.compare(one.bound(), other.bound()));
-        lead(lowest);
-        return lowest;
     }
 
-    private void lead(GrainTimers grain) {
-        leading = grain;
-        earliestMillis = grain.earliestMillis();
+    private void reorder(int index) {
+        GrainTimers grain = grains.get(index);
+        if (!Arrays.equals(grain.bound(), places.get(index).bound)) {
+            order.remove(places.get(index));
+            places.set(index, new Place(grain.bound(), index, grain.earliestMillis()));
+            order.add(places.get(index));
+            first = order.first();
+        }
     }
 }

@@ -61,18 +61,17 @@ final class GrainTimers {
         near.remove(name);
     }
 
-    /** Moves the horizon on until it has passed a timer. Returns false if that needs a load, which it has begun. */
-    boolean readOn(Runnable onLoaded) {
+    /** Moves the horizon on until it has passed a timer. If that needs a load, it goes on after that. */
+    void readOn(Runnable onLoaded) {
         CachedKey cached = cache.key(key);
         while (near.isEmpty() && !isAtEnd()) {
             PageQuery query = new PageQuery(key, horizon, end, READ_BYTES);
             if (!cache.knows(cached, query)) {
                 load(cached, onLoaded);
-                return false;
+                return;
             }
             cache.answer(cached, query, 0).pages().forEach(this::take);
         }
-        return true;
     }
 
     /** Shows the next few timers that are due, each once. */
