@@ -74,8 +74,11 @@ public sealed interface ControlEvent {
             List<Saving> savings)
             implements ControlEvent {}
 
-    /** @param order the nonce of the last order carried out, so that a new leader does not carry out its repeat */
-    record Plan(long number, String reason, long startedMillis, int wantedWorkers, long order) {}
+    /**
+     * @param sizedMillis when the number of wanted workers last changed
+     * @param order the nonce of the last order carried out, so that a new leader does not carry out its repeat
+     */
+    record Plan(long number, String reason, long startedMillis, int wantedWorkers, long sizedMillis, long order) {}
 
     /** A new epoch, which succeeds the current epochs that its range overlaps. */
     record Move(Epoch epoch, Range range, Term owner) {}

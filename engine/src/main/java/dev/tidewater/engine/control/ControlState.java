@@ -39,7 +39,7 @@ final class ControlState {
     private Pedigree pedigree = Pedigree.NONE;
     private long version;
     private Optional<Layout> layout = Optional.empty();
-    private ControlEvent.Plan plan = new ControlEvent.Plan(0, "no plan yet", 0, 0, 0);
+    private ControlEvent.Plan plan = new ControlEvent.Plan(0, "no plan yet", 0, 0, 0, 0);
     private long nextTerm = 1;
     private long nextEpoch = 1;
 

@@ -13,6 +13,7 @@ import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Topics;
+import dev.tidewater.engine.scaling.Scaling;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -29,6 +30,7 @@ public final class Controller {
     private final Topics topics;
     private final Job job;
     private final Optional<Origin> origin;
+    private final Scaling scaling;
     private final Exchange exchange;
     private final Client client;
     private @Nullable Leader leader;
@@ -39,18 +41,21 @@ public final class Controller {
             String jobName,
             Job job,
             List<Address> controllers,
-            Optional<Origin> origin) {
+            Optional<Origin> origin,
+            Scaling scaling) {
         this.origin = origin;
         this.ports = ports;
         this.settings = settings;
         this.topics = new Topics(jobName);
         this.job = job.requireWhole();
+        this.scaling = scaling;
         this.exchange = new Exchange(ports.loop(), ports.network(), ports.random());
         this.client = new Client(ports.loop(), exchange, ports.random(), settings, controllers);
     }
 
+    /** A controller that changes the job's size and layout only when told to. */
     public static Controller start(Ports ports, Settings settings, String jobName, Job job, List<Address> controllers) {
-        return start(ports, settings, jobName, job, controllers, Optional.empty());
+        return start(ports, settings, jobName, job, controllers, Optional.empty(), Scaling.MANUAL);
     }
 
     public static Controller start(
@@ -59,8 +64,9 @@ public final class Controller {
             String jobName,
             Job job,
             List<Address> controllers,
-            Optional<Origin> origin) {
-        Controller controller = new Controller(ports, settings, jobName, job, controllers, origin);
+            Optional<Origin> origin,
+            Scaling scaling) {
+        Controller controller = new Controller(ports, settings, jobName, job, controllers, origin, scaling);
         controller.standBy();
         return controller;
     }
@@ -99,6 +105,8 @@ public final class Controller {
                 });
         Council council = new Council(lifetime.ports(), settings, topics, job, exchange, state, decisions);
         Creation.ensure(
-                council, origin, () -> Restoration.claim(council, origin, () -> leader = Leader.start(council)));
+                council,
+                origin,
+                () -> Restoration.claim(council, origin, () -> leader = Leader.start(council, scaling)));
     }
 }

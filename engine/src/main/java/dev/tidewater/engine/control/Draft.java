@@ -8,7 +8,11 @@ import java.util.List;
 sealed interface Draft {
     /** @param workers those who are to be active; any other that is active now is released */
     record Change(String reason, int wanted, List<Term> workers, List<Term> alsoReleased, List<Placement> layout)
-            implements Draft {}
+            implements Draft {
+        Change wanting(int count) {
+            return new Change(reason, count, workers, alsoReleased, layout);
+        }
+    }
 
     record Impossible(String reason) implements Draft {}
 }

@@ -9,8 +9,10 @@ import dev.tidewater.engine.placement.Planner;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus.Role;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Works out what each command would do, and changes nothing. */
@@ -19,12 +21,14 @@ final class Drafts {
     private final Roster roster;
     private final Staff staff;
     private final Holdings holdings;
+    private final boolean useAllWorkers;
     private @Nullable Forecast forecast;
 
     /** A layout that new owners have prepared for. Planned again a moment later, it could come out quite differently. */
     private record Forecast(long afterPlan, List<Term> workers, List<Placement> layout) {}
 
-    Drafts(ControlState state, Roster roster, Staff staff, Holdings holdings) {
+    Drafts(ControlState state, Roster roster, Staff staff, Holdings holdings, boolean useAllWorkers) {
+        this.useAllWorkers = useAllWorkers;
         this.state = state;
         this.roster = roster;
         this.staff = staff;
@@ -51,6 +55,20 @@ final class Drafts {
         return layout;
     }
 
+    /** Has the same workers get the same layout again, unless the plan changes first. */
+    void remember(Draft.Change change) {
+        forecast = new Forecast(state.plan().number(), change.workers(), change.layout());
+    }
+
+    /** Of the candidates that are not staying anyway, only those that get ranges become active. */
+    Draft.Change failover(List<Term> staying, List<Term> candidates) {
+        List<Placement> layout = Graining.of(Planner.rehome(holdings.current(), candidates), state.layout()::hasTimers);
+        Set<Term> used = new HashSet<>(staying);
+        layout.forEach(placement -> used.add(placement.owner()));
+        List<Term> workers = candidates.stream().filter(used::contains).toList();
+        return new Draft.Change("failover", staff.wanted(), workers, List.of(), layout);
+    }
+
     Draft.Change balance(String reason, int wanted, List<Term> workers) {
         return new Draft.Change(reason, wanted, workers, List.of(), layoutFor(workers));
     }
@@ -58,6 +76,12 @@ final class Drafts {
     private Draft rescale(int wanted) {
         if (wanted < 1) {
             return new Draft.Impossible("a job needs at least one worker");
+        }
+        if (useAllWorkers
+                && staff.fill(staff.staying(), Integer.MAX_VALUE, List.of(Role.SPARE))
+                                .size()
+                        > wanted) {
+            return new Draft.Impossible("this job uses every worker that joins; to shrink it, stop some with SIGTERM");
         }
         return balance("rescale to " + wanted, wanted, staff.forRescale(wanted));
     }

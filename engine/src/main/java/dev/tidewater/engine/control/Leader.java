@@ -12,6 +12,7 @@ import dev.tidewater.engine.protocol.Observation;
 import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
+import dev.tidewater.engine.scaling.Scaling;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -32,13 +33,15 @@ final class Leader implements Exchange.Handler {
     private final FailureDetector detector;
     private final Plans plans;
     private final Orders orders;
+    private final Staffing staffing;
+    private final Autopilot autopilot;
     private final Collector collector;
     private final Chronicle chronicle;
     private final Trends trends;
     private final Overview overview;
     private final Savepoints savepoints;
 
-    private Leader(Council council) {
+    private Leader(Council council, Scaling scaling) {
         this.council = council;
         this.state = council.state();
         this.decisions = council.decisions();
@@ -47,16 +50,19 @@ final class Leader implements Exchange.Handler {
         this.admissions = new Admissions(council, new Vetting(council, collector::jobRoots));
         this.assignments = new Assignments(council, roster);
         this.detector = new FailureDetector(council, roster, admissions, this::fence);
-        this.plans = new Plans(council, roster, admissions);
-        this.orders = new Orders(plans, new Introductions(council, roster));
+        Introductions introductions = new Introductions(council, roster);
+        this.plans = new Plans(council, roster, introductions, scaling.useAllWorkers());
+        this.orders = new Orders(plans, introductions);
+        this.staffing = new Staffing(council, plans, admissions, scaling.useAllWorkers(), this::fence);
+        this.autopilot = new Autopilot(council, roster, plans, scaling);
         this.savepoints = new Savepoints(council, roster);
         this.chronicle = new Chronicle(council, roster);
         this.trends = new Trends(council, roster);
-        this.overview = new Overview(council, roster, admissions, chronicle);
+        this.overview = new Overview(council, roster, admissions, chronicle, autopilot);
     }
 
-    static Leader start(Council council) {
-        Leader leader = new Leader(council);
+    static Leader start(Council council, Scaling scaling) {
+        Leader leader = new Leader(council, scaling);
         council.decisions().beforeEach(event -> {
             leader.chronicle.onEvent(event);
             leader.assignments.onEvent(event);
@@ -68,6 +74,7 @@ final class Leader implements Exchange.Handler {
         leader.chronicle.start();
         leader.trends.start();
         leader.tick();
+        leader.autopilot.start();
         return leader;
     }
 
@@ -191,7 +198,7 @@ final class Leader implements Exchange.Handler {
                 decisions.decide(new ControlEvent.Retired(tenure.epoch()));
             }
         }
-        plans.keepStaffed();
+        staffing.tick();
     }
 
     /** Its term's journal never mentioned it, so it ends where it would have begun. */

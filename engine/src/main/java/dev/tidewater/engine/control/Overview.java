@@ -25,16 +25,18 @@ final class Overview {
     private final ControlState state;
     private final Roster roster;
     private final Admissions admissions;
+    private final Autopilot autopilot;
     private final Chronicle chronicle;
 
     /** What to say of each input that has gained partitions. */
     private final Map<String, String> grownInputs = new TreeMap<>();
 
-    Overview(Council council, Roster roster, Admissions admissions, Chronicle chronicle) {
+    Overview(Council council, Roster roster, Admissions admissions, Chronicle chronicle, Autopilot autopilot) {
         this.council = council;
         this.state = council.state();
         this.roster = roster;
         this.admissions = admissions;
+        this.autopilot = autopilot;
         this.chronicle = chronicle;
     }
 
@@ -102,6 +104,7 @@ final class Overview {
                 council.exchange().address(),
                 state.layout().inputPartitions(),
                 plan.wantedWorkers(),
+                autopilot.capacity(),
                 running,
                 new JobStatus.Plan(
                         plan.number(),
@@ -128,6 +131,7 @@ final class Overview {
                 member.admission().info(),
                 member.term(),
                 roster.isAlive(member.term()) ? member.role() : Role.FAILED,
+                roster.stanceOf(member.term()),
                 ranges,
                 roster.reportOf(member.term()).map(Report::counters).orElse(Counters.ZERO));
     }
@@ -135,8 +139,10 @@ final class Overview {
     private List<String> problems(List<JobStatus.Worker> workers, long active) {
         List<String> problems = new ArrayList<>(grownInputs.values());
         if (active < state.plan().wantedWorkers()) {
-            problems.add(
-                    state.plan().wantedWorkers() + " workers are wanted and " + active + " are at work; start more");
+            problems.add(state.plan().wantedWorkers() + " workers are wanted and " + active + " are at work; "
+                    + (active + count(workers, Role.SPARE) < state.plan().wantedWorkers()
+                            ? "start more"
+                            : "the rest are warming up"));
         }
         council.decisions().problem().ifPresent(problems::add);
         problems.addAll(admissions.problems());

@@ -2,24 +2,22 @@ package dev.tidewater.engine.control;
 
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Term;
-import dev.tidewater.engine.placement.Graining;
 import dev.tidewater.engine.placement.Placement;
-import dev.tidewater.engine.placement.Planner;
 import dev.tidewater.engine.protocol.Command;
-import dev.tidewater.engine.protocol.JobStatus.Role;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Verdict;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Turns commands, joins and failures into plans. The planner says where ranges go; {@link Staff} says who is there to take them. */
+/** Puts drafts into the control log as plans, and carries out each order only once. */
 final class Plans {
     private static final Logger LOG = LoggerFactory.getLogger(Plans.class);
 
@@ -29,20 +27,22 @@ final class Plans {
     private final ControlState state;
     private final Staff staff;
     private final Drafts drafts;
-    private final Admissions admissions;
+    private final Introductions introductions;
     private final Holdings holdings;
     private final LinkedHashMap<Long, Verdict> verdicts = new LinkedHashMap<>();
     private long lastOrder;
+    private boolean hurried = true;
+    private boolean introducing;
 
-    Plans(Council council, Roster roster, Admissions admissions) {
+    Plans(Council council, Roster roster, Introductions introductions, boolean useAllWorkers) {
         this.council = council;
         this.state = council.state();
         this.staff = new Staff(state, roster);
-        this.admissions = admissions;
+        this.introductions = introductions;
         this.holdings = new Holdings(state, roster);
-        this.drafts = new Drafts(state, roster, staff, holdings);
+        this.drafts = new Drafts(state, roster, staff, holdings, useAllWorkers);
         this.lastOrder = state.plan().order();
-        verdicts.put(lastOrder, new Verdict.Planned(state.plan().number(), 0, 0));
+        verdicts.put(lastOrder, new Verdict.Planned(state.plan().number(), 0, 0, 0));
     }
 
     boolean hasCarriedOut(Request.Order order) {
@@ -65,42 +65,52 @@ final class Plans {
         return verdicts.computeIfAbsent(order.nonce(), nonce -> {
             lastOrder = nonce;
             return switch (drafts.of(order.command())) {
-                case Draft.Change change -> enact(change);
+                case Draft.Change change -> enact(change, true);
                 case Draft.Impossible(String reason) -> new Verdict.Refused(reason);
             };
         });
     }
 
-    /** Finds owners for ranges that have lost theirs, and fills empty places with workers that have joined. */
-    void keepStaffed() {
-        List<Term> active = staff.active();
-        boolean orphans = staff.hasOrphans();
-        List<Term> workers = staff.fill(
-                active, staff.wanted(), active.isEmpty() ? List.of(Role.SPARE, Role.LEAVING) : List.of(Role.SPARE));
-        boolean worthWaiting =
-                workers.size() < staff.wanted() && !admissions.isQuiet() && !(orphans && !active.isEmpty());
-        if (workers.isEmpty() || worthWaiting || (!orphans && workers.size() == active.size())) {
+    /**
+     * For a plan that can wait until its new owners have reached their sources. It is drafted again after that, since anything
+     * may have happened. One waits at a time, so whoever wants another has to ask again.
+     */
+    void enactWhenIntroduced(Supplier<Optional<Draft.Change>> draft) {
+        if (introducing) {
             return;
         }
-        if (orphans && !active.isEmpty()) {
-            List<Placement> layout =
-                    Graining.of(Planner.rehome(holdings.current(), workers), state.layout()::hasTimers);
-            Set<Term> used = layout.stream().map(Placement::owner).collect(Collectors.toSet());
-            enact(new Draft.Change(
-                    "failover",
-                    staff.wanted(),
-                    workers.stream()
-                            .filter(term -> active.contains(term) || used.contains(term))
-                            .toList(),
-                    List.of(),
-                    layout));
-        } else {
-            enact(drafts.balance(
-                    workers.size() + " of " + staff.wanted() + " workers are here", staff.wanted(), workers));
-        }
+        draft.get().ifPresent(first -> {
+            drafts.remember(first);
+            if (OneWay.enforce(state, first) instanceof Draft.Impossible) {
+                return;
+            }
+            introducing = true;
+            introductions.make(first.layout(), () -> {
+                introducing = false;
+                draft.get().ifPresent(change -> enact(change, false));
+            });
+        });
     }
 
-    private Verdict enact(Draft.Change change) {
+    /** Whether vacancies come from a failure or from an operator's order, so that even a cold worker is better than none. */
+    boolean isHurried() {
+        return hurried;
+    }
+
+    boolean movesAnything(Draft.Change change) {
+        return !change.layout().stream().allMatch(holdings::has);
+    }
+
+    Staff staff() {
+        return staff;
+    }
+
+    Drafts drafts() {
+        return drafts;
+    }
+
+    Verdict enact(Draft.Change change, boolean inAHurry) {
+        hurried = inAHurry;
         return switch (OneWay.enforce(state, change)) {
             case Draft.Change safe -> log(safe);
             case Draft.Impossible(String reason) -> new Verdict.Refused(reason);
@@ -120,11 +130,14 @@ final class Plans {
         }
         Set<Term> before = new TreeSet<>(staff.active());
         Set<Term> after = new TreeSet<>(change.workers());
+        long nowMillis = council.ports().loop().wallMillis();
+        long sizedMillis = state.plan().sizedMillis();
         ControlEvent.Plan plan = new ControlEvent.Plan(
                 state.plan().number() + 1,
                 change.reason(),
-                council.ports().loop().wallMillis(),
+                nowMillis,
                 change.wanted(),
+                change.wanted() == staff.wanted() ? sizedMillis : Math.max(nowMillis, sizedMillis + 1),
                 lastOrder);
         LOG.info(
                 "Plan {} ({}): {} ranges, {}% of the keys and {} bytes move; {} workers",
@@ -143,6 +156,7 @@ final class Plans {
                                         change.alsoReleased().stream())
                                 .toList(),
                         moves));
-        return new Verdict.Planned(plan.number(), moves.size(), movedBytes);
+        return new Verdict.Planned(
+                plan.number(), moves.size(), movedBytes, Math.max(0, change.wanted() - after.size()));
     }
 }

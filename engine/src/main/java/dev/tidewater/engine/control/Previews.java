@@ -26,7 +26,8 @@ final class Previews {
     }
 
     Verdict of(Command command) {
-        return switch (drafts.of(command)) {
+        Draft draft = drafts.of(command);
+        return switch (draft instanceof Draft.Change wish ? OneWay.enforce(state, wish) : draft) {
             case Draft.Impossible(String reason) -> new Verdict.Refused(reason);
             case Draft.Change change when command instanceof Command.Rescale -> withEveryWorker(change);
             case Draft.Change change -> describe(change, 0);

@@ -5,6 +5,7 @@ import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Report;
+import dev.tidewater.engine.protocol.Stance;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -90,6 +91,11 @@ final class Roster {
 
     Optional<Report> reportOf(Term term) {
         return Optional.ofNullable(presences.get(term)).flatMap(Presence::report);
+    }
+
+    /** One that has not reported yet is taken to be staying. */
+    Stance stanceOf(Term term) {
+        return reportOf(term).map(Report::stance).orElse(Stance.WARM);
     }
 
     Optional<RangeStatus> statusOf(Tenure tenure) {

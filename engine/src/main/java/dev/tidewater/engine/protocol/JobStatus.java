@@ -3,6 +3,7 @@ package dev.tidewater.engine.protocol;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Address;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The job as its controller sees it. Figures are as old as each worker's last heartbeat.
@@ -16,6 +17,7 @@ public record JobStatus(
         Address controller,
         int partitions,
         int wantedWorkers,
+        Capacity capacity,
         boolean running,
         Plan plan,
         List<Worker> workers,
@@ -39,6 +41,18 @@ public record JobStatus(
             int ranges,
             long bytesLanded) {}
 
+    /**
+     * For whatever starts machines.
+     *
+     * @param policy how the job's size is chosen, in words
+     * @param wantedMachines how many workers should be running: more than the job wants shortly before a scheduled growth, so
+     *     that spares are warm by then, and while released workers still hold state
+     */
+    public record Capacity(String policy, int wantedMachines, Optional<Scheduled> next) {}
+
+    /** A change of size that is to come. */
+    public record Scheduled(long atMillis, int workers) {}
+
     /** What a worker is for. */
     public enum Role {
         /** Joined, and waiting to be needed. */
@@ -51,5 +65,6 @@ public record JobStatus(
     }
 
     /** A worker and the ranges that are now its own. */
-    public record Worker(WorkerInfo info, Term term, Role role, List<RangeStatus> ranges, Counters counters) {}
+    public record Worker(
+            WorkerInfo info, Term term, Role role, Stance stance, List<RangeStatus> ranges, Counters counters) {}
 }

@@ -15,6 +15,7 @@ import java.util.Optional;
  * @param vitals about once a second
  */
 public record Report(
+        Stance stance,
         Restatement restatement,
         RecoveryPoint recoveryPoint,
         List<Checkpoint> released,

@@ -6,8 +6,12 @@ import java.util.Optional;
 
 /** The controller's answer to a command. */
 public sealed interface Verdict {
-    /** The plan is in the control log. It is finished when {@link JobStatus#plan} says so, or has a higher number. */
-    record Planned(long plan, int movedRanges, long movedBytes) implements Verdict {}
+    /**
+     * The plan is in the control log. It is finished when {@link JobStatus#plan} says so, or has a higher number.
+     *
+     * @param missingWorkers how many of the wanted workers have not joined; a later plan takes them when they do
+     */
+    record Planned(long plan, int movedRanges, long movedBytes, int missingWorkers) implements Verdict {}
 
     /**
      * The answer to a dry run. The real plan may differ, since load does.

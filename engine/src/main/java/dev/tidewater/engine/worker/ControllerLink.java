@@ -49,6 +49,10 @@ final class ControllerLink {
         heardNanos = loop.nanos();
     }
 
+    long heardNanos() {
+        return heardNanos;
+    }
+
     void reportSoon() {
         if (!reportScheduled) {
             reportScheduled = true;

@@ -12,13 +12,16 @@ import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.Exchange;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.protocol.Stance;
 import dev.tidewater.engine.protocol.TermFigures;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.protocol.WorkerInfo;
 import dev.tidewater.engine.schema.Code;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,6 +44,8 @@ public final class Worker {
     private Runnable onGranted = () -> {};
     private Consumer<String> onRefused = _ -> {};
     private Code code;
+    private BooleanSupplier warm = () -> true;
+    private @Nullable Farewell farewell;
 
     private Worker(
             Ports ports,
@@ -105,6 +110,21 @@ public final class Worker {
         onGranted = action;
     }
 
+    /** Until this holds, the worker is given ranges only if the job cannot wait. */
+    public void warmWhen(BooleanSupplier condition) {
+        warm = condition;
+    }
+
+    /** Asks the job to take this worker's ranges, and says when its process may exit. Call it once. */
+    public void stop(Duration patience, Consumer<Farewell.Outcome> then) {
+        if (current == null) {
+            then.accept(Farewell.Outcome.DRAINED);
+        } else {
+            farewell = new Farewell(ports.loop(), settings, current, patience, then);
+            farewell.watch();
+        }
+    }
+
     /**
      * Has a spare make an empty commit and read a little input. That opens its connections to the brokers and, done often,
      * warms the code behind the log port.
@@ -113,6 +133,13 @@ public final class Worker {
         if (current != null) {
             current.exercise();
         }
+    }
+
+    private Stance stance() {
+        if (farewell != null) {
+            return Stance.STOPPING;
+        }
+        return warm.getAsBoolean() ? Stance.WARM : Stance.WARMING;
     }
 
     private void beginLife() {
@@ -134,6 +161,11 @@ public final class Worker {
 
     private void onTermEnded(Term term, WorkerTerm.Ending ending) {
         current = null;
+        if (farewell != null) {
+            exchange.handleWith(new Exchange.Handler() {});
+            farewell.onTermEnded(ending);
+            return;
+        }
         switch (ending) {
             case FENCED -> {
                 LOG.warn("Term {} was fenced; joining again with no state", term);
@@ -163,6 +195,7 @@ public final class Worker {
                         exchange,
                         controllers,
                         assignment,
+                        Worker.this::stance,
                         () -> onGranted.run(),
                         ending -> onTermEnded(term, ending));
             }

@@ -17,6 +17,7 @@ import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.protocol.Stance;
 import dev.tidewater.engine.protocol.TermFigures;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.protocol.Vitals;
@@ -31,6 +32,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** One term: the epochs that it holds, and the turns that they take on the loop. */
@@ -46,6 +48,7 @@ final class WorkerTerm implements Exchange.Handler {
     private final Lifetime lifetime;
     private final Ports ports;
     private final Facilities facilities;
+    private final Supplier<Stance> stance;
     private final Runnable onGranted;
     private final Consumer<Ending> onEnded;
     private final TreeMap<Epoch, HeldRange> ranges = new TreeMap<>();
@@ -73,10 +76,12 @@ final class WorkerTerm implements Exchange.Handler {
             Exchange exchange,
             List<Address> controllers,
             Message.Assignment first,
+            Supplier<Stance> stance,
             Runnable onGranted,
             Consumer<Ending> onEnded) {
         this.lifetime = new Lifetime(outer);
         this.ports = lifetime.ports();
+        this.stance = stance;
         this.onGranted = onGranted;
         this.onEnded = onEnded;
         Layout layout = first.layout();
@@ -116,10 +121,11 @@ final class WorkerTerm implements Exchange.Handler {
             Exchange exchange,
             List<Address> controllers,
             Message.Assignment first,
+            Supplier<Stance> stance,
             Runnable onGranted,
             Consumer<Ending> onEnded) {
         WorkerTerm term =
-                new WorkerTerm(ports, settings, topics, job, exchange, controllers, first, onGranted, onEnded);
+                new WorkerTerm(ports, settings, topics, job, exchange, controllers, first, stance, onGranted, onEnded);
         exchange.handleWith(term);
         term.link.start();
         term.tick();
@@ -181,6 +187,14 @@ final class WorkerTerm implements Exchange.Handler {
                 behindMillis(),
                 sampler.latency(),
                 sampler.commitLatency());
+    }
+
+    boolean holdsRanges() {
+        return !ranges.isEmpty();
+    }
+
+    long controllerHeardNanos() {
+        return link.heardNanos();
     }
 
     void exercise() {
@@ -279,6 +293,7 @@ final class WorkerTerm implements Exchange.Handler {
     private Report report(Optional<Vitals> vitals) {
         Committer committer = workshop.committer();
         return new Report(
+                stance.get(),
                 committer.restatement(),
                 committer.recoveryPoint(),
                 ranges.values().stream()

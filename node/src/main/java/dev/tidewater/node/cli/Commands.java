@@ -2,6 +2,8 @@ package dev.tidewater.node.cli;
 
 import dev.tidewater.node.problem.ProblemException;
 import dev.tidewater.node.setup.Endpoint;
+import dev.tidewater.node.setup.Overrides;
+import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -53,6 +55,7 @@ public final class Commands {
             return ExitCode.OK;
         }
         return line.registerConverter(Endpoint.class, Commands::endpoint)
+                .registerConverter(Duration.class, Commands::duration)
                 .setExpandAtFiles(false)
                 .setUsageHelpWidth(100)
                 .setParameterExceptionHandler((misuse, _) -> explain(misuse))
@@ -81,6 +84,11 @@ public final class Commands {
         } catch (ProblemException e) {
             throw new TypeConversionException(e.getMessage());
         }
+    }
+
+    private static Duration duration(String text) {
+        return Overrides.duration(text)
+                .orElseThrow(() -> new TypeConversionException("'" + text + "' is not a duration such as 30s or 10m"));
     }
 
     private static int explain(ParameterException misuse) {

@@ -28,11 +28,14 @@ final class ControllerCommand implements Runnable {
     @Mixin
     private NodeOptions node;
 
+    @Mixin
+    private ScalingOptions scaling;
+
     @Override
     public void run() {
         if (partitions != null && partitions < 1) {
             throw new ProblemException("--partitions must be at least 1, not " + partitions);
         }
-        Nodes.runController(node.toConfig(listen), Optional.ofNullable(partitions));
+        Nodes.runController(node.toConfig(listen), Optional.ofNullable(partitions), scaling.toScaling());
     }
 }

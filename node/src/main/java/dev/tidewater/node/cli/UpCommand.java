@@ -71,6 +71,12 @@ final class UpCommand implements Runnable {
     @Option(names = "--worker-jvm-option", paramLabel = "OPTION", description = "Given to each worker's JVM.")
     private @Nullable List<String> workerJvmOptions;
 
+    @Option(
+            names = "--controller-option",
+            paramLabel = "OPTION",
+            description = "Given to each controller, as in --controller-option=--schedule=17:00=8,23:00=5.")
+    private @Nullable List<String> controllerOptions;
+
     @Option(names = "--secrets", paramLabel = "DIR", description = SecurityOptions.SECRETS)
     private @Nullable Path secrets;
 
@@ -138,6 +144,8 @@ final class UpCommand implements Runnable {
                 given(settings, before.map(Blueprint::settings)).orElse(List.of()),
                 given(workerHeap, before.flatMap(Blueprint::workerHeap)),
                 given(workerJvmOptions, before.map(Blueprint::workerJvmOptions)).orElse(List.of()),
+                given(controllerOptions, before.map(Blueprint::controllerOptions))
+                        .orElse(List.of()),
                 before.map(Blueprint::security).orElse(LocalSecurity.NONE).with(secrets, kafkaConfig));
     }
 

@@ -12,7 +12,10 @@ import picocli.CommandLine.Option;
 
 @Command(
         sortOptions = false,
-        description = {"Runs one worker.", "It joins as a spare, and exits with 0 once a plan has released it."})
+        description = {
+            "Runs one worker.",
+            "It joins as a spare, and exits with 0 once a plan has released it. SIGTERM asks for such a plan."
+        })
 final class WorkerCommand implements Callable<Integer> {
     @Option(names = "--id", required = true, paramLabel = "ID", description = "Unique among the job's workers.")
     private String id;
@@ -34,6 +37,12 @@ final class WorkerCommand implements Callable<Integer> {
                     "For compiling its code before it joins; a spare goes on after that. 0 turns both off. Default: $TIDEWATER_WARM_UP, or 4.")
     private int warmUpSeconds;
 
+    @Option(
+            names = "--drain-timeout",
+            paramLabel = "DURATION",
+            description = "How long it may take to hand over its ranges after SIGTERM. 0s exits at once. Default: 3m.")
+    private Duration drainTimeout = Duration.ofMinutes(3);
+
     @Mixin
     private NodeOptions node;
 
@@ -43,7 +52,8 @@ final class WorkerCommand implements Callable<Integer> {
                 node.toConfig(listen),
                 id,
                 directory.toAbsolutePath().normalize(),
-                Duration.ofSeconds(Math.max(0, warmUpSeconds)));
+                Duration.ofSeconds(Math.max(0, warmUpSeconds)),
+                drainTimeout);
         return 0;
     }
 }

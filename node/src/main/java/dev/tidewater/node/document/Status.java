@@ -4,6 +4,7 @@ import dev.tidewater.engine.protocol.Counters;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.PastPlan;
 import dev.tidewater.engine.protocol.RangeStatus;
+import dev.tidewater.engine.protocol.Stance;
 import dev.tidewater.engine.protocol.WorkerInfo;
 import java.util.Comparator;
 import java.util.List;
@@ -25,6 +26,7 @@ public record Status(
         String controller,
         boolean running,
         int wantedWorkers,
+        Capacity capacity,
         int partitions,
         List<String> problems,
         JobStatus.Plan plan,
@@ -45,6 +47,7 @@ public record Status(
                 status.controller().text(),
                 status.running(),
                 status.wantedWorkers(),
+                Capacity.of(status),
                 status.partitions(),
                 status.problems(),
                 status.plan(),
@@ -72,6 +75,7 @@ public record Status(
                 controller,
                 running,
                 wantedWorkers,
+                capacity,
                 partitions,
                 all,
                 plan,
@@ -93,6 +97,7 @@ public record Status(
             String http,
             long term,
             String role,
+            String stance,
             Counters counters,
             List<Range> ranges) {
 
@@ -106,8 +111,13 @@ public record Status(
                     info.http(),
                     worker.term().number(),
                     lowerCase(worker.role()),
+                    lowerCase(worker.stance()),
                     worker.counters(),
                     worker.ranges().stream().map(Range::of).toList());
+        }
+
+        public boolean is(Stance wanted) {
+            return stance.equals(lowerCase(wanted));
         }
 
         public boolean is(JobStatus.Role wanted) {

@@ -31,7 +31,6 @@ final class Logs {
         root.addAppender(appender(context));
         context.getLogger("dev.tidewater").setLevel(Level.toLevel(System.getenv("TIDEWATER_LOG"), Level.INFO));
         context.getLogger(KAFKA).setLevel(Level.OFF);
-        Runtime.getRuntime().addShutdownHook(new Thread(Logs::flush, "flush-logs"));
     }
 
     /** While a node starts, it says what is wrong with Kafka in one line of its own. */

@@ -12,6 +12,7 @@ import dev.tidewater.engine.port.Disk;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Store;
 import dev.tidewater.engine.protocol.WorkerInfo;
+import dev.tidewater.engine.scaling.Scaling;
 import dev.tidewater.engine.worker.Worker;
 import dev.tidewater.node.console.Console;
 import dev.tidewater.node.drill.Drill;
@@ -33,8 +34,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes this process a worker or a controller. There is no orderly shutdown, because a node must be safe to kill at any
- * moment anyway: it holds its threads, sockets and files until the process ends.
+ * Makes this process a worker or a controller. A worker drains on SIGTERM, but nothing is ever closed, because a node must be
+ * safe to kill at any moment anyway: it holds its threads, sockets and files until the process ends.
  */
 public final class Nodes {
     private static final Logger LOG = LoggerFactory.getLogger(Nodes.class);
@@ -46,6 +47,7 @@ public final class Nodes {
     private final ApiServer api;
     private final EventLoop loop;
     private final Monitor monitor;
+    private final Shutdown shutdown = Shutdown.install();
     private final CompletableFuture<Boolean> dismissed = new CompletableFuture<>();
 
     private Nodes(NodeConfig config) {
@@ -62,7 +64,8 @@ public final class Nodes {
     }
 
     /** Returns when the worker is dismissed. */
-    public static void runWorker(NodeConfig config, String id, Path directory, Duration warmUp) throws IOException {
+    public static void runWorker(NodeConfig config, String id, Path directory, Duration warmUp, Duration drainTimeout)
+            throws IOException {
         try (var _ = DirectoryLock.take(directory)) {
             // The worker empties its disk, so that must not be a directory in which anybody keeps anything else.
             Nodes node = new Nodes(config);
@@ -74,16 +77,16 @@ public final class Nodes {
                             node.defences.peers(),
                             directory.resolve("warm-up"),
                             warmUp));
-            node.work(id, directory, new LocalDisk(directory.resolve("runs")), drill);
+            node.work(id, directory, new LocalDisk(directory.resolve("runs")), drill, drainTimeout);
         }
     }
 
     /** Never returns. */
-    public static void runController(NodeConfig config, Optional<Integer> partitionsOfNewTopics) {
-        new Nodes(config).control(partitionsOfNewTopics);
+    public static void runController(NodeConfig config, Optional<Integer> partitionsOfNewTopics, Scaling scaling) {
+        new Nodes(config).control(partitionsOfNewTopics, scaling);
     }
 
-    private void work(String id, Path directory, Disk disk, Optional<Drill> drill) {
+    private void work(String id, Path directory, Disk disk, Optional<Drill> drill, Duration drainTimeout) {
         TcpNetwork network = bindNetwork();
         Services.awaitKafka(config);
         Services.awaitController(config);
@@ -98,7 +101,8 @@ public final class Nodes {
             drill.ifPresent(Drill::stop);
             LowPriority.forOptimizingCompiler();
         });
-        run(() -> drill.filter(Drill::isRunning).isEmpty() && monitor.hasJoined(), () -> {
+        BooleanSupplier warm = () -> drill.filter(Drill::isRunning).isEmpty();
+        run(() -> warm.getAsBoolean() && monitor.hasJoined(), () -> {
             Worker worker = Worker.start(
                     ports,
                     config.settings(),
@@ -108,10 +112,13 @@ public final class Nodes {
                     config.controllerAddresses(),
                     () -> dismissed.complete(true));
             monitor.watchWorker(worker::figures);
+            worker.warmWhen(warm);
+            shutdown.drainFirst(loop, worker, drainTimeout);
             worker.whenGranted(() -> granted.complete(true));
             drill.ifPresent(running -> exerciseDuring(running, worker));
             return worker.client();
         });
+        shutdown.nothingToDrain();
         LOG.info("Worker {} has been released, and exits", id);
     }
 
@@ -123,7 +130,7 @@ public final class Nodes {
         }
     }
 
-    private void control(Optional<Integer> partitionsOfNewTopics) {
+    private void control(Optional<Integer> partitionsOfNewTopics, Scaling scaling) {
         Services.awaitKafka(config);
         Services.prepareTopics(config, partitionsOfNewTopics);
         TcpNetwork network = bindNetwork();
@@ -132,7 +139,13 @@ public final class Nodes {
                 "A controller of {} listens at {}, with its API at {}", config.jobName(), network.address(), api.url());
         run(() -> true, () -> {
             Controller controller = Controller.start(
-                    ports, config.settings(), config.jobName(), config.job(), config.controllerAddresses());
+                    ports,
+                    config.settings(),
+                    config.jobName(),
+                    config.job(),
+                    config.controllerAddresses(),
+                    Optional.empty(),
+                    scaling);
             monitor.watchController(controller::observe);
             return controller.client();
         });

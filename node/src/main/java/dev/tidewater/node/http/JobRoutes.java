@@ -14,6 +14,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.protocol.Verdict;
+import dev.tidewater.node.document.Capacity;
 import dev.tidewater.node.document.KeyPath;
 import dev.tidewater.node.document.Planned;
 import dev.tidewater.node.document.Preview;
@@ -40,6 +41,7 @@ final class JobRoutes {
         return List.of(
                 Route.get(KeyPath.PREFIX + "{key}", READ, this::read),
                 Route.get("/v1/status", READ, _ -> status()),
+                Route.get("/v1/capacity", READ, _ -> unlessFailed(job.status(), it -> Response.ok(Capacity.of(it)))),
                 Route.get("/v1/ready", OPEN, _ -> readiness()),
                 Route.post("/v1/rescale", OPERATE, this::rescale),
                 Route.post("/v1/repartition", OPERATE, this::repartition));
@@ -87,7 +89,8 @@ final class JobRoutes {
 
     private Response command(Command command, boolean dryRun) {
         return unlessFailed(dryRun ? job.preview(command) : job.command(command), verdict -> switch (verdict) {
-            case Verdict.Planned plan -> Response.ok(new Planned(plan.plan(), plan.movedRanges(), plan.movedBytes()));
+            case Verdict.Planned plan ->
+                Response.ok(new Planned(plan.plan(), plan.movedRanges(), plan.movedBytes(), plan.missingWorkers()));
             case Verdict.Foreseen plan -> Response.ok(Preview.of(plan));
             case Verdict.Refused refused -> Response.error(HTTP_CONFLICT, refused.reason());
         });

@@ -25,6 +25,7 @@ public record Blueprint(
         List<String> settings,
         Optional<String> workerHeap,
         List<String> workerJvmOptions,
+        List<String> controllerOptions,
         LocalSecurity security) {
 
     Blueprint withJob(JobChoice choice) {
@@ -40,6 +41,7 @@ public record Blueprint(
                 settings,
                 workerHeap,
                 workerJvmOptions,
+                controllerOptions,
                 security);
     }
 
@@ -56,6 +58,7 @@ public record Blueprint(
                 settings,
                 workerHeap,
                 workerJvmOptions,
+                controllerOptions,
                 security);
     }
 }

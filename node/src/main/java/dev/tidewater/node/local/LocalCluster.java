@@ -134,11 +134,12 @@ public final class LocalCluster {
                     + " is running another jar or other parameters; run 'tidewater down' first");
         }
         if (running.controllers() != blueprint.controllers()
+                || !running.controllerOptions().equals(blueprint.controllerOptions())
                 || !running.security().equals(blueprint.security())
                 || !running.settings().equals(blueprint.settings())) {
             throw new ProblemException(
                     "the cluster in " + directory.root()
-                            + " is running, and all its nodes must agree on --controllers, --set, --secrets and --kafka-config; run 'tidewater down' first");
+                            + " is running, and all its nodes must agree on --controllers, --controller-option, --set, --secrets and --kafka-config; run 'tidewater down' first");
         }
         return before.get().with(blueprint);
     }

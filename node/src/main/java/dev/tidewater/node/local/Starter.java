@@ -55,12 +55,10 @@ final class Starter {
         for (int i = 0; i < record.controllers().size(); i++) {
             String id = "c" + (i + 1);
             if (!record.isRunning(id)) {
-                String listen = "--listen=" + record.controllers().get(i);
-                startNode(
-                        id,
-                        Member.CONTROLLER,
-                        listen,
-                        "--partitions=" + record.blueprint().partitions());
+                List<String> own = new ArrayList<>(record.blueprint().controllerOptions());
+                own.add("--listen=" + record.controllers().get(i));
+                own.add("--partitions=" + record.blueprint().partitions());
+                startNode(id, Member.CONTROLLER, own.toArray(String[]::new));
             }
         }
     }

@@ -18,6 +18,8 @@ final class Stopper {
 
     static void stop(List<Member> members) {
         stop(members, Member.CONTROLLER, NODE_GRACE);
+        // On SIGTERM they would wait for a controller to move their ranges.
+        members.stream().filter(member -> member.is(Member.WORKER)).forEach(Member::kill);
         stop(members, Member.WORKER, NODE_GRACE);
         stop(members, Member.BROKER, BROKER_GRACE);
     }

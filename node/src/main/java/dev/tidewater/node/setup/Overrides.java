@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -48,6 +49,15 @@ public final class Overrides {
         } catch (ReflectiveOperationException e) {
             throw new ProblemException("the settings " + assignments + " do not work: " + e.getCause(), e);
         }
+    }
+
+    /** Empty unless it is like {@code 20ms} or {@code 10m}, and under 292 years. */
+    public static Optional<Duration> duration(String text) {
+        Matcher parts = QUANTITY.matcher(text);
+        Long unit = parts.matches() ? NANOS.get(parts.group(2)) : null;
+        return unit == null || Long.parseLong(parts.group(1)) > Long.MAX_VALUE / unit
+                ? Optional.empty()
+                : Optional.of(Duration.ofNanos(Long.parseLong(parts.group(1)) * unit));
     }
 
     private static Object parse(String name, String text, Class<?> type) {

@@ -39,7 +39,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ApiServerTest {
     private final List<Object> asked = new CopyOnWriteArrayList<>();
     private volatile Result<ReadAnswer> readAnswer = found(Optional.of("{\"events\":7}".getBytes(UTF_8)));
-    private volatile Verdict verdict = new Verdict.Planned(3, 2, 1L << 40);
+    private volatile Verdict verdict = new Verdict.Planned(3, 2, 1L << 40, 1);
     private volatile boolean warm;
     private ApiServer server;
     private RemoteJob remote;
@@ -98,7 +98,7 @@ class ApiServerTest {
 
     @Test
     void passesCommandsOn() {
-        assertThat(remote.rescale(8)).isEqualTo(new Planned(3, 2, 1L << 40));
+        assertThat(remote.rescale(8)).isEqualTo(new Planned(3, 2, 1L << 40, 1));
         remote.repartition(new Repartition("split", Optional.empty()));
         remote.repartition(new Repartition("merge", Optional.of("p7")));
         remote.repartition(new Repartition("drain", Optional.of("w2")));

@@ -10,7 +10,9 @@ import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.protocol.WorkerInfo;
+import dev.tidewater.engine.scaling.Scaling;
 import dev.tidewater.engine.worker.Worker;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -38,6 +40,8 @@ final class Cluster {
     private final List<Machine> workers = new ArrayList<>();
     private BiConsumer<Machine, Rare> witness = (_, _) -> {};
     private BiFunction<Machine, Ports, Ports> tap = (_, ports) -> ports;
+    private Scaling scaling = Scaling.MANUAL;
+    private long warmUpNanos;
     private int breakages;
 
     Cluster(World world, Scenario scenario) {
@@ -104,7 +108,14 @@ final class Cluster {
         machine.loop().runAfter(world.dice().nanos(0, 30 * Timeline.MILLIS), () -> {
             machine.client(
                     id == null
-                            ? Controller.start(ports, scenario.settings(), TOPICS.job(), job, controllerAddresses())
+                            ? Controller.start(
+                                            ports,
+                                            scenario.settings(),
+                                            TOPICS.job(),
+                                            job,
+                                            controllerAddresses(),
+                                            Optional.empty(),
+                                            scaling)
                                     .client()
                             : startWorker(machine, id, ports));
         });
@@ -113,12 +124,15 @@ final class Cluster {
     private Client startWorker(Machine machine, String id, Ports ports) {
         WorkerInfo info = new WorkerInfo(id, ports.network().address(), "http://" + machine, machine.lives(), "/data");
         SimLoop loop = machine.loop();
+        long warmNanos = world.timeline().now() + warmUpNanos;
         Runnable exit = () -> loop.run(() -> {
             world.coverage().reached(Situation.WORKER_DISMISSED);
             machine.retire();
         });
-        return Worker.start(ports, scenario.settings(), TOPICS.job(), job, info, controllerAddresses(), exit)
-                .client();
+        Worker worker = Worker.start(ports, scenario.settings(), TOPICS.job(), job, info, controllerAddresses(), exit);
+        machine.worker(worker);
+        worker.warmWhen(() -> world.timeline().now() >= warmNanos);
+        return worker.client();
     }
 
     private Ports ports(Machine machine, Network endpoint) {
@@ -159,6 +173,12 @@ final class Cluster {
     /** Sets what stands between each process that starts from now on and its ports. */
     void tap(BiFunction<Machine, Ports, Ports> tap) {
         this.tap = tap;
+    }
+
+    /** Sets the policies of controllers, and the warm-up of workers, that start from now on. */
+    void operate(Scaling scaling, Duration warmUp) {
+        this.scaling = scaling;
+        this.warmUpNanos = warmUp.toNanos();
     }
 
     /** Returns what mends it. */

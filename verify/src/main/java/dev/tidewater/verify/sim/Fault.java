@@ -12,6 +12,8 @@ enum Fault {
     KILL_BOTH_OWNERS,
     KILL_A_THIRD,
     KILL_ALL_WORKERS,
+    /** SIGTERM for some workers or all, with a deadline that may be too short. Each is started again once it has exited. */
+    TERMINATE_WORKERS,
     KILL_CONTROLLER,
     KILL_EVERYTHING,
     /** A standby takes over, and then two think that they lead. */

@@ -2,6 +2,10 @@ package dev.tidewater.verify.sim;
 
 import dev.tidewater.engine.client.Client;
 import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.worker.Farewell;
+import dev.tidewater.engine.worker.Worker;
+import java.time.Duration;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A host with its disk, and the latest process that was started on it. */
@@ -12,6 +16,7 @@ final class Machine {
     private SimLoop loop;
     private SimNetwork.@Nullable Endpoint endpoint;
     private @Nullable Client client;
+    private @Nullable Worker worker;
     private int lives;
     private boolean retired;
 
@@ -29,6 +34,7 @@ final class Machine {
         lives++;
         loop = new SimLoop(world, host);
         client = null;
+        worker = null;
         int port = workerId != null && world.dice().chance(0.5) ? lives : 0;
         endpoint = network.bind(loop, address(port));
         return endpoint;
@@ -43,6 +49,23 @@ final class Machine {
             endpoint.close();
         }
         loop.kill();
+    }
+
+    /** Sends a worker's process its first SIGTERM, and says how it ended unless it is killed first. */
+    void terminate(Duration patience, Consumer<Farewell.Outcome> onExit) {
+        Worker running = worker;
+        worker = null;
+        SimLoop process = loop;
+        if (running != null) {
+            process.runAfter(
+                    0,
+                    () -> running.stop(
+                            patience,
+                            outcome -> process.run(() -> {
+                                kill();
+                                onExit.accept(outcome);
+                            })));
+        }
     }
 
     void losePower() {
@@ -94,6 +117,10 @@ final class Machine {
     @Nullable
     Client client() {
         return client;
+    }
+
+    void worker(Worker started) {
+        worker = started;
     }
 
     void client(Client started) {

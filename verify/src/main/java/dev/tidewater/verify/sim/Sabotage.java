@@ -4,7 +4,9 @@ import static dev.tidewater.verify.sim.Timeline.MILLIS;
 
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.protocol.WorkerInfo;
+import dev.tidewater.engine.worker.Farewell;
 import dev.tidewater.verify.sim.Weather.Mishap;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -52,6 +54,10 @@ final class Sabotage {
             }
             case KILL_A_THIRD -> sample(cluster.workers(), 1 / 3.0).forEach(this::crash);
             case KILL_ALL_WORKERS -> cluster.workers().forEach(this::crash);
+            case TERMINATE_WORKERS -> {
+                terminate(victim);
+                sample(cluster.workers(), dice.pick(List.of(0.0, 0.4, 1.0))).forEach(this::terminate);
+            }
             case KILL_CONTROLLER -> crash(controllerNear(victim));
             case KILL_EVERYTHING -> cluster.machines().forEach(this::crash);
             case PAUSE_CONTROLLER -> pause(controllerNear(victim));
@@ -125,6 +131,18 @@ final class Sabotage {
             machine.kill();
         }
         endLater("the outage of " + machine, () -> restart(machine));
+    }
+
+    private void terminate(Machine machine) {
+        Duration patience = Duration.ofNanos(dice.spread(failureTimeoutNanos, 10 * failureTimeoutNanos));
+        machine.terminate(patience, outcome -> {
+            world.coverage()
+                    .reached(
+                            outcome == Farewell.Outcome.DRAINED
+                                    ? Situation.DRAINED_ON_SIGTERM
+                                    : Situation.EXITED_UNDRAINED);
+            world.timeline().after(dice.spread(MILLIS, failureTimeoutNanos), () -> restart(machine));
+        });
     }
 
     private void restart(Machine machine) {

@@ -1,0 +1,317 @@
+package dev.tidewater.verify.sim;
+
+import static dev.tidewater.verify.sim.Timeline.MILLIS;
+import static dev.tidewater.verify.sim.Timeline.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.engine.protocol.Verdict;
+import dev.tidewater.engine.scaling.LoadPolicy;
+import dev.tidewater.engine.scaling.Scaling;
+import dev.tidewater.engine.scaling.Schedule;
+import dev.tidewater.engine.worker.Farewell.Outcome;
+import java.time.Duration;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** The real controller and workers as they stop, join and follow policies, under load and with every answer checked. */
+class OperationsTest {
+    private static final Duration WARM_UP = Duration.ofSeconds(10);
+    private static final Duration PATIENCE = Duration.ofMinutes(3);
+    private static final Duration WINDOW = Duration.ofSeconds(4);
+
+    /** Five workers and four spares, with 64 keys. The clock starts at midnight UTC. */
+    private final Scenario scenario = Scenario.ofFleet(8);
+
+    private final World world = World.create(new Dice(1).fork());
+    private final Cluster cluster = new Cluster(world, scenario);
+    private final Oracle oracle = new Oracle();
+    private final Workload workload = new Workload(world, scenario, cluster.kafka(), oracle);
+    private final Operator operator = new Operator(world, scenario, cluster, Optional::empty);
+    private final ProgressChecker progress = new ProgressChecker(world, scenario, cluster, operator);
+    private final ExactlyOnceChecker exactlyOnce = new ExactlyOnceChecker(oracle);
+    private final List<Outcome> exits = new ArrayList<>();
+    private int roundsPerSecond = 1;
+
+    @AfterEach
+    void everyAnswerIsRight() {
+        roundsPerSecond = 0;
+        progress.await("every result", exactlyOnce::missing);
+    }
+
+    @Test
+    void workersThatStopTogetherMakeOnePlanAndTakeTheirShareBackWhenWarm() {
+        startOn(9);
+        long before = status().plan().number();
+
+        for (int number : List.of(9, 2, 5)) {
+            terminate(number, PATIENCE);
+            pass(1);
+        }
+        await("the exits", () -> exits.size() == 3);
+        assertThat(exits).containsOnly(Outcome.DRAINED);
+        assertThat(status().wantedWorkers()).isEqualTo(9);
+
+        for (int number : List.of(9, 2, 5)) {
+            cluster.boot(worker(number));
+            pass(2);
+        }
+        assertThat(active()).as("while they warm up").hasSize(6);
+        awaitRestOn(9);
+        assertThat(reasonsAfter(before)).containsExactly("3 workers are stopping", "9 of 9 workers are here");
+    }
+
+    @Test
+    void aSpareReplacesAWorkerThatStopsAndAStoppingSpareJustGoes() {
+        startOn(5);
+        long before = status().plan().number();
+
+        String worker = active().getFirst();
+        String spare = inRole(JobStatus.Role.SPARE).getFirst();
+
+        worker(worker).terminate(PATIENCE, exits::add);
+        worker(spare).terminate(PATIENCE, exits::add);
+
+        await("the exits", () -> exits.size() == 2);
+        assertThat(exits).containsOnly(Outcome.DRAINED);
+        assertThat(active()).hasSize(5).doesNotContain(worker, spare);
+        assertThat(reasonsAfter(before)).containsExactly(worker + " is stopping");
+    }
+
+    @Test
+    void aDrainOutlivesItsController() {
+        startOn(9);
+
+        terminate(4, PATIENCE);
+        pass(1);
+        failOver();
+
+        await("the exit", () -> !exits.isEmpty());
+        assertThat(exits).containsExactly(Outcome.DRAINED);
+    }
+
+    @Test
+    void aWholeJobStopsAtOnceAndMovesNothing() {
+        startOn(9);
+        long before = status().plan().number();
+
+        cluster.workers().forEach(machine -> machine.terminate(PATIENCE, exits::add));
+        pass(4);
+
+        assertThat(exits).hasSize(9).containsOnly(Outcome.FENCED);
+        assertThat(reasonsAfter(before)).isEmpty();
+        cluster.workers().forEach(cluster::boot);
+    }
+
+    @Test
+    void withNoControllerAWorkerGivesUpAtItsDeadlineOrSoonAfter() {
+        startOn(9);
+        cluster.controllers().forEach(Machine::kill);
+
+        terminate(1, Duration.ofSeconds(2));
+        terminate(2, PATIENCE);
+        pass(16);
+
+        assertThat(exits).containsExactly(Outcome.OUT_OF_TIME, Outcome.NO_CONTROLLER);
+        cluster.controllers().forEach(cluster::boot);
+    }
+
+    @Test
+    void aJobThatUsesAllItsWorkersFollowsThemInOnePlanEachWay() {
+        start(new Scaling(true, Optional.empty(), Optional.empty(), false, WINDOW));
+        awaitRestOn(9);
+        long before = status().plan().number();
+
+        for (int count = 10; count <= 12; count++) {
+            cluster.ensureWorkers(count);
+            pass(4);
+        }
+        awaitRestOn(12);
+        assertThat(ask(then -> operator.client().command(new Command.Rescale(3), then)))
+                .isInstanceOf(Verdict.Refused.class);
+        List.of(12, 11, 10, 9).forEach(number -> terminate(number, PATIENCE));
+        awaitRestOn(8);
+
+        assertThat(reasonsAfter(before)).containsExactly("12 workers are here", "4 workers are stopping");
+        assertThat(status().problems()).isEmpty();
+    }
+
+    @Test
+    void aScheduleIsKeptThroughFailoversAndYieldsToAnOperatorUntilItsNextEntry() {
+        Schedule schedule =
+                Schedule.parse(List.of("00:01=11", "00:03=4", "23:00=5"), ZoneOffset.UTC, Duration.ofSeconds(20));
+        start(new Scaling(false, Optional.of(schedule), Optional.empty(), false, WINDOW));
+        awaitRestOn(5);
+        passUntil(35);
+        assertThat(status().capacity().wantedMachines()).isEqualTo(5);
+        passUntil(45);
+        assertThat(status().capacity().wantedMachines()).isEqualTo(11);
+        assertThat(status().wantedWorkers()).isEqualTo(5);
+
+        cluster.controllers().forEach(Machine::kill);
+        passUntil(70);
+        cluster.controllers().forEach(cluster::boot);
+        await("the missed entry", () -> status().wantedWorkers() == 11);
+        assertThat(status().problems()).anyMatch(problem -> problem.contains("11 workers are wanted and 9"));
+        cluster.ensureWorkers(11);
+        awaitRestOn(11);
+
+        rescale(7);
+        failOver();
+        passUntil(175);
+        List<Integer> seven = active().stream()
+                .map(id -> Integer.parseInt(id.substring(1)))
+                .sorted()
+                .toList();
+        assertThat(seven).hasSize(7);
+        awaitRestOn(4);
+        assertThat(active())
+                .containsExactlyInAnyOrderElementsOf(
+                        seven.stream().limit(4).map(number -> "w" + number).toList());
+    }
+
+    @Test
+    void theJobFollowsItsLoadWithinBounds() {
+        // With the gaps that the workload leaves, a round takes about 100 offsets.
+        start(new Scaling(false, Optional.empty(), Optional.of(new LoadPolicy.Limits(3, 6, 60)), false, WINDOW));
+        awaitRestOn(3);
+
+        roundsPerSecond = 5;
+        awaitRestOn(6);
+        long grown = status().plan().number();
+        roundsPerSecond = 1;
+        pass(60);
+        assertThat(reasonsAfter(grown)).isEmpty();
+        awaitRestOn(3);
+
+        assertThat(reasonsAfter(grown)).containsExactly("load: rescale to 3");
+    }
+
+    @Test
+    void aDryRunChangesNothingAndImaginesWorkersThatHaveNotJoined() {
+        startOn(5);
+        long before = status().plan().number();
+
+        Verdict.Foreseen seen =
+                (Verdict.Foreseen) ask(then -> operator.client().preview(new Command.Rescale(10), then));
+        pass(2);
+
+        assertThat(seen.missingWorkers()).isOne();
+        assertThat(seen.moves())
+                .extracting(Verdict.Move::to)
+                .containsAll(inRole(JobStatus.Role.SPARE))
+                .contains("(new 1)");
+        assertThat(reasonsAfter(before)).isEmpty();
+        assertThat(rescale(10).missingWorkers()).isOne();
+    }
+
+    private void startOn(int workers) {
+        start(Scaling.MANUAL);
+        pass(WARM_UP.toSeconds() + 2);
+        rescale(workers);
+        awaitRestOn(workers);
+    }
+
+    private void start(Scaling scaling) {
+        Trace.silence();
+        cluster.kafka()
+                .observe((partition, _, entry) ->
+                        Published.decode(partition, entry).ifPresent(exactlyOnce::check));
+        cluster.operate(scaling, WARM_UP);
+        cluster.start();
+        operator.watch();
+        status();
+        send();
+    }
+
+    private void send() {
+        if (roundsPerSecond > 0) {
+            workload.touchEveryKey();
+            world.timeline().after(SECONDS / roundsPerSecond, this::send);
+        }
+    }
+
+    private Verdict.Planned rescale(int workers) {
+        return (Verdict.Planned) ask(then -> operator.client().command(new Command.Rescale(workers), then));
+    }
+
+    private Verdict ask(Consumer<Consumer<Result<Verdict>>> question) {
+        List<Result<Verdict>> answers = new ArrayList<>();
+        question.accept(answers::add);
+        await("a verdict", () -> !answers.isEmpty());
+        return ((Result.Ok<Verdict>) answers.getFirst()).value();
+    }
+
+    private void failOver() {
+        Machine leader = cluster.machineAt(status().controller()).orElseThrow();
+        leader.kill();
+        pass(8);
+        cluster.boot(leader);
+    }
+
+    private void terminate(int number, Duration patience) {
+        worker(number).terminate(patience, exits::add);
+    }
+
+    private Machine worker(int number) {
+        return worker("w" + number);
+    }
+
+    private Machine worker(String id) {
+        return cluster.workers().stream()
+                .filter(machine -> id.equals(machine.workerId()))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private JobStatus status() {
+        await("a status", () -> operator.status().isPresent());
+        return operator.status().orElseThrow();
+    }
+
+    private List<String> active() {
+        return inRole(JobStatus.Role.ACTIVE);
+    }
+
+    private List<String> inRole(JobStatus.Role role) {
+        return status().workers().stream()
+                .filter(worker -> worker.role() == role)
+                .map(worker -> worker.info().id())
+                .toList();
+    }
+
+    private List<String> reasonsAfter(long plan) {
+        TreeMap<Long, String> reasons = new TreeMap<>();
+        status().history().forEach(past -> reasons.put(past.number(), past.reason()));
+        reasons.put(status().plan().number(), status().plan().reason());
+        return List.copyOf(reasons.tailMap(plan, false).values());
+    }
+
+    private void awaitRestOn(int workers) {
+        await(
+                "rest on " + workers,
+                () -> active().size() == workers && status().plan().finished());
+    }
+
+    private void await(String goal, BooleanSupplier reached) {
+        progress.await(goal, () -> reached.getAsBoolean() ? Optional.empty() : Optional.of("it has not come"));
+    }
+
+    private void pass(long seconds) {
+        world.timeline().runFor(seconds * SECONDS);
+    }
+
+    private void passUntil(long second) {
+        assertThat(world.timeline().now()).isLessThan(second * 1000 * MILLIS);
+        world.timeline().runFor(second * SECONDS - world.timeline().now());
+    }
+}
