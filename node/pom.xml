@@ -69,6 +69,17 @@
       </exclusions>
     </dependency>
     <dependency>
+      <!-- The tests build jobs against these two. -->
+      <groupId>dev.tidewater</groupId>
+      <artifactId>tidewater-codecs</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.tidewater</groupId>
+      <artifactId>tidewater-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.gaul</groupId>
       <artifactId>s3proxy</artifactId>
       <scope>test</scope>

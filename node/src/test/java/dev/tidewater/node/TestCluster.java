@@ -23,6 +23,14 @@ record TestCluster(Path directory) implements AutoCloseable {
                 .toArray());
     }
 
+    /** Runs {@code up} with no warm-up, for a test that is not about latency. */
+    Run upCold(Object... arguments) {
+        Stream<Object> command =
+                Stream.of("TIDEWATER_WARM_UP=0", Run.HOME.resolve("tidewater"), "up", "--dir", directory);
+        return new Run(
+                Path.of("env"), Stream.concat(command, Stream.of(arguments)).toArray());
+    }
+
     /** Asks over HTTP, which is much quicker than starting a JVM. */
     Status status() {
         return new LocalCluster(directory).job().status(Run.PATIENCE);

@@ -52,7 +52,7 @@ final class Cluster {
 
     private static final long PATIENCE_NANOS = Duration.ofMinutes(2).toNanos();
 
-    private static final long MOST_TIMER_CALLS = 2_000_000;
+    private static final long MOST_TIMER_CALLS = 1_000_000;
 
     private record Node(String id, Address address, Lifetime lifetime) {}
 

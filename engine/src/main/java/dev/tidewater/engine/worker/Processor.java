@@ -247,7 +247,7 @@ final class Processor {
             PartitionCheck check =
                     workshop.inputs().partitionCheck(sealed.range().partition());
             hold = check.problem().orElse("");
-            return check.isUnchangedAfter(batch) && reject(records, index, "its key belongs in another partition");
+            return check.isUnchangedAfter(batch) && reject(records, index, rejects.misplaced());
         } else {
             key = keyOf(cache, batch, index);
         }

@@ -23,6 +23,12 @@ final class Rejects {
         this.tally = tally;
     }
 
+    /** The usual cause is a producer built on librdkafka, whose default is not the Java client's. */
+    String misplaced() {
+        return "its key belongs in another partition by " + stage.partitioner()
+                + "; partitionedBy(...) must name the producer's partitioner";
+    }
+
     boolean add(Records records, int index, String reason) {
         return count(add(stage.deadLetterTopic(), records, index, reason));
     }

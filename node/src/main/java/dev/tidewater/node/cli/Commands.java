@@ -24,6 +24,7 @@ import picocli.CommandLine.TypeConversionException;
             "  simulate     Runs the engine under simulated faults.",
             "  chaos        Runs real processes under real faults.",
             "  broker       Runs one Kafka node.",
+            "  new          Writes a Maven project for a job of your own.",
             "  test         Runs every test.",
             "  format       Formats the sources.",
             "  maven        Runs Maven on a JDK 25, whatever the default JDK is.",

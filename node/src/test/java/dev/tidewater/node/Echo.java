@@ -1,0 +1,45 @@
+package dev.tidewater.node;
+
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.JobProvider;
+import dev.tidewater.api.Output;
+import dev.tidewater.api.Parameters;
+import dev.tidewater.api.Partitioner;
+import dev.tidewater.api.ValueSpec;
+import dev.tidewater.codecs.JsonCodec;
+
+/** Repeats each record of three topics with its number among its key's, so that any loss, copy or swap shows. */
+public final class Echo implements JobProvider {
+    record Seen(long number, String value) {}
+
+    private static final JsonCodec<Seen> JSON = JsonCodec.of(Seen.class);
+    private static final ValueSpec<Seen> LAST = new ValueSpec<>("last", JSON);
+
+    @Override
+    public String name() {
+        return "echo";
+    }
+
+    @Override
+    public Job job(Parameters parameters) {
+        return echo("piped", Partitioner.CRC32)
+                .then(echo("transacted", Partitioner.MURMUR2))
+                .then(echo("compacted", Partitioner.MURMUR2));
+    }
+
+    private static Job echo(String topic, Partitioner partitioner) {
+        Output<String, Seen> echoes = Output.appends(topic + "-echoes", Codecs.STRING, JSON);
+        return Job.reading(topic, Codecs.STRING, Codecs.STRING)
+                .partitionedBy(partitioner)
+                .takingTombstones()
+                .writing(echoes)
+                .deadLetters("rejects")
+                .process((key, value, context) -> {
+                    Seen seen =
+                            new Seen(context.state(LAST).orElse(new Seen(0, "")).number() + 1, value);
+                    context.state(LAST).set(seen);
+                    context.emit(echoes, key, seen);
+                });
+    }
+}
