@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaCompatibility;
 import org.apache.avro.SchemaNormalization;
@@ -77,6 +78,20 @@ public final class AvroCodec<T> implements Codec<T> {
     }
 
     @Override
+    public String format() {
+        return formatOf(header, schema);
+    }
+
+    @Override
+    public Set<String> olderFormats() {
+        return versions.entrySet().stream()
+                .map(version ->
+                        formatOf(version.getKey().array(), version.getValue().schema()))
+                .filter(format -> !format.equals(format()))
+                .collect(Collectors.toSet());
+    }
+
+    @Override
     public byte[] encode(T value) {
         ByteArrayOutputStream out = new ByteArrayOutputStream();
         out.writeBytes(header);
@@ -125,7 +140,7 @@ public final class AvroCodec<T> implements Codec<T> {
     }
 
     private BadRecordException bad(String why) {
-        return new BadRecordException("no " + schema.getName() + " in Avro: " + why);
+        return new BadRecordException("not a valid " + schema.getName() + " in Avro: " + why);
     }
 
     private static synchronized void trust(Schema schema) {
@@ -150,6 +165,13 @@ public final class AvroCodec<T> implements Codec<T> {
             case UNION -> schema.getTypes().forEach(branch -> collectClassNames(branch, names));
             default -> {}
         }
+    }
+
+    private static String formatOf(byte[] header, Schema schema) {
+        return "avro/%016x/%s"
+                .formatted(
+                        SchemaNormalization.parsingFingerprint64(schema),
+                        header.length == 0 ? "bare" : HexFormat.of().formatHex(header));
     }
 
     private static byte[] fingerprintHeader(Schema schema) {

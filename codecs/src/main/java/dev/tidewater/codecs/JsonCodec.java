@@ -54,6 +54,12 @@ public final class JsonCodec<T> implements Codec<T> {
                 .disable(SerializationFeature.WRITE_DATES_AS_TIMESTAMPS);
     }
 
+    /** Fields may come and go, so this does not name them. */
+    @Override
+    public String format() {
+        return "json";
+    }
+
     @Override
     public byte[] encode(T value) {
         try {
@@ -83,6 +89,6 @@ public final class JsonCodec<T> implements Codec<T> {
     }
 
     private BadRecordException bad(String why) {
-        return new BadRecordException("no " + type.getSimpleName() + " in JSON: " + why);
+        return new BadRecordException("not a valid " + type.getSimpleName() + " in JSON: " + why);
     }
 }

@@ -21,6 +21,12 @@ public final class ProtobufCodec<T extends MessageLite> implements Codec<T> {
         return new ProtobufCodec<>(parser);
     }
 
+    /** Fields may come and go, so this does not name them. */
+    @Override
+    public String format() {
+        return "protobuf";
+    }
+
     @Override
     public byte[] encode(T value) {
         byte[] bytes = new byte[value.getSerializedSize()];

@@ -63,6 +63,16 @@ class AvroCodecTest {
     }
 
     @Test
+    void tellsAnUpgradeWhichFormatsItReads() {
+        assertThat(AvroCodec.of(NEW).fingerprinted(OLD).olderFormats())
+                .containsExactly(AvroCodec.of(OLD).fingerprinted().format());
+        assertThat(AvroCodec.of(OLD).format())
+                .isNotIn(
+                        AvroCodec.of(NEW).format(),
+                        AvroCodec.of(OLD).fingerprinted().format());
+    }
+
+    @Test
     void refusesAnEarlierSchemaThatItCannotRead() {
         Schema other =
                 SchemaBuilder.record("Order").fields().requiredString("cents").endRecord();

@@ -58,7 +58,7 @@ class JsonCodecTest {
                 "{\"cents\":1} {}"
             })
     void rejectsWhatIsNotTheRecord(String json) {
-        CodecChecks.assertBad(codec, json.getBytes(UTF_8), "no Order in JSON");
+        CodecChecks.assertBad(codec, json.getBytes(UTF_8), "not a valid Order in JSON");
     }
 
     @Test
