@@ -23,10 +23,14 @@ record TestCluster(Path directory) implements AutoCloseable {
                 .toArray());
     }
 
-    /** Runs {@code up} with no warm-up, for a test that is not about latency. */
     Run upCold(Object... arguments) {
+        return runCold("up", arguments);
+    }
+
+    /** Starts workers with no warm-up, for a test that is not about latency. */
+    Run runCold(String name, Object... arguments) {
         Stream<Object> command =
-                Stream.of("TIDEWATER_WARM_UP=0", Run.HOME.resolve("tidewater"), "up", "--dir", directory);
+                Stream.of("TIDEWATER_WARM_UP=0", Run.HOME.resolve("tidewater"), name, "--dir", directory);
         return new Run(
                 Path.of("env"), Stream.concat(command, Stream.of(arguments)).toArray());
     }

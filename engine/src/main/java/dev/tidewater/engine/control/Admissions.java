@@ -70,7 +70,7 @@ final class Admissions {
 
     /** Whether a worker is there to take over from the term that has its id. */
     boolean isAnyoneWaiting() {
-        return !waitingIds().isEmpty();
+        return !waitingIds().isEmpty() || vetting.isAnyoneWaiting();
     }
 
     Set<String> waitingIds() {

@@ -41,8 +41,8 @@ final class Creation {
                                 if (origin.isEmpty()) {
                                     create(council, layout, extents);
                                     then.run();
-                                } else if (Restoration.create(council, origin.get(), layout, extents)) {
-                                    then.run();
+                                } else {
+                                    Restoration.create(council, origin.get(), layout, extents, then);
                                 }
                             });
                 });

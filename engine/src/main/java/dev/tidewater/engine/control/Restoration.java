@@ -17,6 +17,7 @@ import dev.tidewater.engine.schema.Compatibility;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -44,14 +45,36 @@ final class Restoration {
                 .toList();
     }
 
-    /** Returns whether the job could be created. */
-    static boolean create(Council council, Origin origin, Layout layout, List<Log.Extent> extents) {
-        Savepoint savepoint = origin.savepoint();
-        Optional<String> obstacle = obstacle(council.job(), origin, layout, extents);
-        if (obstacle.isPresent()) {
-            origin.onRefused().accept("the job cannot start from savepoint " + savepoint.id() + ": " + obstacle.get());
-            return false;
-        }
+    /** Goes on only if the job could be created. */
+    static void create(Council council, Origin origin, Layout layout, List<Log.Extent> extents, Runnable then) {
+        Ports ports = council.ports();
+        Consumer<String> refuse = why ->
+                origin.onRefused().accept("the job cannot start from savepoint " + origin.savepoint() + ": " + why);
+        new Backoff(ports.loop())
+                .<Optional<Catalog.Entry>>persist(
+                        answer -> ports.tasks()
+                                .submit(
+                                        Tasks.Kind.UPKEEP,
+                                        () -> new Catalog(ports.store()).find(origin.savepoint()),
+                                        answer),
+                        entry -> {
+                            if (entry.filter(it -> it.condition() == Catalog.Condition.COMPLETE)
+                                    .isEmpty()) {
+                                refuse.accept(
+                                        entry.map(Catalog.Entry::problem).orElse("the store has none of that id"));
+                                return;
+                            }
+                            Savepoint savepoint = entry.get().manifest().orElseThrow();
+                            obstacle(council.job(), origin, savepoint, layout, extents)
+                                    .ifPresentOrElse(refuse, () -> {
+                                        decide(council, origin, savepoint, layout, extents);
+                                        then.run();
+                                    });
+                        });
+    }
+
+    private static void decide(
+            Council council, Origin origin, Savepoint savepoint, Layout layout, List<Log.Extent> extents) {
         List<Checkpoint> starts = new ArrayList<>();
         for (Checkpoint part : savepoint.parts()) {
             Checkpoint start = Checkpoint.inherit(new Epoch(starts.size() + 1L), part.range(), List.of(part));
@@ -70,13 +93,12 @@ final class Restoration {
                         layout,
                         starts,
                         new Pedigree(Optional.of(savepoint.id()), savepoint.writers(), Optional.empty())));
-        return true;
     }
 
     /** Makes sure, before the job's first plan, that its savepoint cannot be deleted from under it. */
     static void claim(Council council, Optional<Origin> origin, Runnable then) {
         ControlState state = council.state();
-        Optional<SavepointId> wanted = origin.map(it -> it.savepoint().id());
+        Optional<SavepointId> wanted = origin.map(Origin::savepoint);
         if (wanted.isPresent() && !wanted.equals(state.pedigree().origin())) {
             origin.get()
                     .onRefused()
@@ -113,8 +135,8 @@ final class Restoration {
                 List.of());
     }
 
-    private static Optional<String> obstacle(Job job, Origin origin, Layout layout, List<Log.Extent> extents) {
-        Savepoint savepoint = origin.savepoint();
+    private static Optional<String> obstacle(
+            Job job, Origin origin, Savepoint savepoint, Layout layout, List<Log.Extent> extents) {
         List<Savepoint.Input> inputs = inputsOf(job, layout);
         Optional<String> unreadable = Compatibility.ofState(origin.schema(), savepoint.writers());
         if (unreadable.isPresent()) {

@@ -24,7 +24,7 @@ final class Savepoints {
     private static final Logger LOG = LoggerFactory.getLogger(Savepoints.class);
     private static final int TIMEOUTS_TO_FIND_A_CUT = 20;
     private static final int MOST_PAUSES = 5;
-    private static final int COLLECTIONS_UNTIL_LAST_SWEEP = 24;
+    private static final int TIMEOUTS_UNTIL_LAST_SWEEP = 40;
 
     private final Council council;
     private final ControlState state;
@@ -67,10 +67,12 @@ final class Savepoints {
                     .map(other -> "savepoint " + other.id() + " is still being taken; wait for it, or delete it");
         }
         LOG.info("Taking savepoint {}", id);
+        cutProblem = "";
         council.decisions()
                 .decide(new ControlEvent.SaveBegun(
                         id, label, council.ports().loop().wallMillis()));
-        carryOn(state.savings().getLast());
+        // A leader that has been deposed must not pause anything.
+        council.decisions().whenDurable(() -> underWay(id).ifPresent(this::carryOn));
         return Optional.empty();
     }
 
@@ -93,7 +95,6 @@ final class Savepoints {
         }
         cutDeadlineNanos = council.nanos() + TIMEOUTS_TO_FIND_A_CUT * council.failureTimeoutNanos();
         pauses = 0;
-        cutProblem = "";
         tryToCut(saving.id());
     }
 
@@ -156,10 +157,10 @@ final class Savepoints {
             return Result.Done.DONE;
         };
         Ports ports = council.ports();
-        for (int collections : List.of(0, COLLECTIONS_UNTIL_LAST_SWEEP)) {
+        for (int timeouts : List.of(0, TIMEOUTS_UNTIL_LAST_SWEEP)) {
             ports.loop()
                     .schedule(
-                            council.settings().collectionInterval().multipliedBy(collections),
+                            council.settings().failureTimeout().multipliedBy(timeouts),
                             () -> new Backoff(ports.loop())
                                     .<Result.Done>persist(
                                             then -> ports.tasks().submit(Tasks.Kind.UPKEEP, task, then), _ -> {}));

@@ -21,7 +21,10 @@ import org.slf4j.LoggerFactory;
 /** Keeps out a worker whose code could not read the job's state. It has been given nothing, so nothing needs undoing. */
 final class Vetting {
     private static final Logger LOG = LoggerFactory.getLogger(Vetting.class);
-    private static final int SAMPLES_PER_STAGE = 2;
+
+    /** A trial reads only as many as it needs, but where keys are few, most ranges have none. */
+    private static final int SAMPLES_PER_STAGE = 64;
+
     private static final int TIMEOUTS_TO_SHOW_A_REFUSAL = 40;
 
     private record Refusal(String reason, long nanos) {}
@@ -30,6 +33,7 @@ final class Vetting {
     private final ControlState state;
     private final Supplier<Optional<List<Checkpoint>>> roots;
     private final Map<String, Refusal> refusals = new TreeMap<>();
+    private long waitingUntilNanos = Long.MIN_VALUE;
 
     /** @param roots gives the checkpoints that the job's state is in, unless it cannot tell just now */
     Vetting(Council council, Supplier<Optional<List<Checkpoint>>> roots) {
@@ -57,6 +61,11 @@ final class Vetting {
                         .filter(member -> !member.code().schema().equals(code.schema()))
                         .flatMap(member -> conflict(code.schema(), member).stream())
                         .findFirst());
+    }
+
+    /** Whether a worker's trial has to wait until the terms that have not reported are fenced. */
+    boolean isAnyoneWaiting() {
+        return council.nanos() < waitingUntilNanos;
     }
 
     List<String> problems() {
@@ -100,6 +109,9 @@ final class Vetting {
             return true;
         }
         Optional<List<Message.Sample>> samples = roots.get().map(this::samplesOf);
+        if (samples.isEmpty()) {
+            waitingUntilNanos = council.nanos() + council.failureTimeoutNanos();
+        }
         samples.filter(some -> !some.isEmpty())
                 .ifPresent(
                         some -> council.exchange().send(join.info().address(), new Message.Trial(join.nonce(), some)));

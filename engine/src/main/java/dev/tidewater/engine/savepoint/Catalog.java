@@ -88,7 +88,12 @@ public final class Catalog {
     /** Keeps a savepoint from being deleted. Returns why that came too late, if it did. */
     public Optional<String> claim(SavepointId id, String instance) throws IOException {
         put(id.prefix() + instance + CLAIM, new byte[1]);
-        return find(id).map(Entry::problem).filter(problem -> !problem.isEmpty());
+        Entry entry = find(id).orElseThrow(() -> new IOException("the store does not list the claim on " + id));
+        if (entry.condition() == Condition.COMPLETE) {
+            return Optional.empty();
+        }
+        release(id, instance);
+        return Optional.of(entry.problem());
     }
 
     public void release(SavepointId id, String instance) throws IOException {

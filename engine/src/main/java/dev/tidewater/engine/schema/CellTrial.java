@@ -17,10 +17,13 @@ import java.util.stream.Collectors;
 
 /** Tries one stage's codecs on stored cells. It finds what a schema cannot: a format that changed under the same name. */
 public final class CellTrial {
+    private static final int ENOUGH_CELLS = 5000;
+
     private final Stage<?, ?> stage;
     private final Map<String, StateSpec> states;
     private final CellReader cell = new CellReader();
     private Optional<String> obstacle = Optional.empty();
+    private int cellsTried;
 
     public CellTrial(Stage<?, ?> stage) {
         this.stage = stage;
@@ -32,12 +35,17 @@ public final class CellTrial {
         return obstacle;
     }
 
+    public boolean hasSeenEnough() {
+        return states.isEmpty() || cellsTried >= ENOUGH_CELLS;
+    }
+
     /** Tries the group that a cursor stands on. */
     public void run(Groups group) {
         cell.reset(group.array(), group.cellsStart(), group.cellsLength());
         while (obstacle.isEmpty() && cell.next()) {
             StateSpec spec = states.get(CellNames.stateOf(cell.name(), cell.nameLength()));
             if (spec != null && !cell.isDeletion()) {
+                cellsTried++;
                 try {
                     stage.keyCodec().decode(group.array(), group.keyStart(), group.keyLength());
                     decode(spec);

@@ -2,7 +2,7 @@ package dev.tidewater.engine.worker;
 
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.cell.Groups;
-import dev.tidewater.engine.checkpoint.Span;
+import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.migration.JournalReplay;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
@@ -17,9 +17,12 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Tries a worker's codecs on some of a job's real state, read from the store and the journal, before it is admitted. */
 final class Trial {
+    private static final Logger LOG = LoggerFactory.getLogger(Trial.class);
     private static final int GROUPS_PER_SOURCE = 2000;
 
     private final Ports ports;
@@ -36,28 +39,38 @@ final class Trial {
 
     /** Answers with what could not be decoded; or never, if the samples could not be read, as when they have become garbage. */
     void run(List<Message.Sample> samples, Consumer<Optional<String>> then) {
-        if (samples.isEmpty()) {
+        run(samples, job.stages().stream().map(CellTrial::new).toList(), then);
+    }
+
+    private void run(List<Message.Sample> samples, List<CellTrial> byStage, Consumer<Optional<String>> then) {
+        List<Message.Sample> left = samples.stream()
+                .dropWhile(sample -> byStage.get(sample.stage()).hasSeenEnough())
+                .toList();
+        if (left.isEmpty()) {
             then.accept(Optional.empty());
             return;
         }
-        Message.Sample sample = samples.getFirst();
-        Consumer<List<byte[]>> decode =
-                sections -> ports.tasks().submit(Tasks.Kind.UPKEEP, () -> obstacleIn(sample, sections), result -> {
-                    if (result instanceof Result.Ok<Optional<String>>(Optional<String> obstacle)) {
+        Checkpoint sample = left.getFirst().checkpoint();
+        CellTrial trial = byStage.get(left.getFirst().stage());
+        Consumer<List<byte[]>> decode = sections -> ports.tasks()
+                .submit(Tasks.Kind.UPKEEP, () -> obstacleIn(sample, sections, trial), result -> {
+                    if (result instanceof Result.Failed<Optional<String>> failed) {
+                        LOG.warn(
+                                "Cannot read the state to try this code on, and must before joining: {}",
+                                failed.detail());
+                    } else if (result instanceof Result.Ok<Optional<String>>(Optional<String> obstacle)) {
                         obstacle.ifPresentOrElse(
-                                _ -> then.accept(obstacle), () -> run(samples.subList(1, samples.size()), then));
+                                _ -> then.accept(obstacle), () -> run(left.subList(1, left.size()), byStage, then));
                     }
                 });
-        List<Span> spans = sample.checkpoint().spans();
-        if (spans.isEmpty()) {
+        if (sample.spans().isEmpty()) {
             decode.accept(List.of());
         } else {
-            replay.read(spans.getLast(), decode);
+            replay.read(sample.spans().getLast(), decode);
         }
     }
 
-    private Optional<String> obstacleIn(Message.Sample sample, List<byte[]> sections) throws IOException {
-        CellTrial trial = new CellTrial(job.stages().get(sample.stage()));
+    private Optional<String> obstacleIn(Checkpoint sample, List<byte[]> sections, CellTrial trial) throws IOException {
         Groups group = new Groups();
         int left = GROUPS_PER_SOURCE;
         for (byte[] section : sections) {
@@ -65,7 +78,7 @@ final class Trial {
                 trial.run(group);
             }
         }
-        for (Layer layer : sample.checkpoint().layers()) {
+        for (Layer layer : sample.layers()) {
             int[] seen = {0};
             files.scan(layer, next -> {
                 trial.run(next);

@@ -91,11 +91,6 @@ public final class Worker {
         onRefused = onUnfit;
     }
 
-    /** Whether the job has admitted it. */
-    public boolean hasJoined() {
-        return current != null;
-    }
-
     public Client client() {
         return client;
     }

@@ -2,10 +2,12 @@ package dev.tidewater.engine.wire;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.engine.commit.JournalRecord;
 import dev.tidewater.engine.control.ControlRecord;
 import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.savepoint.Savepoint;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.util.Arrays;
@@ -27,6 +29,20 @@ class FormatVersionsTest {
     @Test
     void theMessagesFormatHasNotChangedUnderItsVersion() {
         requireUnchanged(Message.FORMAT, Message.class, "version 4, shape fa5f7eab");
+    }
+
+    @Test
+    void theManifestsFormatHasNotChangedUnderItsVersion() {
+        requireUnchanged(Savepoint.FORMAT, Savepoint.class, "version 1, shape b306f899");
+    }
+
+    @Test
+    void anotherVersionIsRefusedByNumberAndNotTakenForNoise() {
+        byte[] probe = new WireFormat<>(JournalRecord.class, 99).encode(new JournalRecord.Probe());
+
+        assertThatThrownBy(() -> JournalRecord.FORMAT.decodeIfOurs(probe, 0, probe.length))
+                .hasMessage(
+                        "a JournalRecord has format 99, but this build reads format " + JournalRecord.FORMAT.version());
     }
 
     private static <T> void requireUnchanged(WireFormat<T> format, Class<T> type, String recorded) {

@@ -31,8 +31,18 @@ import picocli.CommandLine.TypeConversionException;
             "  dist         Writes a copy that needs only a JDK 25."
         })
 public final class Commands {
-    private static final List<String> NAMES =
-            List.of("up", "down", "status", "get", "rescale", "repartition", "worker", "controller", "certs");
+    private static final List<String> NAMES = List.of(
+            "up",
+            "down",
+            "status",
+            "get",
+            "rescale",
+            "repartition",
+            "savepoint",
+            "upgrade",
+            "worker",
+            "controller",
+            "certs");
 
     @Option(
             names = {"-h", "--help"},
@@ -72,6 +82,8 @@ public final class Commands {
             case "get" -> new GetCommand();
             case "rescale" -> new RescaleCommand();
             case "repartition" -> new RepartitionCommand();
+            case "savepoint" -> new SavepointCommand();
+            case "upgrade" -> new UpgradeCommand();
             case "worker" -> new WorkerCommand();
             case "controller" -> new ControllerCommand();
             case "certs" -> new CertsCommand();

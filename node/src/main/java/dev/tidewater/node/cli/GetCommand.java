@@ -1,29 +1,80 @@
 package dev.tidewater.node.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tidewater.node.problem.ProblemException;
-import java.nio.charset.StandardCharsets;
+import java.net.URLEncoder;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(description = "Prints a key's committed state.")
+@Command(
+        sortOptions = false,
+        description = {
+            "Prints a key's committed state, as the job's view shows it.",
+            "With several keys, --state or --stage, it prints a document with one result for each key."
+        })
 final class GetCommand implements Runnable {
-    @Parameters(paramLabel = "KEY", description = "Sent as UTF-8.")
-    private String key;
+    @Parameters(paramLabel = "KEY", arity = "1..*", description = "Sent as UTF-8.")
+    private List<String> keys;
 
     @ArgGroup(multiplicity = "1")
     private Target target;
+
+    @Option(names = "--state", paramLabel = "NAME", description = "Reads this value, map or list instead of the view.")
+    private @Nullable String state;
+
+    @Option(names = "--stage", paramLabel = "NAME", description = "Needed only if more than one stage could be meant.")
+    private @Nullable String stage;
+
+    @Option(names = "--from", paramLabel = "AT", description = "The first of a map's keys or a list's positions.")
+    private @Nullable String from;
+
+    @Option(names = "--until", paramLabel = "AT", description = "The first that is left out.")
+    private @Nullable String until;
+
+    @Option(names = "--limit", paramLabel = "N", description = "The most entries for each key. Default: 1000.")
+    private @Nullable Integer limit;
 
     @Option(names = "--stale", description = "Accepts a faster answer that may be older than one already seen.")
     private boolean stale;
 
     @Override
     public void run() {
-        byte[] view = target.job()
-                .read(key.getBytes(StandardCharsets.UTF_8), stale)
-                .orElseThrow(() -> new ProblemException("the job has no state for the key '" + key + "'"));
-        System.out.writeBytes(view);
+        if (state == null && (from != null || until != null || limit != null)) {
+            throw new ProblemException("--from, --until and --limit are for a map or a list; name it with --state");
+        }
+        System.out.writeBytes(keys.size() == 1 && state == null && stage == null ? view(keys.getFirst()) : results());
         System.out.println();
+    }
+
+    private byte[] view(String key) {
+        return target.job()
+                .read(key.getBytes(UTF_8), stale)
+                .orElseThrow(() -> new ProblemException("the job has no state for the key '" + key + "'"));
+    }
+
+    private byte[] results() {
+        Stream<String> options = Stream.of(
+                        parameter("name", state),
+                        parameter("stage", stage),
+                        parameter("from", from),
+                        parameter("until", until),
+                        parameter("limit", limit),
+                        parameter("stale", stale))
+                .flatMap(Function.identity());
+        return target.job()
+                .readState(Stream.concat(keys.stream().flatMap(key -> parameter("key", key)), options)
+                        .collect(Collectors.joining("&")));
+    }
+
+    private static Stream<String> parameter(String name, @Nullable Object value) {
+        return Stream.ofNullable(value).map(given -> name + "=" + URLEncoder.encode(given.toString(), UTF_8));
     }
 }

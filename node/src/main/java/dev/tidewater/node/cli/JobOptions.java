@@ -1,5 +1,8 @@
 package dev.tidewater.node.cli;
 
+import dev.tidewater.engine.savepoint.SavepointId;
+import dev.tidewater.node.problem.ProblemException;
+import dev.tidewater.node.setup.Inheritance;
 import dev.tidewater.node.setup.JobChoice;
 import java.nio.file.Path;
 import java.util.List;
@@ -27,13 +30,43 @@ final class JobOptions {
             description = "Tells this job from others on the same Kafka. Default: the name in its code.")
     private @Nullable String name;
 
+    @Option(
+            names = "--from-savepoint",
+            paramLabel = "ID",
+            description = "A new job starts from this savepoint in its store.")
+    private @Nullable String savepoint;
+
+    @Option(
+            names = "--fresh-input",
+            description = "With --from-savepoint: reads the input from its start, not from the saved offsets.")
+    private boolean freshInput;
+
+    @Option(
+            names = "--abandon-state",
+            paramLabel = "NAME",
+            description = "Accepts that this code leaves a state of earlier code unread.")
+    private List<String> abandoned = List.of();
+
+    static SavepointId savepointId(String text) {
+        try {
+            return new SavepointId(text);
+        } catch (IllegalArgumentException e) {
+            throw new ProblemException(String.valueOf(e.getMessage()), e);
+        }
+    }
+
     JobChoice toChoice() {
+        if (freshInput && savepoint == null) {
+            throw new ProblemException("--fresh-input is only for a job that starts --from-savepoint");
+        }
         return new JobChoice(
                 Optional.ofNullable(provider),
                 jars.stream()
                         .map(jar -> jar.toAbsolutePath().normalize().toString())
                         .toList(),
                 parameters,
-                Optional.ofNullable(name));
+                Optional.ofNullable(name),
+                new Inheritance(
+                        Optional.ofNullable(savepoint).map(id -> savepointId(id).text()), freshInput, abandoned));
     }
 }

@@ -2,6 +2,7 @@ package dev.tidewater.node.cli;
 
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.savepoint.SavepointId;
 import dev.tidewater.node.document.Status;
 import dev.tidewater.node.host.Services;
 import dev.tidewater.node.local.Blueprint;
@@ -12,6 +13,7 @@ import dev.tidewater.node.setup.JobChoice;
 import dev.tidewater.node.setup.Jobs;
 import dev.tidewater.node.setup.LoadedJob;
 import dev.tidewater.node.setup.Overrides;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -137,7 +139,7 @@ final class UpCommand implements Runnable {
                 atLeast(
                         1,
                         "--partitions",
-                        given(partitions, before.map(Blueprint::partitions)).orElse(DEFAULT_PARTITIONS)),
+                        given(partitions, before.map(Blueprint::partitions)).orElseGet(() -> usualPartitions(choice))),
                 given(bootstrap, before.flatMap(Blueprint::bootstrap)),
                 given(unflushed, before.map(Blueprint::unflushed)).orElse(false),
                 given(store, before.flatMap(Blueprint::store)).map(UpCommand::absolute),
@@ -147,6 +149,26 @@ final class UpCommand implements Runnable {
                 given(controllerOptions, before.map(Blueprint::controllerOptions))
                         .orElse(List.of()),
                 before.map(Blueprint::security).orElse(LocalSecurity.NONE).with(secrets, kafkaConfig));
+    }
+
+    /** Keys cannot change partition, so a job from a savepoint needs as many as that had. */
+    private int usualPartitions(JobChoice choice) {
+        Optional<SavepointId> origin = choice.inheritance().savepoint().map(SavepointId::new);
+        if (origin.isEmpty()) {
+            return DEFAULT_PARTITIONS;
+        }
+        if (store == null) {
+            throw new ProblemException("--from-savepoint needs the --store that holds it, such as OLD-DIR/store");
+        }
+        try {
+            return Services.savepointsIn(store)
+                    .manifest(origin.get())
+                    .inputs()
+                    .getLast()
+                    .partitions();
+        } catch (IOException e) {
+            throw new ProblemException("cannot read savepoint " + origin.get() + ": " + e.getMessage(), e);
+        }
     }
 
     /** The control log names snapshots, so neither is any use with a different other. A server's address may change. */

@@ -6,9 +6,14 @@ import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Observation;
 import dev.tidewater.engine.protocol.ReadAnswer;
+import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.Verdict;
 import dev.tidewater.node.http.JobAccess;
+import dev.tidewater.node.state.EngineAccess;
 import java.time.Duration;
+import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -16,7 +21,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Carries calls from HTTP threads to the engine's loop, and their answers back. */
-final class LoopAccess implements JobAccess {
+final class LoopAccess implements JobAccess, EngineAccess {
     /** The client answers sooner by itself, unless the loop is stuck. */
     private static final long TIMEOUT_SECONDS = 12;
 
@@ -57,6 +62,34 @@ final class LoopAccess implements JobAccess {
 
     Result<Observation> observe(Duration samples) {
         return ask(then -> client.observe(samples.toMillis(), then));
+    }
+
+    @Override
+    public Result<List<ReadAnswer>> readAll(List<Request.Read> reads) {
+        return ask(then -> {
+            TreeMap<Integer, ReadAnswer> answers = new TreeMap<>();
+            for (int i = 0; i < reads.size(); i++) {
+                int index = i;
+                client.read(reads.get(i), result -> {
+                    if (result instanceof Result.Ok<ReadAnswer>(ReadAnswer answer)) {
+                        answers.put(index, answer);
+                    }
+                    if (result instanceof Result.Failed || answers.size() == reads.size()) {
+                        then.accept(result.map(_ -> List.copyOf(answers.values())));
+                    }
+                });
+            }
+        });
+    }
+
+    @Override
+    public Result<Response.Saves> save(String label) {
+        return ask(then -> client.save(label, then));
+    }
+
+    @Override
+    public Result<Response.Saves> saves(Request.OfSavepoints request) {
+        return ask(then -> client.saves(request, then));
     }
 
     private <T> Result<T> ask(Consumer<Consumer<Result<T>>> call) {

@@ -8,10 +8,12 @@ import dev.tidewater.adapters.runtime.TaskPools;
 import dev.tidewater.adapters.transport.TcpNetwork;
 import dev.tidewater.engine.client.Client;
 import dev.tidewater.engine.control.Controller;
+import dev.tidewater.engine.control.Origin;
 import dev.tidewater.engine.port.Disk;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Store;
 import dev.tidewater.engine.protocol.WorkerInfo;
+import dev.tidewater.engine.savepoint.SavepointId;
 import dev.tidewater.engine.scaling.Scaling;
 import dev.tidewater.engine.worker.Worker;
 import dev.tidewater.node.console.Console;
@@ -21,6 +23,9 @@ import dev.tidewater.node.metrics.Monitor;
 import dev.tidewater.node.problem.ProblemException;
 import dev.tidewater.node.security.Defences;
 import dev.tidewater.node.setup.Endpoint;
+import dev.tidewater.node.setup.Inheritance;
+import dev.tidewater.node.state.SavepointRoutes;
+import dev.tidewater.node.state.StateRoutes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -28,6 +33,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -111,6 +117,7 @@ public final class Nodes {
                     info,
                     config.controllerAddresses(),
                     () -> dismissed.complete(true));
+            worker.introduce(config.loaded().code(), why -> refuse("the job has refused this code: " + why));
             monitor.watchWorker(worker::figures);
             worker.warmWhen(warm);
             shutdown.drainFirst(loop, worker, drainTimeout);
@@ -144,11 +151,25 @@ public final class Nodes {
                     config.jobName(),
                     config.job(),
                     config.controllerAddresses(),
-                    Optional.empty(),
+                    origin(),
                     scaling);
             monitor.watchController(controller::observe);
             return controller.client();
         });
+    }
+
+    private Optional<Origin> origin() {
+        Inheritance inheritance = config.loaded().choice().inheritance();
+        return inheritance
+                .savepoint()
+                .map(id -> new Origin(
+                        new SavepointId(id), config.loaded().code().schema(), inheritance.freshInput(), this::refuse));
+    }
+
+    /** Ends the process with this as its last words. */
+    private void refuse(String why) {
+        shutdown.nothingToDrain();
+        dismissed.completeExceptionally(new ProblemException(why));
     }
 
     private void run(BooleanSupplier warm, Supplier<Client> startEngine) {
@@ -156,9 +177,16 @@ public final class Nodes {
         loop.execute(() -> {
             LoopAccess access = new LoopAccess(loop, startEngine.get(), warm);
             api.add(Console.routes(access::observe));
+            api.add(new StateRoutes(config.job(), access).routes());
+            api.add(new SavepointRoutes(config.job(), access, store).routes());
             api.serve(access, Endpoint.join(config.bootstrap()));
         });
-        dismissed.join();
+        try {
+            dismissed.join();
+        } catch (CompletionException e) {
+            Logs.flush();
+            throw e.getCause() instanceof ProblemException problem ? problem : e;
+        }
     }
 
     private Ports ports(TcpNetwork network, Disk disk) {

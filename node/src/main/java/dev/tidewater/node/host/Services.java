@@ -11,7 +11,10 @@ import dev.tidewater.node.problem.ProblemException;
 import dev.tidewater.node.remote.Poll;
 import dev.tidewater.node.security.KafkaAccess;
 import dev.tidewater.node.setup.Endpoint;
+import dev.tidewater.node.state.StoredSavepoints;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -43,6 +46,15 @@ public final class Services {
     public static void requireStore(String location) {
         Logs.start();
         openStore(location).close();
+    }
+
+    /** The store stays open until the process ends. */
+    public static StoredSavepoints savepointsIn(String location) {
+        Logs.start();
+        if (!location.contains("://") && !Files.isDirectory(Path.of(location))) {
+            throw new ProblemException("--store " + location + ": there is no such directory");
+        }
+        return new StoredSavepoints(openStore(location));
     }
 
     static OpenStore openStore(String location) {

@@ -114,10 +114,24 @@ public final class ApiServer implements AutoCloseable {
             response.headers().forEach(exchange.getResponseHeaders()::set);
             if (exchange.getRequestMethod().equals("HEAD")) {
                 exchange.sendResponseHeaders(response.code(), -1);
+            } else if (response.stream().isPresent()) {
+                exchange.sendResponseHeaders(response.code(), 0);
+                stream(exchange, response.stream().get());
             } else {
                 exchange.sendResponseHeaders(response.code(), response.body().length);
                 exchange.getResponseBody().write(response.body());
             }
+        }
+    }
+
+    private static void stream(HttpExchange exchange, Response.Streamed body) {
+        try {
+            body.writeTo(exchange.getResponseBody());
+        } catch (IOException | RuntimeException e) {
+            LOG.warn(
+                    "The answer to {} was cut short: {}",
+                    exchange.getRequestURI().getRawPath(),
+                    e.toString());
         }
     }
 

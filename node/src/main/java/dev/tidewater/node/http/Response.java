@@ -6,12 +6,32 @@ import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.node.document.Failure;
 import dev.tidewater.node.document.Json;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 
-/** An answer. It is JSON, and not to be cached, unless its headers say otherwise. */
-public record Response(int code, Map<String, String> headers, byte[] body) {
+/**
+ * An answer. It is JSON, and not to be cached, unless its headers say otherwise.
+ *
+ * @param stream writes the body instead, if its length is not known
+ */
+public record Response(int code, Map<String, String> headers, byte[] body, Optional<Streamed> stream) {
+    /** If it fails the answer just ends, so its format must show whether it is whole. */
+    public interface Streamed {
+        void writeTo(OutputStream out) throws IOException;
+    }
+
+    public Response(int code, Map<String, String> headers, byte[] body) {
+        this(code, headers, body, Optional.empty());
+    }
+
+    public static Response streamed(String contentType, Streamed body) {
+        return new Response(HTTP_OK, Map.of("Content-Type", contentType), new byte[0], Optional.of(body));
+    }
+
     public static Response ok(Record document) {
         return new Response(HTTP_OK, Map.of(), Json.write(document));
     }
@@ -35,6 +55,6 @@ public record Response(int code, Map<String, String> headers, byte[] body) {
     public Response withHeaders(Map<String, String> more) {
         Map<String, String> all = new HashMap<>(headers);
         all.putAll(more);
-        return new Response(code, all, body);
+        return new Response(code, all, body, stream);
     }
 }

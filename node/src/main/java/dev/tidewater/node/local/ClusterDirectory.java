@@ -64,7 +64,14 @@ record ClusterDirectory(Path root) {
             return Optional.empty();
         }
         try {
-            return Optional.of(Json.read(Files.readAllBytes(recordFile()), ClusterRecord.class));
+            byte[] text = Files.readAllBytes(recordFile());
+            int format = Json.read(text, ClusterRecord.Heading.class).format();
+            if (format != ClusterRecord.FORMAT) {
+                throw new ProblemException(
+                        "%s has format %d, but this build reads format %d; use the build that wrote it"
+                                .formatted(recordFile(), format, ClusterRecord.FORMAT));
+            }
+            return Optional.of(Json.read(text, ClusterRecord.class));
         } catch (IOException | IllegalArgumentException e) {
             throw new ProblemException("cannot read " + recordFile() + ": " + e.getMessage(), e);
         }

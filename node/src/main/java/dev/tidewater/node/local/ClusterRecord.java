@@ -12,7 +12,17 @@ import java.util.stream.Stream;
  * @param controllers where each controller listens
  */
 public record ClusterRecord(
-        Blueprint blueprint, String lib, String bootstrap, List<String> controllers, List<Member> processes) {
+        int format,
+        Blueprint blueprint,
+        String lib,
+        String bootstrap,
+        List<String> controllers,
+        List<Member> processes) {
+
+    static final int FORMAT = 1;
+
+    /** What every format of the file starts with. */
+    public record Heading(int format) {}
 
     /** Chooses addresses for a cluster with nothing running. It keeps the broker's if it can, for its clients' sake. */
     static ClusterRecord lay(Blueprint blueprint, String lib, Optional<ClusterRecord> before) {
@@ -23,7 +33,7 @@ public record ClusterRecord(
         List<String> controllers = Stream.generate(() -> FreePorts.next().toString())
                 .limit(blueprint.controllers())
                 .toList();
-        return new ClusterRecord(blueprint, lib, bootstrap, controllers, List.of());
+        return new ClusterRecord(FORMAT, blueprint, lib, bootstrap, controllers, List.of());
     }
 
     List<Member> alive() {
@@ -39,13 +49,14 @@ public record ClusterRecord(
     }
 
     ClusterRecord with(Blueprint changed) {
-        return new ClusterRecord(changed, lib, bootstrap, controllers, processes);
+        return new ClusterRecord(FORMAT, changed, lib, bootstrap, controllers, processes);
     }
 
     /** The member takes the place of an earlier one with its id. */
     ClusterRecord with(Member member) {
         Stream<Member> others = processes.stream().filter(other -> !other.id().equals(member.id()));
         return new ClusterRecord(
+                FORMAT,
                 blueprint,
                 lib,
                 bootstrap,

@@ -2,16 +2,21 @@ package dev.tidewater.node.local;
 
 import dev.tidewater.node.document.Planned;
 import dev.tidewater.node.document.Status;
+import dev.tidewater.node.host.Services;
 import dev.tidewater.node.problem.ProblemException;
 import dev.tidewater.node.remote.Poll;
 import dev.tidewater.node.remote.RemoteJob;
 import dev.tidewater.node.remote.UnavailableException;
+import dev.tidewater.node.setup.JobChoice;
+import dev.tidewater.node.setup.Jobs;
+import dev.tidewater.node.setup.LoadedJob;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
@@ -59,6 +64,33 @@ public final class LocalCluster {
                 directory.write(starter.record().with(blueprint.withWorkers(status.wantedWorkers())));
                 return status;
             });
+        });
+    }
+
+    /** Whatever the choice leaves out stays as it was. */
+    public void upgrade(JobChoice choice, Consumer<String> progress) {
+        // Fails if the cluster is down, before the lock would create its directory.
+        job();
+        directory.locked(() -> {
+            ClusterRecord record = directory.read();
+            Blueprint blueprint = record.blueprint();
+            JobChoice before = blueprint.job();
+            LoadedJob loaded = Jobs.load(choice.over(before), directory.root());
+            if (!loaded.choice().name().equals(before.name())
+                    || !loaded.choice()
+                            .inheritance()
+                            .savepoint()
+                            .equals(before.inheritance().savepoint())) {
+                throw new ProblemException(
+                        "an upgrade keeps the job's name and its state; for a new job, use 'tidewater up' with a new --dir");
+            }
+            Services.requireKafka(
+                    blueprint.security().accessTo(record, directory),
+                    loaded.name(),
+                    loaded.job(),
+                    blueprint.partitions());
+            new Upgrade(directory, loaded.choice(), this::job, progress).run();
+            return record;
         });
     }
 
@@ -130,8 +162,9 @@ public final class LocalCluster {
         }
         Blueprint running = before.get().blueprint();
         if (!running.job().equals(blueprint.job())) {
-            throw new ProblemException("the cluster in " + directory.root()
-                    + " is running another jar or other parameters; run 'tidewater down' first");
+            throw new ProblemException(
+                    "the cluster in " + directory.root()
+                            + " is running another jar or other parameters; use 'tidewater upgrade', or run 'tidewater down' first");
         }
         if (running.controllers() != blueprint.controllers()
                 || !running.controllerOptions().equals(blueprint.controllerOptions())

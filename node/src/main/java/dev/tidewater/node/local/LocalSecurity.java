@@ -34,6 +34,12 @@ public record LocalSecurity(Optional<String> secrets, Optional<String> kafkaConf
         return new KafkaAccess(Endpoint.parseAll(bootstrap), kafkaConfig.map(Path::of));
     }
 
+    KafkaAccess accessTo(ClusterRecord cluster, ClusterDirectory directory) {
+        return cluster.blueprint().bootstrap().isEmpty() && secrets.isPresent()
+                ? new KafkaAccess(Endpoint.parseAll(cluster.bootstrap()), Optional.of(directory.kafkaClientSettings()))
+                : accessTo(cluster.bootstrap());
+    }
+
     Caller caller() {
         return files().map(Caller::with).orElse(Caller.ANONYMOUS);
     }

@@ -15,6 +15,7 @@ import dev.tidewater.node.document.Rescale;
 import dev.tidewater.node.document.Status;
 import dev.tidewater.node.problem.ProblemException;
 import dev.tidewater.node.security.Caller;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -72,35 +73,57 @@ public final class RemoteJob {
     }
 
     public Planned rescale(int workers) {
-        return call("/v1/rescale", Json.write(new Rescale(workers, Optional.empty())))
+        return call("POST", "/v1/rescale", Json.write(new Rescale(workers, Optional.empty())))
                 .as(Planned.class);
     }
 
     public Preview previewRescale(int workers) {
-        return call("/v1/rescale", Json.write(new Rescale(workers, Optional.of(true))))
+        return call("POST", "/v1/rescale", Json.write(new Rescale(workers, Optional.of(true))))
                 .as(Preview.class);
     }
 
     public Preview previewRepartition(Repartition request) {
         Repartition dryRun = new Repartition(request.action(), request.target(), Optional.of(true));
-        return call("/v1/repartition", Json.write(dryRun)).as(Preview.class);
+        return call("POST", "/v1/repartition", Json.write(dryRun)).as(Preview.class);
     }
 
     public Planned repartition(Repartition request) {
-        return call("/v1/repartition", Json.write(request)).as(Planned.class);
+        return call("POST", "/v1/repartition", Json.write(request)).as(Planned.class);
+    }
+
+    /** @param query that of {@code GET /v1/state}, already escaped */
+    public byte[] readState(String query) {
+        return get("/v1/state?" + query).okBody();
+    }
+
+    <T extends Record> T fetch(String path, Class<T> answer) {
+        return get(path).as(answer);
+    }
+
+    <T extends Record> T send(String method, String path, byte[] body, Class<T> answer) {
+        return call(method, path, body).as(answer);
+    }
+
+    /** For an answer that may not fit in memory. It asks only the node that answered last. */
+    InputStream open(String path) throws IOException {
+        String url = urls.getFirst();
+        HttpURLConnection connection = connect("GET", url + path, null);
+        return connection.getResponseCode() == HTTP_OK
+                ? connection.getInputStream()
+                : new ByteArrayInputStream(exchange(url, connection, null).okBody());
     }
 
     private Answer get(String path) {
-        return call(path, null);
+        return call("GET", path, null);
     }
 
-    private Answer call(String path, byte @Nullable [] command) {
+    private Answer call(String method, String path, byte @Nullable [] command) {
         String firstFailure = null;
         for (int tries = 0; tries < urls.size(); tries++) {
             String url = urls.getFirst();
             boolean connected = false;
             try {
-                HttpURLConnection connection = connect(url + path, command);
+                HttpURLConnection connection = connect(method, url + path, command);
                 connected = true;
                 return exchange(url, connection, command);
             } catch (IOException e) {
@@ -118,9 +141,10 @@ public final class RemoteJob {
         throw new UnavailableException("no node answers at " + firstFailure + others);
     }
 
-    private HttpURLConnection connect(String url, byte @Nullable [] body) throws IOException {
+    private HttpURLConnection connect(String method, String url, byte @Nullable [] body) throws IOException {
         HttpURLConnection connection =
                 (HttpURLConnection) URI.create(url).toURL().openConnection();
+        connection.setRequestMethod(method);
         connection.setConnectTimeout(CONNECT_TIMEOUT_MILLIS);
         connection.setReadTimeout(ANSWER_TIMEOUT_MILLIS);
         if (body != null) {

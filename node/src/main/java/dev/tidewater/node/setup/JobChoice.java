@@ -12,8 +12,17 @@ import java.util.Optional;
  * @param parameters each as NAME=VALUE
  * @param name names its topics and its snapshots; without one, it has its provider's
  */
-public record JobChoice(Optional<String> provider, List<String> jars, List<String> parameters, Optional<String> name) {
+public record JobChoice(
+        Optional<String> provider,
+        List<String> jars,
+        List<String> parameters,
+        Optional<String> name,
+        Inheritance inheritance) {
     public static final JobChoice NONE = new JobChoice(Optional.empty(), List.of(), List.of(), Optional.empty());
+
+    public JobChoice(Optional<String> provider, List<String> jars, List<String> parameters, Optional<String> name) {
+        this(provider, jars, parameters, name, Inheritance.NONE);
+    }
 
     /** Whatever this leaves out stays as it was. */
     public JobChoice over(JobChoice before) {
@@ -21,11 +30,12 @@ public record JobChoice(Optional<String> provider, List<String> jars, List<Strin
                 provider.or(before::provider),
                 jars.isEmpty() ? before.jars : jars,
                 parameters.isEmpty() ? before.parameters : parameters,
-                name.or(before::name));
+                name.or(before::name),
+                inheritance.over(before.inheritance));
     }
 
     public JobChoice withJars(List<String> paths) {
-        return new JobChoice(provider, paths, parameters, name);
+        return new JobChoice(provider, paths, parameters, name, inheritance);
     }
 
     /** The options that make this choice. */
@@ -35,6 +45,7 @@ public record JobChoice(Optional<String> provider, List<String> jars, List<Strin
         jars.forEach(jar -> arguments.add("--jar=" + jar));
         parameters.forEach(parameter -> arguments.add("--param=" + parameter));
         name.ifPresent(own -> arguments.add("--name=" + own));
+        arguments.addAll(inheritance.toArguments());
         return arguments;
     }
 }

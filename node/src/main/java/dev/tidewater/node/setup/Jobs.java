@@ -40,8 +40,12 @@ public final class Jobs {
         try {
             JobProvider provider = choose(choice, loader);
             String name = checked(choice.name().orElseGet(provider::name));
-            JobChoice named =
-                    new JobChoice(Optional.of(provider.name()), choice.jars(), choice.parameters(), Optional.of(name));
+            JobChoice named = new JobChoice(
+                    Optional.of(provider.name()),
+                    choice.jars(),
+                    choice.parameters(),
+                    Optional.of(name),
+                    choice.inheritance());
             return new LoadedJob(name, build(provider, parameters), named, Digests.of(jars, parameters), loader);
         } catch (ServiceConfigurationError | LinkageError e) {
             throw new ProblemException(

@@ -1,6 +1,7 @@
 package dev.tidewater.node.setup;
 
 import dev.tidewater.api.Job;
+import dev.tidewater.engine.schema.Code;
 
 /**
  * A job that is ready to run.
@@ -9,6 +10,10 @@ import dev.tidewater.api.Job;
  * @param build a hash of its jars and its parameters
  */
 public record LoadedJob(String name, Job job, JobChoice choice, String build, ClassLoader loader) {
+    public Code code() {
+        return Code.of(job, build, choice.inheritance().abandoned());
+    }
+
     /**
      * To be called first on any thread that runs the job's code. Its libraries look for their plug-ins through the
      * thread's class loader, and would otherwise find ours.

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +39,7 @@ final class Chronicle implements SimPartition.Observer {
     private final OwnershipChecker ownership;
     private final Map<Term, Life> lives = new HashMap<>();
     private final Map<Integer, Life> lastInJournal = new HashMap<>();
+    private Consumer<ControlEvent> listener = _ -> {};
     private long generation;
     private long nextBatch;
 
@@ -61,6 +63,11 @@ final class Chronicle implements SimPartition.Observer {
                 }
             });
         }
+    }
+
+    /** Sets who else hears of each decision that counts. */
+    void listen(Consumer<ControlEvent> newListener) {
+        listener = newListener;
     }
 
     /** Where the records that count end in a journal: nowhere, while a term is open in it. */
@@ -103,6 +110,7 @@ final class Chronicle implements SimPartition.Observer {
             throw new Violation("P4", event + " is not at the term's first fence, " + life(term).firstFence);
         }
         ownership.onDecision(event);
+        listener.accept(event);
     }
 
     private void onFence(Term term, long offset) {

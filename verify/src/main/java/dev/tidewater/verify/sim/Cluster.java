@@ -4,6 +4,7 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.OnFailure;
 import dev.tidewater.engine.client.Client;
 import dev.tidewater.engine.control.Controller;
+import dev.tidewater.engine.control.Origin;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Network;
 import dev.tidewater.engine.port.Ports;
@@ -11,6 +12,7 @@ import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.protocol.WorkerInfo;
 import dev.tidewater.engine.scaling.Scaling;
+import dev.tidewater.engine.schema.Code;
 import dev.tidewater.engine.worker.Worker;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,7 +21,9 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +33,9 @@ final class Cluster {
     static final Topics TOPICS = new Topics("ledger");
 
     private static final Logger LOG = LoggerFactory.getLogger(Cluster.class);
+
+    /** @param onUnfit is told why the job refused it, before its machine is switched off */
+    record Build(Job job, String name, Consumer<String> onUnfit) {}
 
     private final World world;
     private final Scenario scenario;
@@ -42,6 +49,8 @@ final class Cluster {
     private BiFunction<Machine, Ports, Ports> tap = (_, ports) -> ports;
     private Scaling scaling = Scaling.MANUAL;
     private long warmUpNanos;
+    private Supplier<Build> builds;
+    private Optional<Origin> origin = Optional.empty();
     private int breakages;
 
     Cluster(World world, Scenario scenario) {
@@ -56,6 +65,9 @@ final class Cluster {
         this.store = new SimStore(world);
         this.network = new SimNetwork(world);
         this.job = jobWhen.apply(() -> breakages > 0);
+        this.builds = () -> new Build(job, "", why -> {
+            throw new Violation("P9", why);
+        });
         job.stages().stream()
                 .filter(stage -> !stage.isInternal())
                 .forEach(stage -> kafka.grow(stage.input(), scenario.partitions()));
@@ -105,6 +117,7 @@ final class Cluster {
         Network endpoint = machine.boot(world, network);
         Ports ports = tap.apply(machine, ports(machine, endpoint));
         String id = machine.workerId();
+        Build build = builds.get();
         machine.loop().runAfter(world.dice().nanos(0, 30 * Timeline.MILLIS), () -> {
             machine.client(
                     id == null
@@ -114,14 +127,14 @@ final class Cluster {
                                             TOPICS.job(),
                                             job,
                                             controllerAddresses(),
-                                            Optional.empty(),
+                                            origin,
                                             scaling)
                                     .client()
-                            : startWorker(machine, id, ports));
+                            : startWorker(machine, id, ports, build));
         });
     }
 
-    private Client startWorker(Machine machine, String id, Ports ports) {
+    private Client startWorker(Machine machine, String id, Ports ports, Build build) {
         WorkerInfo info = new WorkerInfo(id, ports.network().address(), "http://" + machine, machine.lives(), "/data");
         SimLoop loop = machine.loop();
         long warmNanos = world.timeline().now() + warmUpNanos;
@@ -129,7 +142,12 @@ final class Cluster {
             world.coverage().reached(Situation.WORKER_DISMISSED);
             machine.retire();
         });
-        Worker worker = Worker.start(ports, scenario.settings(), TOPICS.job(), job, info, controllerAddresses(), exit);
+        Worker worker =
+                Worker.start(ports, scenario.settings(), TOPICS.job(), build.job(), info, controllerAddresses(), exit);
+        worker.introduce(Code.of(build.job(), build.name(), List.of()), why -> {
+            build.onUnfit().accept(why);
+            loop.run(machine::retire);
+        });
         machine.worker(worker);
         worker.warmWhen(() -> world.timeline().now() >= warmNanos);
         return worker.client();
@@ -179,6 +197,21 @@ final class Cluster {
     void operate(Scaling scaling, Duration warmUp) {
         this.scaling = scaling;
         this.warmUpNanos = warmUp.toNanos();
+    }
+
+    /** Sets the code of each worker that starts from now on. */
+    void deploy(Supplier<Build> newBuilds) {
+        builds = newBuilds;
+    }
+
+    /** Boots every machine as part of a new job. */
+    void startFrom(Origin newOrigin) {
+        origin = Optional.of(newOrigin);
+        machines().forEach(this::boot);
+    }
+
+    Job job() {
+        return job;
     }
 
     /** Returns what mends it. */

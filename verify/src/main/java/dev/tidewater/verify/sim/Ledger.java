@@ -60,11 +60,11 @@ final class Ledger {
     static final Output<String, Line> ENTRIES = Output.appends("entries", Codecs.STRING, Line.CODEC);
 
     /** Many events write only this, which lets the engine overwrite their changes within a commit. */
-    private static final ValueSpec<Line> LAST = new ValueSpec<>("last", Line.CODEC);
+    static final ValueSpec<Line> LAST = new ValueSpec<>("last", Line.CODEC);
 
     // Some names begin with others, to catch a scan that runs on into its neighbour.
     private static final ValueSpec<byte[]> NOTE = new ValueSpec<>("slot", Codecs.BYTES);
-    private static final MapSpec<Long, byte[]> SLOTS = new MapSpec<>("slots", Codecs.LONG, Codecs.BYTES);
+    static final MapSpec<Long, byte[]> SLOTS = new MapSpec<>("slots", Codecs.LONG, Codecs.BYTES);
     private static final MapSpec<byte[], Long> TAGS = new MapSpec<>("slots-tags", Codecs.BYTES, Codecs.LONG);
     private static final ListSpec<Long> HISTORY = new ListSpec<>("history", Codecs.LONG);
 
@@ -76,6 +76,7 @@ final class Ledger {
     static Job job(Partitioner partitioner, OnFailure onFailure, BooleanSupplier broken) {
         return Job.reading(INPUT, Codecs.STRING, Event.CODEC)
                 .partitionedBy(partitioner)
+                .keeping(LAST, NOTE, SLOTS, TAGS, HISTORY)
                 .writing(TOTALS, ENTRIES)
                 .deadLetters(DEAD_LETTERS)
                 .onFailure(onFailure)

@@ -32,12 +32,16 @@ final class Operator {
     private boolean stopped;
 
     Operator(World world, Scenario scenario, Cluster cluster, Supplier<Optional<Move>> lastMove) {
+        this(world, scenario, cluster, lastMove, "operator");
+    }
+
+    Operator(World world, Scenario scenario, Cluster cluster, Supplier<Optional<Move>> lastMove, String host) {
         this.world = world;
         this.dice = world.dice().fork();
         this.scenario = scenario;
         this.cluster = cluster;
         this.lastMove = lastMove;
-        this.loop = new SimLoop(world, "operator");
+        this.loop = new SimLoop(world, host);
         this.client = cluster.connect(loop);
     }
 

@@ -68,6 +68,7 @@ final class OwnershipChecker {
         switch (event) {
             case ControlEvent.Created created -> created.startOffsets().forEach(this::createPartition);
             case ControlEvent.Admitted(Admission admission, Code _) -> workers.put(admission.term(), admission.info());
+            case ControlEvent.Restored restored -> restored.starts().forEach(this::startFrom);
             case ControlEvent.Planned planned -> plan(planned);
             case ControlEvent.Closed(Checkpoint closing) -> close(closing);
             case ControlEvent.Retired(Epoch epoch) -> reign(epoch).retired = true;
@@ -76,10 +77,13 @@ final class OwnershipChecker {
     }
 
     private void createPartition(long offset) {
-        Range range = Range.whole(partitions++);
-        Epoch epoch = new Epoch(partitions);
-        reigns.put(epoch, new Reign(range, NOBODY, List.of()));
-        close(Checkpoint.empty(epoch, range, offset));
+        startFrom(Checkpoint.empty(new Epoch(partitions + 1L), Range.whole(partitions), offset));
+    }
+
+    private void startFrom(Checkpoint start) {
+        partitions = start.range().partition() + 1;
+        reigns.put(start.epoch(), new Reign(start.range(), NOBODY, List.of()));
+        close(start);
     }
 
     private void plan(ControlEvent.Planned planned) {

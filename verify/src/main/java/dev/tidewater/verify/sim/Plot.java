@@ -8,7 +8,11 @@ enum Plot {
     /** One stage, with every kind of state, and reads. */
     LEDGER(Simulation::new),
     /** Four stages, with timers, windows and re-keying. */
-    ALARMS(AlarmSimulation::new);
+    ALARMS(AlarmSimulation::new),
+    /** The ledger is saved, upgraded and read by name, and a second job starts from a savepoint. */
+    SAVED_LEDGER(SavedLedgerSimulation::new),
+    /** The four stages are saved, and a second job starts from a savepoint. */
+    SAVED_ALARMS(SavedAlarmsSimulation::new);
 
     /** One seed's run. */
     interface Run {

@@ -42,6 +42,14 @@ final class SimKafka {
         }
     }
 
+    /** Deletes a topic that nobody is using, and creates it again with one partition. */
+    void empty(String topic) {
+        List<SimPartition> old = partitions(topic);
+        brokers.forEach(broker -> broker.led.removeAll(old));
+        topics.remove(topic);
+        grow(topic, 1);
+    }
+
     private void announce(Partition partition, long offset, Entry entry) {
         for (SimPartition.Observer observer : observers) {
             observer.onReplicated(partition, offset, entry);

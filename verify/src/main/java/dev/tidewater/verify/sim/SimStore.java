@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -18,6 +19,7 @@ final class SimStore {
     private final World world;
     private final NavigableMap<String, byte[]> objects = new TreeMap<>();
     private final Map<String, byte[]> damaged = new HashMap<>();
+    private final Set<String> servedDamaged = new HashSet<>();
 
     SimStore(World world) {
         this.world = world;
@@ -37,6 +39,11 @@ final class SimStore {
             damaged.put(name, copy);
         }
         return () -> victims.forEach(damaged::remove);
+    }
+
+    /** Whether it has ever served a damaged object whose name ends so. */
+    boolean hasServedDamaged(String suffix) {
+        return servedDamaged.stream().anyMatch(name -> name.endsWith(suffix));
     }
 
     Session connect(String host) {
@@ -71,6 +78,7 @@ final class SimStore {
             }
             if (damaged.containsKey(name)) {
                 world.coverage().reached(Situation.DAMAGED_OBJECT_READ);
+                servedDamaged.add(name);
             }
             return Arrays.copyOfRange(damaged.getOrDefault(name, object), (int) position, (int) position + length);
         }

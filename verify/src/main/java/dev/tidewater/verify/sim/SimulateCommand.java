@@ -3,6 +3,7 @@ package dev.tidewater.verify.sim;
 import dev.tidewater.verify.sim.Simulation.Outcome;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -25,7 +26,8 @@ public final class SimulateCommand implements Callable<Integer> {
     @Option(
             names = "--job",
             paramLabel = "JOB",
-            description = "LEDGER (the default), or ALARMS for timers, windows and stages.")
+            description =
+                    "LEDGER (the default), ALARMS for timers, windows and stages, or SAVED_LEDGER or SAVED_ALARMS for savepoints.")
     private Plot plot = Plot.LEDGER;
 
     @Option(names = "--from", paramLabel = "S", description = "The first of them (default: ${DEFAULT-VALUE}).")
@@ -104,7 +106,9 @@ public final class SimulateCommand implements Callable<Integer> {
             out.printf("seed %d FAILED: %s%n", failed.seed(), reason);
         });
         if (coverage) {
-            for (Enum<?> mark : Coverage.MARKS) {
+            Stream<Enum<?>> saving = Stream.<Enum<?>>of(SaveSituation.values())
+                    .filter(mark -> campaign.coverage().count(mark) > 0);
+            for (Enum<?> mark : Stream.concat(Coverage.MARKS.stream(), saving).toList()) {
                 String kind = mark.getDeclaringClass().getSimpleName();
                 out.printf("%8d  %-9s %s%n", campaign.coverage().count(mark), kind, mark);
             }

@@ -16,6 +16,7 @@ final class TwinChecker {
     private final Timeline timeline;
     private final Cluster cluster;
     private final OwnershipChecker ownership;
+    private boolean stopped;
 
     TwinChecker(Timeline timeline, Cluster cluster, OwnershipChecker ownership) {
         this.timeline = timeline;
@@ -23,7 +24,14 @@ final class TwinChecker {
         this.ownership = ownership;
     }
 
+    void stop() {
+        stopped = true;
+    }
+
     void start() {
+        if (stopped) {
+            return;
+        }
         ownership.latestCheckpoints().forEach(this::check);
         timeline.after(INTERVAL_NANOS, this::start);
     }

@@ -22,7 +22,12 @@ final class Hunt {
     }
 
     static Plot plotFor(String checker) {
-        return checker.equals(AlarmChecker.class.getSimpleName()) ? Plot.ALARMS : Plot.LEDGER;
+        return switch (checker) {
+            case "AlarmChecker" -> Plot.ALARMS;
+            case "SavedAlarmsSimulation" -> Plot.SAVED_ALARMS;
+            case "SavepointChecker", "Upgrader", "NamedReaders", "Patience" -> Plot.SAVED_LEDGER;
+            default -> Plot.LEDGER;
+        };
     }
 
     /** The class that threw: a checker, or one of the engine's own that asserts an invariant. */

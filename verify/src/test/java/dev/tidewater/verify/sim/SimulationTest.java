@@ -40,6 +40,21 @@ class SimulationTest {
                 .isEmpty();
     }
 
+    @Test
+    void savepointsHoldExactlyTheirInputAndOutliveTheirJobs() {
+        for (Plot plot : List.of(Plot.SAVED_LEDGER, Plot.SAVED_ALARMS)) {
+            Campaign campaign = Campaign.run(plot, 1, 16, CORES, _ -> {});
+
+            assertThat(campaign.failures())
+                    .extracting(failed -> plot + " seed " + failed.seed() + ": " + failed.failure())
+                    .isEmpty();
+            assertThat(campaign.coverage().count(SaveSituation.RESTORED_FROM_THE_STORM))
+                    .isPositive();
+            assertThat(campaign.coverage().count(SaveSituation.MOVE_WHILE_COPYING))
+                    .isPositive();
+        }
+    }
+
     /** So that a trap cannot lose its counter unnoticed. */
     private static List<String> countersOfTheTraps() throws IOException {
         List<String> counters = Files.readAllLines(Path.of("../docs/guarantees.md")).stream()

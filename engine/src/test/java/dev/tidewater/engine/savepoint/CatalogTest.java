@@ -1,0 +1,164 @@
+package dev.tidewater.engine.savepoint;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.checkpoint.RunName;
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.Disk;
+import dev.tidewater.engine.port.Store;
+import dev.tidewater.engine.run.Family;
+import dev.tidewater.engine.run.Layer;
+import dev.tidewater.engine.run.Run;
+import dev.tidewater.engine.savepoint.Catalog.Condition;
+import dev.tidewater.engine.wire.ByteWriter;
+import dev.tidewater.engine.wire.WireFormat;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+
+class CatalogTest {
+    private static final SavepointId ID = new SavepointId("job-1");
+    private static final String RUN = new RunName(ID.instance(), new Term(1), 0).toString();
+    private static final String STRAY = new RunName(ID.instance(), new Term(2), 0).toString();
+
+    private final Interruptible store = new Interruptible();
+    private final Catalog catalog = new Catalog(store);
+
+    private interface Action {
+        void run() throws IOException;
+    }
+
+    /** Runs an action just before one of its calls. */
+    private static final class Interruptible implements Store {
+        final TreeMap<String, byte[]> objects = new TreeMap<>();
+        int callsUntilAction = -1;
+        Action action = () -> {};
+
+        @Override
+        public void upload(String name, Disk disk, long size) throws IOException {
+            call();
+            objects.put(name, disk.read(name, 0, (int) size));
+        }
+
+        @Override
+        public byte[] read(String name, long position, int length) throws IOException {
+            call();
+            if (!objects.containsKey(name)) {
+                throw new IOException("no " + name);
+            }
+            return Arrays.copyOfRange(objects.get(name), (int) position, (int) position + length);
+        }
+
+        @Override
+        public void delete(String name) throws IOException {
+            call();
+            objects.remove(name);
+        }
+
+        @Override
+        public List<String> list(String prefix) throws IOException {
+            call();
+            return objects.keySet().stream()
+                    .filter(name -> name.startsWith(prefix))
+                    .toList();
+        }
+
+        private void call() throws IOException {
+            if (callsUntilAction-- == 0) {
+                action.run();
+            }
+        }
+    }
+
+    @Test
+    void aClaimAndADeletionNeverBothSucceedHoweverTheyInterleave() throws IOException {
+        for (int call = 0; call < 5; call++) {
+            Catalog.Entry entry = publish();
+            AtomicBoolean claimed = new AtomicBoolean();
+            store.action = () -> claimed.set(catalog.claim(ID, "heir").isEmpty());
+            store.callsUntilAction = call;
+
+            boolean deleted = catalog.delete(entry, false).isEmpty();
+
+            assertThat(claimed.get())
+                    .as("claimed before call %d", call)
+                    .isEqualTo(call == 0)
+                    .isNotEqualTo(deleted);
+            assertThat(store.objects.containsKey(RUN)).isEqualTo(claimed.get());
+        }
+    }
+
+    @Test
+    void aDeletionThatWasCutShortLeavesNothingThatLooksUsableAndCanBeRepeated() throws IOException {
+        for (int call = 1; call < 5; call++) {
+            Catalog.Entry entry = publish();
+            store.action = () -> {
+                throw new IOException("the store is down");
+            };
+            store.callsUntilAction = call;
+            assertThatThrownBy(() -> catalog.delete(entry, false)).hasMessage("the store is down");
+
+            assertThat(entry().condition()).isEqualTo(Condition.DELETING);
+            assertThat(catalog.delete(entry(), false)).isEmpty();
+            assertThat(store.objects).isEmpty();
+        }
+    }
+
+    @Test
+    void oneThatIsClaimedOrHasNoManifestYetIsDeletedOnlyByForce() throws IOException {
+        publish();
+        assertThat(catalog.claim(ID, "heir")).isEmpty();
+        assertThat(catalog.delete(entry(), false).orElseThrow()).contains("still read by heir");
+        assertThat(entry().condition()).isEqualTo(Condition.COMPLETE);
+
+        catalog.release(ID, "heir");
+        store.objects.remove(ID.prefix() + "manifest");
+        assertThat(catalog.delete(entry(), false).orElseThrow()).contains("is not complete");
+        assertThat(catalog.delete(entry(), true)).isEmpty();
+        assertThat(store.objects).isEmpty();
+    }
+
+    @Test
+    void aMissingRunOrAnotherFormatIsSaidAndStopsAClaim() throws IOException {
+        Savepoint savepoint = publish().manifest().orElseThrow();
+        store.objects.remove(RUN);
+        assertThat(catalog.claim(ID, "heir").orElseThrow()).contains("has lost its run " + RUN);
+
+        byte[] later = new WireFormat<>(Savepoint.class, 99).encode(savepoint);
+        store.objects.put(
+                ID.prefix() + "manifest",
+                new ByteWriter(4).writeInt(later.length).write(later).toArray());
+        assertThat(entry().problem()).contains("has format 99, but this build reads format 1");
+    }
+
+    @Test
+    void aSweepTakesOnlyRunsThatTheManifestDoesNotName() throws IOException {
+        publish();
+        store.objects.put(STRAY, new byte[1]);
+
+        catalog.sweep(ID, false);
+
+        assertThat(store.objects).containsOnlyKeys(RUN, ID.prefix() + "manifest");
+    }
+
+    private Catalog.Entry publish() throws IOException {
+        store.objects.clear();
+        store.objects.put(RUN, new byte[1]);
+        Layer layer = new Layer(new Run(RUN, 1, 1, Slice.ALL, Family.VALUES), Slice.ALL);
+        Checkpoint part = Checkpoint.empty(new Epoch(1), Range.whole(0), 0).withLineage(List.of(layer), List.of());
+        catalog.publish(new Savepoint(ID, "job", "", 0, List.of(), List.of(), List.of(part)));
+        return entry();
+    }
+
+    private Catalog.Entry entry() throws IOException {
+        return catalog.find(ID).orElseThrow();
+    }
+}

@@ -1,0 +1,164 @@
+package dev.tidewater.node.cli;
+
+import dev.tidewater.api.Job;
+import dev.tidewater.engine.savepoint.SavepointId;
+import dev.tidewater.node.document.SavepointInfo;
+import dev.tidewater.node.host.Services;
+import dev.tidewater.node.problem.ProblemException;
+import dev.tidewater.node.remote.Poll;
+import dev.tidewater.node.remote.RemoteSavepoints;
+import dev.tidewater.node.remote.UnavailableException;
+import dev.tidewater.node.setup.Jobs;
+import dev.tidewater.node.state.StoredSavepoints;
+import java.io.BufferedOutputStream;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        synopsisSubcommandLabel = "ACTION",
+        description = {
+            "Takes, lists, deletes and exports savepoints.",
+            "'tidewater up --from-savepoint' starts a job from one."
+        })
+final class SavepointCommand {
+    private static final Duration TAKEOVER_PATIENCE = Duration.ofMinutes(2);
+    private static final Duration REPORT_INTERVAL = Duration.ofSeconds(5);
+
+    /** A running job, or only its store. */
+    static final class Where {
+        @ArgGroup
+        private Target target = new Target();
+
+        @Option(
+                names = "--store",
+                paramLabel = "LOCATION",
+                description = "Goes straight to a store, whose job may be gone.")
+        private @Nullable String store;
+
+        Optional<StoredSavepoints> stored() {
+            return Optional.ofNullable(store).map(location -> Services.savepointsIn(location));
+        }
+
+        RemoteSavepoints remote() {
+            return new RemoteSavepoints(target.job());
+        }
+    }
+
+    @Command(description = "Takes a savepoint of the running job, and prints its id once it is complete.")
+    void take(
+            @ArgGroup(multiplicity = "1") Target target,
+            @Option(names = "--label", paramLabel = "TEXT", description = "To remember it by.") Optional<String> label,
+            @Option(names = "--no-wait", description = "Prints its id as soon as it is begun.") boolean noWait) {
+        RemoteSavepoints savepoints = new RemoteSavepoints(target.job());
+        SavepointInfo info = savepoints.take(label);
+        Poll untilReport = new Poll(REPORT_INTERVAL);
+        while (!noWait && info.isUnderWay()) {
+            if (!untilReport.again()) {
+                untilReport = new Poll(REPORT_INTERVAL);
+                System.err.printf(
+                        "%s is %s, with %s left%s%n",
+                        info.id(),
+                        info.status(),
+                        Words.bytes(info.bytes()),
+                        info.problem().map(why -> ": " + why).orElse("."));
+            }
+            info = follow(savepoints, info.id());
+        }
+        if (!info.isUnderWay() && !info.isComplete()) {
+            throw new ProblemException(
+                    "savepoint " + info.id() + " has failed: " + info.problem().orElse(info.status()));
+        }
+        System.out.println(info.id());
+    }
+
+    @Command(description = "Lists the savepoints of every job in the store.")
+    void list(@ArgGroup(multiplicity = "1") Where where) {
+        Optional<StoredSavepoints> stored = where.stored();
+        List<SavepointInfo> all;
+        try {
+            all = stored.isPresent() ? stored.get().list() : where.remote().list();
+        } catch (IOException e) {
+            throw new ProblemException("cannot list the store: " + e.getMessage(), e);
+        }
+        Table table = new Table(4, "ID", "STATUS", "TAKEN", "LABEL", "SIZE");
+        for (SavepointInfo info : all) {
+            String status = info.status() + (info.usedBy().isEmpty() ? "" : ", in use");
+            table.add(info.id(), status, info.taken().orElse("-"), info.label(), Words.bytes(info.bytes()));
+        }
+        System.out.print(table);
+        all.forEach(info -> info.problem().ifPresent(why -> System.out.println("  ! " + info.id() + ": " + why)));
+    }
+
+    @Command(description = "Deletes a savepoint, or gives up on one that is being taken.")
+    void delete(
+            @Parameters(paramLabel = "ID") String id,
+            @ArgGroup(multiplicity = "1") Where where,
+            @Option(
+                            names = "--force",
+                            description = "Even if it is incomplete or in use, because those jobs are gone for good.")
+                    boolean force) {
+        SavepointId checked = JobOptions.savepointId(id);
+        Optional<StoredSavepoints> stored = where.stored();
+        try {
+            if (stored.isPresent()) {
+                stored.get().delete(checked, force);
+            } else {
+                where.remote().delete(id, force);
+            }
+        } catch (IOException e) {
+            throw new ProblemException("cannot delete " + id + ": " + e.getMessage(), e);
+        }
+        System.out.println("Deleted " + id + ".");
+    }
+
+    @Command(
+            sortOptions = false,
+            description = {"Prints a savepoint as JSON lines.", "With --store, give --jar or --job for its codecs."})
+    void export(
+            @Parameters(paramLabel = "ID") String id,
+            @ArgGroup(multiplicity = "1") Where where,
+            @Mixin JobOptions job) {
+        SavepointId checked = JobOptions.savepointId(id);
+        Optional<StoredSavepoints> stored = where.stored();
+        // Unlike System.out, this says when its reader has gone or its disk is full.
+        try (OutputStream out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out))) {
+            if (stored.isPresent()) {
+                Optional<Job> codecs = Optional.of(job.toChoice())
+                        .filter(choice ->
+                                choice.provider().isPresent() || !choice.jars().isEmpty())
+                        .map(choice -> Jobs.load(choice, Path.of("")).job());
+                stored.get().export(checked, codecs).writeTo(out);
+            } else {
+                where.remote().export(id, out);
+            }
+        } catch (IOException e) {
+            throw new ProblemException("the export was cut short: " + e.getMessage(), e);
+        }
+    }
+
+    /** The savepoint goes on while a standby controller takes over. */
+    private static SavepointInfo follow(RemoteSavepoints savepoints, String id) {
+        Poll poll = new Poll(TAKEOVER_PATIENCE);
+        while (true) {
+            try {
+                return savepoints.find(id);
+            } catch (UnavailableException e) {
+                if (!poll.again()) {
+                    throw e;
+                }
+            }
+        }
+    }
+}

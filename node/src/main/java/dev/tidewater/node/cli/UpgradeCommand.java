@@ -1,0 +1,29 @@
+package dev.tidewater.node.cli;
+
+import dev.tidewater.node.local.LocalCluster;
+import java.nio.file.Path;
+import java.util.Locale;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        sortOptions = false,
+        description = {
+            "Gives a local cluster's job new code or parameters, without stopping it.",
+            "Workers are replaced one after another. Code that cannot read the state is refused, and nothing changes."
+        })
+final class UpgradeCommand implements Runnable {
+    @Option(names = "--dir", required = true, paramLabel = "DIR", description = "The cluster's directory.")
+    private Path directory;
+
+    @Mixin
+    private JobOptions job;
+
+    @Override
+    public void run() {
+        long startNanos = System.nanoTime();
+        new LocalCluster(directory).upgrade(job.toChoice(), System.out::println);
+        System.out.printf(Locale.ROOT, "Upgraded in %.1f s.%n", (System.nanoTime() - startNanos) / 1e9);
+    }
+}

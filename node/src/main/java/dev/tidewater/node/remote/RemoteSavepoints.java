@@ -1,0 +1,62 @@
+package dev.tidewater.node.remote;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tidewater.node.document.Json;
+import dev.tidewater.node.document.SavepointInfo;
+import dev.tidewater.node.problem.ProblemException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+
+/** A running job's savepoints, over HTTP. */
+public final class RemoteSavepoints {
+    private static final Pattern LAST_LINE = Pattern.compile("\n\\{\"type\":\"end\",\"cells\":[0-9]+}\n\\z");
+    private static final int TAIL_BYTES = 64;
+
+    private final RemoteJob job;
+
+    public RemoteSavepoints(RemoteJob job) {
+        this.job = job;
+    }
+
+    public SavepointInfo take(Optional<String> label) {
+        return job.send("POST", SavepointInfo.PATH, Json.write(new SavepointInfo.Order(label)), SavepointInfo.class);
+    }
+
+    public SavepointInfo find(String id) {
+        return job.fetch(SavepointInfo.PATH + "/" + id, SavepointInfo.class);
+    }
+
+    public List<SavepointInfo> list() {
+        return job.fetch(SavepointInfo.PATH, SavepointInfo.All.class).savepoints();
+    }
+
+    public void delete(String id, boolean force) {
+        job.send(
+                "DELETE",
+                SavepointInfo.PATH + "/" + id + (force ? "?force=true" : ""),
+                new byte[0],
+                SavepointInfo.Deleted.class);
+    }
+
+    public void export(String id, OutputStream out) throws IOException {
+        // Also finds a node that answers.
+        find(id);
+        String tail = "";
+        try (InputStream in = job.open("/v1/exports/" + id)) {
+            byte[] buffer = new byte[1 << 16];
+            for (int length = in.read(buffer); length >= 0; length = in.read(buffer)) {
+                out.write(buffer, 0, length);
+                tail = tail.substring(Math.max(0, tail.length() - TAIL_BYTES))
+                        + new String(buffer, Math.max(0, length - TAIL_BYTES), Math.min(length, TAIL_BYTES), UTF_8);
+            }
+        }
+        if (!LAST_LINE.matcher(tail).find()) {
+            throw new ProblemException("the export was cut short; the node's log says why");
+        }
+    }
+}

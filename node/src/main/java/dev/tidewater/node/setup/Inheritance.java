@@ -1,0 +1,37 @@
+package dev.tidewater.node.setup;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * What an operator has said about the state that a job's code takes over.
+ *
+ * @param savepoint for a new job to start from
+ * @param freshInput whether that job reads its input from the start, and not from the savepoint's offsets
+ * @param abandoned the names of state that earlier code declared and this does not
+ */
+public record Inheritance(Optional<String> savepoint, boolean freshInput, List<String> abandoned) {
+    public static final Inheritance NONE = new Inheritance(Optional.empty(), false, List.of());
+
+    Inheritance over(Inheritance before) {
+        Inheritance origin = savepoint.isPresent() ? this : before;
+        return new Inheritance(
+                origin.savepoint,
+                origin.freshInput,
+                Stream.concat(before.abandoned.stream(), abandoned.stream())
+                        .distinct()
+                        .toList());
+    }
+
+    List<String> toArguments() {
+        List<String> arguments = new ArrayList<>();
+        savepoint.ifPresent(id -> arguments.add("--from-savepoint=" + id));
+        if (freshInput) {
+            arguments.add("--fresh-input");
+        }
+        abandoned.forEach(name -> arguments.add("--abandon-state=" + name));
+        return arguments;
+    }
+}

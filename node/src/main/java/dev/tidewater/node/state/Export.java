@@ -1,0 +1,144 @@
+package dev.tidewater.node.state;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.MapSpec;
+import dev.tidewater.api.Stage;
+import dev.tidewater.engine.cell.CellNames;
+import dev.tidewater.engine.cell.CellReader;
+import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.port.Store;
+import dev.tidewater.engine.savepoint.SavedCells;
+import dev.tidewater.engine.savepoint.Savepoint;
+import dev.tidewater.engine.schema.Compatibility;
+import dev.tidewater.engine.schema.JobSchema;
+import dev.tidewater.engine.time.KeyedTimer;
+import dev.tidewater.engine.time.WatermarkRule;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+
+/**
+ * A savepoint as JSON lines: a header, then each range followed by its values, entries and timers, then an end. A line is
+ * never more than one cell, so neither end needs the memory for a whole key.
+ */
+final class Export {
+    private static final int FORMAT = 1;
+
+    private final Savepoint savepoint;
+    private final Optional<Job> job;
+    private final JsonGenerator out;
+    private long cells;
+
+    private Export(Savepoint savepoint, Optional<Job> job, JsonGenerator out) {
+        this.savepoint = savepoint;
+        this.job = job;
+        this.out = out;
+    }
+
+    /** @param job has the codecs; without it, or if it could not read the savepoint, keys and values are only bytes */
+    static void write(Savepoint savepoint, Store store, Optional<Job> job, OutputStream to) throws IOException {
+        try (JsonGenerator out = JsonValues.FACTORY.createGenerator(to)) {
+            // A line that an error cut short must not be made to look whole.
+            out.disable(JsonGenerator.Feature.AUTO_CLOSE_JSON_CONTENT)
+                    .disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET)
+                    .setRootValueSeparator(null);
+            new Export(savepoint, job.filter(it -> canDecode(it, savepoint)), out).writeAll(new SavedCells(store));
+        }
+    }
+
+    /** State that it does not declare is no obstacle here. */
+    private static boolean canDecode(Job job, Savepoint savepoint) {
+        List<String> names = savepoint.writers().stream()
+                .flatMap(writer -> writer.stages().stream())
+                .flatMap(stage -> stage.states().stream())
+                .map(JobSchema.StateSchema::name)
+                .toList();
+        return Compatibility.ofState(JobSchema.of(job, names), savepoint.writers())
+                .isEmpty();
+    }
+
+    private void writeAll(SavedCells saved) throws IOException {
+        begin("savepoint");
+        out.writeNumberField("format", FORMAT);
+        out.writeStringField("id", savepoint.id().text());
+        out.writeStringField("job", savepoint.job());
+        out.writeStringField(
+                "taken", Instant.ofEpochMilli(savepoint.takenMillis()).toString());
+        out.writeBooleanField("decoded", job.isPresent());
+        end();
+        for (Checkpoint part : savepoint.parts()) {
+            Savepoint.Place place = savepoint.placeOf(part);
+            String stageName = place.input().stage();
+            Optional<Stage<?, ?>> stage = job.stream()
+                    .flatMap(it -> it.stages().stream())
+                    .filter(it -> it.name().equals(stageName))
+                    .findFirst();
+            writeRange(part, place);
+            saved.forEach(part, (key, cell) -> writeCell(part, stageName, stage, key, cell));
+        }
+        begin("end");
+        out.writeNumberField("cells", cells);
+        end();
+    }
+
+    private void writeRange(Checkpoint part, Savepoint.Place place) throws IOException {
+        begin("range");
+        out.writeStringField("stage", place.input().stage());
+        out.writeStringField("topic", place.input().topic());
+        out.writeNumberField("partition", place.partition());
+        out.writeStringField("slice", part.range().slice().toString());
+        out.writeNumberField("offset", part.offset());
+        if (part.watermark() != WatermarkRule.NONE) {
+            out.writeNumberField("watermark", part.watermark());
+        }
+        end();
+    }
+
+    private void writeCell(
+            Checkpoint part, String stageName, Optional<Stage<?, ?>> stage, byte[] holder, CellReader cell)
+            throws IOException {
+        NamedState state = NamedState.of(stage, CellNames.stateOf(cell.name(), cell.nameLength()));
+        if (state.isBookkeeping(cell)) {
+            return;
+        }
+        cells++;
+        byte[] name = cell.copyName();
+        Optional<KeyedTimer> timer = KeyedTimer.isTimer(name) ? Optional.of(KeyedTimer.named(name)) : Optional.empty();
+        boolean isEntry = !cell.isWholeState() || state.spec() instanceof MapSpec<?, ?>;
+        begin(timer.isPresent() ? "timer" : isEntry ? "entry" : "value");
+        byte[] key = timer.map(KeyedTimer::key).orElse(holder);
+        out.writeStringField("stage", stageName);
+        out.writeFieldName("key");
+        JsonValues.write(out, stage.isPresent() ? stage.get().keyCodec() : null, key, 0, key.length);
+        out.writeNumberField("offset", part.offsetOf(Keys.hash(key)));
+        if (timer.isPresent()) {
+            out.writeStringField("domain", timer.get().timer().domain().name().toLowerCase(Locale.ROOT));
+            out.writeNumberField("at", timer.get().timer().atMillis());
+            out.writeStringField("tag", timer.get().timer().tag());
+        } else {
+            out.writeStringField("state", state.name());
+            if (isEntry) {
+                out.writeFieldName("at");
+                state.writeSubKey(out, cell);
+            }
+            out.writeFieldName("value");
+            state.writeValue(out, cell);
+        }
+        end();
+    }
+
+    private void begin(String type) throws IOException {
+        out.writeStartObject();
+        out.writeStringField("type", type);
+    }
+
+    private void end() throws IOException {
+        out.writeEndObject();
+        out.writeRaw('\n');
+    }
+}

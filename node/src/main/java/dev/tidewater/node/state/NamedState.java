@@ -1,0 +1,96 @@
+package dev.tidewater.node.state;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.ListSpec;
+import dev.tidewater.api.MapSpec;
+import dev.tidewater.api.Stage;
+import dev.tidewater.api.StateSpec;
+import dev.tidewater.api.ValueSpec;
+import dev.tidewater.engine.cell.CellNames;
+import dev.tidewater.engine.cell.CellReader;
+import dev.tidewater.engine.protocol.Selection;
+import dev.tidewater.engine.schema.JobSchema;
+import dev.tidewater.engine.wire.ByteWriter;
+import java.io.IOException;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One state of a stage, as far as this node's code knows it.
+ *
+ * @param spec null if the stage does not declare it, so that its cells are only bytes
+ */
+record NamedState(String name, @Nullable StateSpec spec) {
+    static NamedState of(Optional<Stage<?, ?>> stage, String name) {
+        return new NamedState(
+                name,
+                stage.stream()
+                        .flatMap(it -> it.states().stream())
+                        .filter(it -> it.name().equals(name))
+                        .findFirst()
+                        .orElse(null));
+    }
+
+    /** Bounds are a map's keys or a list's positions, as typed. */
+    Selection select(Optional<byte[]> from, Optional<byte[]> until, int limit) {
+        byte[] start = CellNames.startOf(name);
+        JobSchema.Formats formats = spec == null
+                ? JobSchema.Formats.of(Codecs.BYTES)
+                : JobSchema.describe(spec).values();
+        if (spec instanceof ValueSpec<?>) {
+            if (from.isPresent() || until.isPresent()) {
+                throw new IllegalArgumentException("the state '" + name + "' is one value, so it takes no bounds");
+            }
+            return new Selection(start, CellNames.after(start), 1, formats);
+        }
+        // A list's first cell is its length.
+        byte[] first = spec instanceof ListSpec<?> ? CellNames.after(start) : start;
+        return new Selection(
+                from.map(this::cellName).orElse(first),
+                until.map(this::cellName).orElse(CellNames.endOfState(start)),
+                limit,
+                formats);
+    }
+
+    boolean isValue() {
+        return spec instanceof ValueSpec<?>;
+    }
+
+    /** Whether a cell says nothing that the others do not. */
+    boolean isBookkeeping(CellReader cell) {
+        return spec instanceof ListSpec<?> && cell.isWholeState();
+    }
+
+    /** A map entry's key, or a list element's position. */
+    void writeSubKey(JsonGenerator out, CellReader cell) throws IOException {
+        int start = CellNames.stateLength(cell.name(), cell.nameLength());
+        JsonValues.write(out, subKeyCodec(), cell.name(), start, cell.nameLength() - start);
+    }
+
+    void writeValue(JsonGenerator out, CellReader cell) throws IOException {
+        Codec<?> codec = switch (spec) {
+            case null -> null;
+            case ValueSpec<?> value -> value.codec();
+            case MapSpec<?, ?> map -> map.valueCodec();
+            case ListSpec<?> list -> list.codec();
+        };
+        JsonValues.write(out, codec, cell.array(), cell.valueStart(), cell.valueLength());
+    }
+
+    private Codec<?> subKeyCodec() {
+        return switch (spec) {
+            case MapSpec<?, ?> map -> map.keyCodec();
+            case ListSpec<?> _ -> Codecs.LONG;
+            case null, default -> Codecs.BYTES;
+        };
+    }
+
+    private byte[] cellName(byte[] typed) {
+        return new ByteWriter(32)
+                .write(CellNames.startOf(name))
+                .write(KeyText.toBytes(subKeyCodec(), typed))
+                .toArray();
+    }
+}

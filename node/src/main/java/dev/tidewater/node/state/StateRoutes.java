@@ -1,0 +1,189 @@
+package dev.tidewater.node.state;
+
+import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Partitioner;
+import dev.tidewater.api.Stage;
+import dev.tidewater.api.StateSpec;
+import dev.tidewater.engine.cell.CellReader;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.ReadAnswer;
+import dev.tidewater.engine.protocol.Request.Read;
+import dev.tidewater.engine.protocol.Selection;
+import dev.tidewater.node.http.Request;
+import dev.tidewater.node.http.Response;
+import dev.tidewater.node.http.Route;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Reads a named state, or a stage's view, for some keys. Each key is read as it would be alone. */
+public final class StateRoutes {
+    private static final int MOST_KEYS = 1000;
+    private static final int KEYS_AT_ONCE = 128;
+    private static final int DEFAULT_LIMIT = 1000;
+    private static final int MOST_ANSWER_BYTES = 32 << 20;
+
+    private final Job job;
+    private final EngineAccess engine;
+
+    public StateRoutes(Job job, EngineAccess engine) {
+        this.job = job;
+        this.engine = engine;
+    }
+
+    public List<Route> routes() {
+        return List.of(Route.get("/v1/state", Route.Access.READ, this::read));
+    }
+
+    private Response read(Request request) {
+        Optional<String> name = request.parameter("name");
+        Stage<?, ?> stage = stageFor(request.parameter("stage"), name);
+        Optional<NamedState> state = name.map(it -> NamedState.of(Optional.of(stage), it));
+        Optional<Selection> cells = state.map(it -> it.select(
+                bytesOf(request, "from").findFirst(),
+                bytesOf(request, "until").findFirst(),
+                request.parameter("limit").map(StateRoutes::limit).orElse(DEFAULT_LIMIT)));
+        boolean allowStale = request.parameter("stale").equals(Optional.of("true"));
+        List<Read> reads = bytesOf(request, "key")
+                .map(key -> new Read(stage.name(), KeyText.toBytes(stage.keyCodec(), key), cells, allowStale))
+                .toList();
+        if (reads.isEmpty() || reads.size() > MOST_KEYS) {
+            throw new IllegalArgumentException("name from 1 to " + MOST_KEYS + " keys, as in ?key=a&key=b");
+        }
+        try {
+            return answer(stage, state, reads);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private Response answer(Stage<?, ?> stage, Optional<NamedState> state, List<Read> reads) throws IOException {
+        ByteArrayOutputStream body = new ByteArrayOutputStream();
+        try (JsonGenerator out = JsonValues.FACTORY.createGenerator(body)) {
+            out.writeStartObject();
+            out.writeStringField("stage", stage.name());
+            out.writeArrayFieldStart("results");
+            for (int from = 0; from < reads.size(); from += KEYS_AT_ONCE) {
+                List<Read> some = reads.subList(from, Math.min(reads.size(), from + KEYS_AT_ONCE));
+                switch (engine.readAll(some)) {
+                    case Result.Failed<List<ReadAnswer>> failed -> {
+                        return Response.error(HTTP_UNAVAILABLE, failed.detail());
+                    }
+                    case Result.Ok<List<ReadAnswer>>(List<ReadAnswer> answers) -> {
+                        for (int i = 0; i < some.size(); i++) {
+                            writeResult(out, stage, state, some.get(i).key(), answers.get(i));
+                            if (body.size() > MOST_ANSWER_BYTES) {
+                                return Response.error(
+                                        HTTP_BAD_REQUEST,
+                                        "the answer is over 32 MiB; ask for fewer keys, or with a lower limit");
+                            }
+                        }
+                    }
+                }
+            }
+            out.writeEndArray();
+            out.writeEndObject();
+        }
+        return Response.ok("application/json", body.toByteArray());
+    }
+
+    private static void writeResult(
+            JsonGenerator out, Stage<?, ?> stage, Optional<NamedState> state, byte[] key, ReadAnswer answer)
+            throws IOException {
+        out.writeStartObject();
+        out.writeFieldName("key");
+        JsonValues.write(out, stage.keyCodec(), key, 0, key.length);
+        out.writeNumberField("epoch", answer.epoch().number());
+        out.writeNumberField("offset", answer.offset());
+        byte[] found = answer.view().orElse(new byte[0]);
+        if (state.isPresent() && !state.get().isValue()) {
+            writeEntries(out, state.get(), new CellReader().reset(found));
+        } else {
+            out.writeFieldName("value");
+            CellReader cell = new CellReader().reset(found);
+            if (found.length == 0) {
+                out.writeNull();
+            } else if (state.isPresent() && cell.next()) {
+                state.get().writeValue(out, cell);
+            } else if (!JsonValues.copyIfJson(out, found, 0, found.length)) {
+                JsonValues.write(out, Codecs.STRING, found, 0, found.length);
+            }
+        }
+        out.writeEndObject();
+    }
+
+    private static void writeEntries(JsonGenerator out, NamedState state, CellReader cell) throws IOException {
+        out.writeArrayFieldStart("entries");
+        boolean more = cell.next();
+        for (; more && !cell.isDeletion(); more = cell.next()) {
+            out.writeStartObject();
+            out.writeFieldName("at");
+            state.writeSubKey(out, cell);
+            out.writeFieldName("value");
+            state.writeValue(out, cell);
+            out.writeEndObject();
+        }
+        out.writeEndArray();
+        if (more) {
+            out.writeFieldName("next");
+            state.writeSubKey(out, cell);
+        }
+    }
+
+    /** A stage need be named only if more than one could be meant. */
+    private Stage<?, ?> stageFor(Optional<String> stageName, Optional<String> stateName) {
+        List<Stage<?, ?>> named = job.stages().stream()
+                .filter(stage -> stage.partitioner() != Partitioner.NONE)
+                .filter(stage -> stageName.map(stage.name()::equals).orElse(true))
+                .toList();
+        List<Stage<?, ?>> fitting = named.stream()
+                .filter(stage -> stateName
+                        .map(name -> NamedState.of(Optional.of(stage), name).spec() != null)
+                        .orElse(stage.view() != null))
+                .toList();
+        if (fitting.size() == 1) {
+            return fitting.getFirst();
+        }
+        // Where a stage declares its state, any other name is likelier a slip than a state.
+        if (named.size() == 1
+                && stateName.isPresent()
+                && named.getFirst().states().isEmpty()) {
+            return named.getFirst();
+        }
+        String what = stateName.map(name -> "a state called '" + name + "'").orElse("a view");
+        String where = stageName.map(name -> " called '" + name + "'").orElse("");
+        throw new IllegalArgumentException((fitting.isEmpty() ? "no keyed stage" : "more than one stage") + where
+                + " has " + what + "; the stages and their states are "
+                + job.stages().stream()
+                        .map(stage -> stage.name() + " "
+                                + stage.states().stream().map(StateSpec::name).toList())
+                        .collect(Collectors.joining(", ")));
+    }
+
+    private static int limit(String text) {
+        if (!text.matches("[0-9]{1,9}")) {
+            throw new IllegalArgumentException("the limit must be a number, not '" + text + "'");
+        }
+        return Integer.parseInt(text);
+    }
+
+    /** Keys are bytes, and in Latin-1 each escape is one character. */
+    private static Stream<byte[]> bytesOf(Request request, String parameter) {
+        return Stream.ofNullable(request.uri().getRawQuery())
+                .flatMap(query -> Stream.of(query.split("&", -1)))
+                .filter(pair -> pair.startsWith(parameter + "="))
+                .map(pair -> URLDecoder.decode(pair.substring(parameter.length() + 1), StandardCharsets.ISO_8859_1))
+                .map(text -> text.getBytes(StandardCharsets.ISO_8859_1));
+    }
+}

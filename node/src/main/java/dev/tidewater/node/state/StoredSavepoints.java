@@ -1,0 +1,82 @@
+package dev.tidewater.node.state;
+
+import dev.tidewater.api.Job;
+import dev.tidewater.engine.port.Store;
+import dev.tidewater.engine.savepoint.Catalog;
+import dev.tidewater.engine.savepoint.Savepoint;
+import dev.tidewater.engine.savepoint.SavepointId;
+import dev.tidewater.node.document.SavepointInfo;
+import dev.tidewater.node.problem.ProblemException;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+
+/** What can be done with savepoints given only the store, so also when their job is gone. Every call blocks. */
+public final class StoredSavepoints {
+    /** Writes an export. */
+    public interface Lines {
+        void writeTo(OutputStream out) throws IOException;
+    }
+
+    private final Store store;
+    private final Catalog catalog;
+
+    public StoredSavepoints(Store store) {
+        this.store = store;
+        this.catalog = new Catalog(store);
+    }
+
+    public List<SavepointInfo> list() throws IOException {
+        return catalog.list().stream().map(StoredSavepoints::describe).toList();
+    }
+
+    public Optional<SavepointInfo> find(SavepointId id) throws IOException {
+        return catalog.find(id).map(StoredSavepoints::describe);
+    }
+
+    /** Throws a {@link ProblemException} if it may not be deleted. */
+    public void delete(SavepointId id, boolean force) throws IOException {
+        Optional<String> refusal = catalog.delete(entryOf(id), force);
+        if (refusal.isPresent()) {
+            throw new ProblemException(refusal.get());
+        }
+    }
+
+    /** Throws a {@link ProblemException} unless it is complete. */
+    public Savepoint manifest(SavepointId id) throws IOException {
+        Catalog.Entry entry = entryOf(id);
+        return entry.manifest()
+                .filter(_ -> entry.condition() == Catalog.Condition.COMPLETE)
+                .orElseThrow(() -> new ProblemException(entry.problem()));
+    }
+
+    /** @param job has the codecs */
+    public Lines export(SavepointId id, Optional<Job> job) throws IOException {
+        Savepoint savepoint = manifest(id);
+        return out -> Export.write(savepoint, store, job, out);
+    }
+
+    private Catalog.Entry entryOf(SavepointId id) throws IOException {
+        return catalog.find(id).orElseThrow(() -> new ProblemException(unknown(id)));
+    }
+
+    static String unknown(SavepointId id) {
+        return "the store has no savepoint " + id + "; 'tidewater savepoint list' shows what it has";
+    }
+
+    private static SavepointInfo describe(Catalog.Entry entry) {
+        Optional<Savepoint> manifest = entry.manifest();
+        return new SavepointInfo(
+                entry.id().text(),
+                entry.condition().name().toLowerCase(Locale.ROOT),
+                manifest.map(Savepoint::job),
+                manifest.map(Savepoint::label).orElse(""),
+                manifest.map(it -> Instant.ofEpochMilli(it.takenMillis()).toString()),
+                manifest.map(Savepoint::bytes).orElse(0L),
+                entry.usedBy(),
+                Optional.of(entry.problem()).filter(problem -> !problem.isEmpty()));
+    }
+}
