@@ -6,7 +6,7 @@ import java.util.List;
 
 /** One record of the control log. */
 public sealed interface ControlRecord {
-    WireFormat<ControlRecord> FORMAT = new WireFormat<>(ControlRecord.class, 4);
+    WireFormat<ControlRecord> FORMAT = new WireFormat<>(ControlRecord.class, 5);
 
     /** Fences every earlier leader. Its offset is the generation of the records that may follow. */
     record Claim(Address controller) implements ControlRecord {}

@@ -23,12 +23,12 @@ class FormatVersionsTest {
 
     @Test
     void theControlLogsFormatHasNotChangedUnderItsVersion() {
-        requireUnchanged(ControlRecord.FORMAT, ControlRecord.class, "version 4, shape 158c3be1");
+        requireUnchanged(ControlRecord.FORMAT, ControlRecord.class, "version 5, shape cd572f67");
     }
 
     @Test
     void theMessagesFormatHasNotChangedUnderItsVersion() {
-        requireUnchanged(Message.FORMAT, Message.class, "version 4, shape fa5f7eab");
+        requireUnchanged(Message.FORMAT, Message.class, "version 5, shape 24398d9a");
     }
 
     @Test
