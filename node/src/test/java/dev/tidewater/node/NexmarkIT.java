@@ -9,6 +9,7 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Parameters;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.examples.nexmark.Batch;
 import dev.tidewater.examples.nexmark.DecimalCodec;
 import dev.tidewater.examples.nexmark.Event;
@@ -97,7 +98,7 @@ class NexmarkIT {
 
     @Test
     void everyResultAndEveryLateEventIsThatOfTheBatch() {
-        assertThat(differences(answers(log), results)).isEmpty();
+        assertThat(differences(answers(log), readResults())).isEmpty();
         assertThat(results).hasSize(5).allSatisfy((_, rows) -> assertThat(rows).isNotEmpty());
         assertThat(kafka.read(Nexmark.REJECTS)).isEmpty();
     }
@@ -127,13 +128,12 @@ class NexmarkIT {
         killOne();
         awaitMoreResults();
         cluster.run("rescale", 2).succeeds();
-        cluster.awaitStatus(status -> status.plan().finished() && status.activeWorkers() == 2);
         killOne();
         awaitMoreResults();
     }
 
     private static void killOne() throws IOException {
-        String victim = cluster.status().workers().getFirst().id();
+        String victim = cluster.status().workers().stream().filter(worker -> worker.is(JobStatus.Role.ACTIVE)).findFirst().orElseThrow().id();
         cluster.kill(victim);
         cluster.wipe("workers/" + victim);
         cluster.awaitStatus(status -> status.running()

@@ -1,0 +1,104 @@
+package dev.tidewater.examples.guide;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Parameters;
+import dev.tidewater.examples.guide.PageViews.Click;
+import dev.tidewater.examples.guide.PageViews.Views;
+import dev.tidewater.testkit.Disruption;
+import dev.tidewater.testkit.Input;
+import dev.tidewater.testkit.JobHarness;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The code in docs/writing-jobs.md is in this package, and does what the page says. */
+class GuideTest {
+    private static final long DAY = Duration.ofDays(1).toMillis();
+
+    @Test
+    void everySnippetInThePageIsCompiledHere() throws IOException {
+        StringBuilder sources = new StringBuilder();
+        try (Stream<Path> files = Files.list(Path.of("src/test/java/dev/tidewater/examples/guide"))) {
+            for (Path file : files.toList()) {
+                sources.append(withoutIndents(Files.readString(file)));
+            }
+        }
+        List<String> snippets = Pattern.compile("```java\n(.*?)```", Pattern.DOTALL)
+                .matcher(Files.readString(Path.of("../docs/writing-jobs.md")))
+                .results()
+                .map(match -> withoutIndents(match.group(1)))
+                .toList();
+
+        assertThat(snippets).isNotEmpty();
+        assertThat(snippets).filteredOn(snippet -> sources.indexOf(snippet) < 0).isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource(Disruption.class)
+    void countsEachMinutesViews(Disruption disruption) {
+        JobHarness job = JobHarness.start(() -> new PageViews().job(Parameters.none()), disruption);
+
+        job.input("clicks", Codecs.STRING, PageViews.CLICK)
+                .send("ann", new Click("/home", false, 20_000))
+                .send("bob", new Click("/home", false, 18_000))
+                .send("ann", new Click("/shop", false, 65_000));
+
+        assertThat(job.take(PageViews.VIEWS)).containsExactly(Map.entry("/home", new Views(0, 2)));
+    }
+
+    @Test
+    void noticesThirtyDaysWithoutAnOrder() {
+        JobHarness job = JobHarness.start(Shop::silence);
+
+        input(job, "orders")
+                .send("bob", "tea", 0)
+                .send("ann", "tea", 0)
+                .send("ann", "jam", 2 * DAY)
+                .send("cy", "tea", 31 * DAY);
+
+        assertThat(job.take(Shop.OUT)).containsExactly(Map.entry("bob", "no order for 30 days"));
+    }
+
+    @Test
+    void dropsRepeatsWithinAnHour() {
+        JobHarness job = JobHarness.start(Shop::withoutRepeats);
+
+        input(job, "orders").send("ann", "tea").send("ann", "jam").send("ann", "tea");
+        job.advance(Duration.ofHours(1));
+        input(job, "orders").send("ann", "tea");
+
+        assertThat(job.take(Shop.OUT)).map(Map.Entry::getValue).containsExactly("tea", "jam", "tea");
+    }
+
+    @Test
+    void joinsOrdersWithAddressesAndPayments() {
+        JobHarness job = JobHarness.start(Shop::joins);
+
+        input(job, "addresses").send("ann", "Oslo", 1).send("ann", "Rome", 3);
+        input(job, "payments").send("ann", "$4", 4);
+        input(job, "orders").send("ann", "tea", 2);
+        Stream.of("addresses", "payments", "orders")
+                .forEach(topic -> input(job, topic).send("cy", "later", DAY));
+
+        assertThat(job.take(Shop.OUT)).map(Map.Entry::getValue).containsExactlyInAnyOrder("tea to Oslo", "tea for $4");
+    }
+
+    private static Input<String, String> input(JobHarness job, String topic) {
+        return job.input(topic, Codecs.STRING, Codecs.STRING);
+    }
+
+    private static String withoutIndents(String code) {
+        return code.lines().map(String::strip).collect(Collectors.joining("\n"));
+    }
+}
