@@ -69,12 +69,7 @@
       </exclusions>
     </dependency>
     <dependency>
-      <!-- The tests build jobs against these two. -->
-      <groupId>dev.tidewater</groupId>
-      <artifactId>tidewater-codecs</artifactId>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
+      <!-- The tests build jobs against this, and against the codecs that the examples bring. -->
       <groupId>dev.tidewater</groupId>
       <artifactId>tidewater-testkit</artifactId>
       <scope>test</scope>

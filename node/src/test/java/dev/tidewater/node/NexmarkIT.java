@@ -133,7 +133,11 @@ class NexmarkIT {
     }
 
     private static void killOne() throws IOException {
-        String victim = cluster.status().workers().stream().filter(worker -> worker.is(JobStatus.Role.ACTIVE)).findFirst().orElseThrow().id();
+        String victim = cluster.status().workers().stream()
+                .filter(worker -> worker.is(JobStatus.Role.ACTIVE))
+                .findFirst()
+                .orElseThrow()
+                .id();
         cluster.kill(victim);
         cluster.wipe("workers/" + victim);
         cluster.awaitStatus(status -> status.running()

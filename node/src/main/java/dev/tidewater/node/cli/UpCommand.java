@@ -1,6 +1,7 @@
 package dev.tidewater.node.cli;
 
 import dev.tidewater.api.Job;
+import dev.tidewater.api.Stage;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.savepoint.SavepointId;
 import dev.tidewater.node.document.Status;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -111,8 +113,12 @@ final class UpCommand implements Runnable {
         System.out.printf(
                 "Kafka: %s (topic %s, %s)%nHTTP:  %s%n",
                 status.bootstrap(),
-                definition.stages().getFirst().input(),
-                Words.count(status.partitions(), "partition"),
+                definition.stages().stream()
+                        .filter(stage -> !stage.isInternal())
+                        .map(Stage::input)
+                        .collect(Collectors.joining(", ")),
+                Words.count(status.partitions(), "partition")
+                        + (definition.stages().size() > 1 ? " in all stages" : ""),
                 status.http());
         System.out.println("Console: " + status.http() + "/");
         status.problems().forEach(problem -> System.out.println("Problem: " + problem));
