@@ -1,17 +1,24 @@
 package dev.tidewater.node.cli;
 
+import dev.tidewater.node.config.Layers;
+import dev.tidewater.node.document.Failure;
 import dev.tidewater.node.problem.ProblemException;
 import dev.tidewater.node.setup.Endpoint;
 import dev.tidewater.node.setup.Overrides;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.UsageMessageSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.TypeConversionException;
+import picocli.CommandLine.UnmatchedArgumentException;
 
 /** Finds a command by name and runs it. */
 @Command(
@@ -42,7 +49,7 @@ public final class Commands {
             "upgrade",
             "worker",
             "controller",
-            "certs");
+            "certs", "completion");
 
     @Option(
             names = {"-h", "--help"},
@@ -51,27 +58,59 @@ public final class Commands {
             description = "Shows this text.")
     boolean help;
 
+    /** {@link Layers} has read it by the time that this is set. */
+    @Option(
+            names = "--config",
+            paramLabel = "FILE",
+            scope = ScopeType.INHERIT,
+            description = "Options in YAML. Variables such as TIDEWATER_URL override it, and flags override those.")
+    @Nullable
+    Path config;
+
     private Commands() {}
 
     /** Returns the exit code. */
     public static int execute(String... args) {
         String name = args.length == 0 ? "help" : args[0];
-        CommandLine line = new CommandLine(new Commands());
         // Picocli reflects on every command that it is given, which takes a noticeable part of a short run.
-        for (String known : NAMES.contains(name) ? List.of(name) : NAMES) {
-            line.addSubcommand(known, named(known));
-        }
+        CommandLine line = NAMES.contains(name) ? with(List.of(name)) : all();
         if (name.equals("help")) {
-            line.usage(line.getOut());
-            return ExitCode.OK;
+            CommandLine topic = args.length > 1 ? line.getSubcommands().getOrDefault(args[1], line) : line;
+            topic.usage(line.getOut());
+            return Exit.DONE.code();
         }
+        Layers layers;
+        try {
+            layers = Layers.of(List.of(args), System.getenv(), line.getCommandSpec(), () -> all().getCommandSpec());
+        } catch (ProblemException e) {
+            return fail(Exit.MISUSED, String.valueOf(e.getMessage()), args);
+        }
+        return line.setParameterExceptionHandler((misuse, _) -> explain(misuse, layers))
+                .setExecutionExceptionHandler((failure, _, _) -> report(failure, layers))
+                .execute(layers.arguments());
+    }
+
+    static CommandLine all() {
+        return with(NAMES);
+    }
+
+    private static CommandLine with(List<String> names) {
+        CommandLine line = new CommandLine(new Commands());
+        names.forEach(name -> line.addSubcommand(name, named(name)));
+        line.getCommandSpec()
+                .usageMessage()
+                .exitCodeListHeading("%nExit codes:%n")
+                .exitCodeList(Exit.meanings());
+        // The footer continues the list of commands.
+        List<String> sections = new ArrayList<>(line.getHelpSectionKeys());
+        sections.remove(UsageMessageSpec.SECTION_KEY_FOOTER);
+        sections.add(
+                sections.indexOf(UsageMessageSpec.SECTION_KEY_COMMAND_LIST) + 1, UsageMessageSpec.SECTION_KEY_FOOTER);
         return line.registerConverter(Endpoint.class, Commands::endpoint)
                 .registerConverter(Duration.class, Commands::duration)
+                .setHelpSectionKeys(sections)
                 .setExpandAtFiles(false)
-                .setUsageHelpWidth(100)
-                .setParameterExceptionHandler((misuse, _) -> explain(misuse))
-                .setExecutionExceptionHandler((failure, _, _) -> report(failure))
-                .execute(args);
+                .setUsageHelpWidth(100);
     }
 
     private static Object named(String name) {
@@ -87,6 +126,7 @@ public final class Commands {
             case "worker" -> new WorkerCommand();
             case "controller" -> new ControllerCommand();
             case "certs" -> new CertsCommand();
+            case "completion" -> new CompletionCommand();
             default -> throw new IllegalArgumentException(name);
         };
     }
@@ -104,18 +144,28 @@ public final class Commands {
                 .orElseThrow(() -> new TypeConversionException("'" + text + "' is not a duration such as 30s or 10m"));
     }
 
-    private static int explain(ParameterException misuse) {
+    private static int explain(ParameterException misuse, Layers layers) {
         String command = misuse.getCommandLine().getCommandSpec().qualifiedName();
-        String message = String.valueOf(misuse.getMessage()).replaceFirst("^Error: ", "");
-        System.err.println("tidewater: " + message + "; see '" + command + " --help'");
-        return ExitCode.USAGE;
+        String message = layers.withOrigins(String.valueOf(misuse.getMessage()).replaceFirst("^Error: ", ""));
+        if (misuse instanceof UnmatchedArgumentException unknown
+                && !unknown.getSuggestions().isEmpty()) {
+            message += " (did you mean " + unknown.getSuggestions().getFirst() + "?)";
+        }
+        return fail(Exit.MISUSED, message + "; see '" + command + " --help'", layers.arguments());
     }
 
-    private static int report(Exception failure) throws Exception {
-        if (!(failure instanceof ProblemException)) {
+    private static int report(Exception failure, Layers layers) throws Exception {
+        if (!(failure instanceof ProblemException problem)) {
             throw failure;
         }
-        System.err.println("tidewater: " + failure.getMessage());
-        return ExitCode.SOFTWARE;
+        return fail(Exit.after(problem), layers.withOrigins(String.valueOf(problem.getMessage())), layers.arguments());
+    }
+
+    private static int fail(Exit exit, String message, String[] arguments) {
+        System.err.println("tidewater: " + message);
+        if (Stream.of(arguments).anyMatch(word -> word.equals(Output.JSON) || word.equals(Output.JSON + "=true"))) {
+            Output.printJson(new Failure(message));
+        }
+        return exit.code();
     }
 }

@@ -11,6 +11,8 @@ import picocli.CommandLine.Option;
 
 @Command(
         sortOptions = false,
+        footerHeading = "%nExample:%n",
+        footer = "  tidewater controller --config grid.yaml --schedule 17:00=320,23:00=200 --time-zone Europe/Oslo",
         description = {
             "Runs one controller.",
             "It stands by while another leads. 'tidewater rescale N' starts a new job."

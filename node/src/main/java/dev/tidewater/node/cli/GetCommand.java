@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -45,6 +46,10 @@ final class GetCommand implements Runnable {
     @Option(names = "--stale", description = "Accepts a faster answer that may be older than one already seen.")
     private boolean stale;
 
+    /** The answer is JSON anyway; with this, so is a failure. */
+    @Mixin
+    Output output;
+
     @Override
     public void run() {
         if (state == null && (from != null || until != null || limit != null)) {
@@ -57,7 +62,7 @@ final class GetCommand implements Runnable {
     private byte[] view(String key) {
         return target.job()
                 .read(key.getBytes(UTF_8), stale)
-                .orElseThrow(() -> new ProblemException("the job has no state for the key '" + key + "'"));
+                .orElseThrow(() -> Exit.NO_SUCH_KEY.because("the job has no state for the key '" + key + "'"));
     }
 
     private byte[] results() {

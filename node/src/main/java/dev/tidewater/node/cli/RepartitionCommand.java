@@ -10,6 +10,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 @Command(
+        sortOptions = false,
         description = {
             "Moves ranges among the job's workers, without stopping it.",
             "  split [RANGE]      cuts a range in two; by default, the busiest",
@@ -28,7 +29,7 @@ final class RepartitionCommand implements Runnable {
     private Target target;
 
     @Mixin
-    private Waiting waiting;
+    private Planning planning;
 
     @Override
     public void run() {
@@ -38,6 +39,6 @@ final class RepartitionCommand implements Runnable {
         } catch (IllegalArgumentException e) {
             throw new ProblemException(String.valueOf(e.getMessage()), e);
         }
-        waiting.carryOut(target, job -> job.repartition(request));
+        planning.carryOut(target, job -> job.previewRepartition(request), job -> job.repartition(request));
     }
 }

@@ -7,6 +7,12 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 @Command(
+        sortOptions = false,
+        footerHeading = "%nExamples:%n",
+        footer = {
+            "  tidewater rescale 8 --dir /tmp/grid --dry-run",
+            "  tidewater rescale 320 --url http://ctl:8000 --wait --timeout 5m"
+        },
         description = {
             "Runs the job on more or fewer workers, without stopping it.",
             "Spares are used first. A local cluster starts any more that it needs. Released workers exit."
@@ -19,15 +25,16 @@ final class RescaleCommand implements Runnable {
     private Target target;
 
     @Mixin
-    private Waiting waiting;
+    private Planning planning;
 
     @Override
     public void run() {
         if (workers < 1) {
             throw new ProblemException("a job needs at least 1 worker; 'tidewater down' stops a local cluster");
         }
-        waiting.carryOut(
+        planning.carryOut(
                 target,
+                job -> job.previewRescale(workers),
                 job -> target.local()
                         .map(cluster -> cluster.rescale(workers, job))
                         .orElseGet(() -> job.rescale(workers)));

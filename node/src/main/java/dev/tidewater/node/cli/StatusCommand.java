@@ -1,28 +1,32 @@
 package dev.tidewater.node.cli;
 
-import dev.tidewater.node.document.Json;
 import dev.tidewater.node.document.Status;
 import dev.tidewater.node.local.LocalCluster;
 import dev.tidewater.node.problem.ProblemException;
 import dev.tidewater.node.remote.UnavailableException;
 import java.util.List;
+import java.util.concurrent.Callable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(description = "Shows whether the job is healthy, and what each worker is doing.")
-final class StatusCommand implements Runnable {
+final class StatusCommand implements Callable<Integer> {
     @ArgGroup(multiplicity = "1")
     private Target target;
 
-    @Option(names = "--json", description = "Prints all there is to know, for scripts.")
-    private boolean json;
+    @Mixin
+    private Output output;
+
+    @Option(names = "--check", description = "Exits with 3 if the job is not healthy.")
+    private boolean check;
 
     @Option(names = "--ranges", description = "Lists every range too.")
     private boolean ranges;
 
     @Override
-    public void run() {
+    public Integer call() {
         List<String> localProblems = target.local().map(LocalCluster::problems).orElse(List.of());
         Status status;
         try {
@@ -30,11 +34,7 @@ final class StatusCommand implements Runnable {
         } catch (UnavailableException e) {
             throw localProblems.isEmpty() ? e : new ProblemException(String.join("; ", localProblems), e);
         }
-        if (json) {
-            System.out.writeBytes(Json.writeIndented(status));
-            System.out.println();
-        } else {
-            System.out.print(StatusReport.of(status, ranges));
-        }
+        output.print(status, () -> StatusReport.of(status, ranges));
+        return (check && !status.health().healthy() ? Exit.UNHEALTHY : Exit.DONE).code();
     }
 }

@@ -2,6 +2,9 @@ package dev.tidewater.node.cli;
 
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.RangeStatus.Phase;
+import dev.tidewater.engine.protocol.Stance;
+import dev.tidewater.engine.scaling.Scaling;
+import dev.tidewater.node.document.Capacity;
 import dev.tidewater.node.document.Status;
 import java.util.List;
 
@@ -10,7 +13,7 @@ final class StatusReport {
     private StatusReport() {}
 
     static String of(Status status, boolean withRanges) {
-        List<String> problems = problems(status);
+        List<String> problems = status.health().reasons();
         StringBuilder text = new StringBuilder("%s is %s: %s, %s, %s.\n"
                 .formatted(
                         status.job(),
@@ -22,27 +25,31 @@ final class StatusReport {
         if (status.plan().number() > 0) {
             text.append(progress(status.plan())).append('\n');
         }
+        if (!status.capacity().policy().equals(Scaling.MANUAL.describe())) {
+            text.append(sizing(status.capacity()));
+        }
         text.append("Kafka %s, HTTP %s, controller %s\n\n"
                 .formatted(status.bootstrap(), status.http(), status.controller()));
         text.append(workers(status));
         return withRanges ? text.append('\n').append(ranges(status)).toString() : text.toString();
     }
 
-    static String progress(JobStatus.Plan plan) {
+    private static String progress(JobStatus.Plan plan) {
         String state = plan.finished()
                 ? "finished"
                 : Words.count(plan.movingRanges(), "range") + " moving, " + Words.bytes(plan.bytesLeft()) + " left";
         return "Plan %d (%s): %s.".formatted(plan.number(), plan.reason(), state);
     }
 
-    private static List<String> problems(Status status) {
-        if (!status.problems().isEmpty()) {
-            return status.problems();
-        }
-        if (status.wantedWorkers() == 0) {
-            return List.of("the job has not been started; 'tidewater rescale N' starts it on N workers");
-        }
-        return status.running() ? List.of() : List.of("some ranges are waiting for an owner to take them up");
+    private static String sizing(Capacity capacity) {
+        return "Sized by %s. It wants %s and %s%s.\n"
+                .formatted(
+                        capacity.policy(),
+                        Words.count(capacity.wantedWorkers(), "worker"),
+                        Words.count(capacity.wantedMachines(), "machine"),
+                        capacity.next()
+                                .map(next -> "; " + next.workers() + " from " + next.at())
+                                .orElse(""));
     }
 
     private static Table workers(Status status) {
@@ -51,7 +58,7 @@ final class StatusReport {
             List<Status.Range> ranges = worker.ranges();
             table.add(
                     worker.id(),
-                    worker.role(),
+                    worker.role() + (worker.is(Stance.WARM) ? "" : ", " + worker.stance()),
                     worker.pid(),
                     worker.term(),
                     ranges.size(),

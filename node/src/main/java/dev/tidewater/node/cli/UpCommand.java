@@ -15,6 +15,8 @@ import dev.tidewater.node.setup.Jobs;
 import dev.tidewater.node.setup.LoadedJob;
 import dev.tidewater.node.setup.Overrides;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -26,6 +28,8 @@ import picocli.CommandLine.Option;
 
 @Command(
         sortOptions = false,
+        footerHeading = "%nExample:%n",
+        footer = "  tidewater up --dir /tmp/grid --job metering --workers 5 --spares 3 --unflushed",
         description = {
             "Starts a cluster on this machine, and returns once its job is running.",
             "Run on a directory again, it starts whatever is not running; options left out stay as they were."
@@ -87,6 +91,9 @@ final class UpCommand implements Runnable {
     @Option(names = "--kafka-config", paramLabel = "FILE", description = SecurityOptions.KAFKA_CONFIG)
     private @Nullable Path kafkaConfig;
 
+    @Mixin
+    private Output output;
+
     @Override
     public void run() {
         LocalCluster cluster = new LocalCluster(directory);
@@ -105,12 +112,18 @@ final class UpCommand implements Runnable {
                         blueprint.security().accessTo(kafka), loaded.name(), definition, blueprint.partitions()));
         blueprint.store().ifPresent(Services::requireStore);
         Status status = cluster.up(blueprint, workers != null);
-        System.out.printf(
+        output.print(status, () -> describe(status, definition));
+    }
+
+    private static String describe(Status status, Job definition) {
+        StringWriter text = new StringWriter();
+        PrintWriter out = new PrintWriter(text);
+        out.printf(
                 "%s is running on %s, with %s.%n",
                 status.job(),
                 Words.count(status.activeWorkers(), "worker"),
                 Words.count(status.spares().size(), "spare"));
-        System.out.printf(
+        out.printf(
                 "Kafka: %s (topic %s, %s)%nHTTP:  %s%n",
                 status.bootstrap(),
                 definition.stages().stream()
@@ -120,8 +133,9 @@ final class UpCommand implements Runnable {
                 Words.count(status.partitions(), "partition")
                         + (definition.stages().size() > 1 ? " in all stages" : ""),
                 status.http());
-        System.out.println("Console: " + status.http() + "/");
-        status.problems().forEach(problem -> System.out.println("Problem: " + problem));
+        out.println("Console: " + status.http() + "/");
+        status.problems().forEach(problem -> out.println("Problem: " + problem));
+        return text.toString();
     }
 
     private Blueprint blueprint(JobChoice choice, Optional<Blueprint> before) {

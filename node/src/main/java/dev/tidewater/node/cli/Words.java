@@ -13,6 +13,10 @@ final class Words {
         return number + " " + noun + (number == 1 ? "" : "s");
     }
 
+    static String seconds(long seconds) {
+        return seconds < 120 ? seconds + " s" : Math.round(seconds / 60.0) + " min";
+    }
+
     static String bytes(long bytes) {
         if (bytes < 1024) {
             return bytes + " B";

@@ -12,6 +12,8 @@ import picocli.CommandLine.Option;
 
 @Command(
         sortOptions = false,
+        footerHeading = "%nExample:%n",
+        footer = "  tidewater worker --config grid.yaml --id w1",
         description = {
             "Runs one worker.",
             "It joins as a spare, and exits with 0 once a plan has released it. SIGTERM asks for such a plan."
@@ -32,10 +34,9 @@ final class WorkerCommand implements Callable<Integer> {
     @Option(
             names = "--warm-up",
             paramLabel = "SECONDS",
-            defaultValue = "${env:TIDEWATER_WARM_UP:-4}",
             description =
-                    "For compiling its code before it joins; a spare goes on after that. 0 turns both off. Default: $TIDEWATER_WARM_UP, or 4.")
-    private int warmUpSeconds;
+                    "For compiling its code before it joins; a spare goes on after that. 0 turns both off. Default: 4.")
+    private int warmUpSeconds = 4;
 
     @Option(
             names = "--drain-timeout",

@@ -1,2 +1,2 @@
-/** The command line. A command exits with 0 if it worked, 2 if it was misspelt, and otherwise 1, with one line on why. */
+/** The command line. A command that fails says why in one line, and {@code Exit} has the codes. */
 package dev.tidewater.node.cli;

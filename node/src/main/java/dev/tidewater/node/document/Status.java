@@ -21,6 +21,7 @@ import java.util.stream.Stream;
  */
 public record Status(
         String job,
+        Health health,
         String bootstrap,
         String http,
         String controller,
@@ -42,6 +43,7 @@ public record Status(
                 status.workers().stream().map(Worker::of).sorted(W2_BEFORE_W10).toList();
         return new Status(
                 status.job(),
+                Health.of(status),
                 bootstrap,
                 http,
                 status.controller().text(),
@@ -70,6 +72,7 @@ public record Status(
         List<String> all = Stream.concat(problems.stream(), more.stream()).toList();
         return new Status(
                 job,
+                health.with(more),
                 bootstrap,
                 http,
                 controller,

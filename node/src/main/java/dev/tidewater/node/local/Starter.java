@@ -139,6 +139,8 @@ final class Starter {
             // A spare that went on warming up for a minute would take the cores from the workers that have the job.
             builder.environment().putIfAbsent("TIDEWATER_WARM_UP", "1");
         }
+        // The cluster's record says all that its processes need, whichever command starts them.
+        builder.environment().remove("TIDEWATER_CONFIG");
         builder.environment().put("TIDEWATER_LIB", record.lib());
         builder.environment().merge("TIDEWATER_WORKER_OPTS", workerJvmOptions(), (given, own) -> given + " " + own);
         long logStart = log.length();

@@ -32,6 +32,10 @@ final class ControllerMetrics {
                 "The number of problems in the status.",
                 status.problems().size());
         sheet.gauge("job_wanted_workers", "How many workers the job should have.", status.wantedWorkers());
+        sheet.gauge(
+                "job_wanted_machines",
+                "How many workers should be running, for whatever starts them.",
+                status.capacity().wantedMachines());
         sheet.gauges(
                 "job_workers",
                 "The workers that have joined.",

@@ -1,0 +1,121 @@
+package dev.tidewater.node.cli;
+
+import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.node.document.Outcome;
+import dev.tidewater.node.document.Planned;
+import dev.tidewater.node.document.Preview;
+import dev.tidewater.node.document.Status;
+import dev.tidewater.node.remote.Poll;
+import dev.tidewater.node.remote.RemoteJob;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Previews a command or sends it, and with {@code --wait} follows its plan to the end. */
+final class Planning {
+    /** Long enough for a standby controller to take over. */
+    private static final Duration BEFORE_COMMAND = Duration.ofSeconds(15);
+
+    private static final Duration DURING_PLAN = Duration.ofMinutes(2);
+
+    @Option(names = "--dry-run", description = "Shows what would move, and changes nothing.")
+    private boolean dryRun;
+
+    @Option(
+            names = "--wait",
+            description = "Shows progress until the last byte has moved and released workers have exited,"
+                    + " or a later plan has replaced this one.")
+    private boolean wait;
+
+    @Option(names = "--timeout", paramLabel = "DURATION", description = "How long to --wait. Default: for ever.")
+    private Duration timeout = Duration.ofDays(36_500);
+
+    @Mixin
+    private Output output;
+
+    void carryOut(Target target, Function<RemoteJob, Preview> preview, Function<RemoteJob, Planned> command) {
+        RemoteJob job = target.job();
+        Status before = job.status(BEFORE_COMMAND);
+        if (dryRun) {
+            Preview plan = preview.apply(job);
+            output.print(plan, () -> describe(plan));
+            return;
+        }
+        Planned planned = command.apply(job);
+        long startNanos = System.nanoTime();
+        output.remarks()
+                .printf(
+                        "Plan %d moves %s (%s).%n%s",
+                        planned.plan(),
+                        Words.count(planned.movedRanges(), "range"),
+                        Words.bytes(planned.movedBytes()),
+                        shortfall(planned.missingWorkers(), "the job grows as they arrive"));
+        Optional<JobStatus.Plan> last = wait ? Optional.of(follow(job, planned.plan())) : Optional.empty();
+        Optional<JobStatus.Plan> replacement = last.filter(plan -> plan.number() > planned.plan());
+        boolean finished = wait && replacement.isEmpty();
+        if (finished) {
+            target.local().ifPresent(cluster -> cluster.awaitExits(before, job));
+        }
+        Outcome outcome = new Outcome(
+                planned.plan(),
+                planned.movedRanges(),
+                planned.movedBytes(),
+                planned.missingWorkers(),
+                finished,
+                replacement.map(JobStatus.Plan::number),
+                (System.nanoTime() - startNanos) / 1_000_000);
+        output.print(
+                outcome,
+                () -> finished
+                        ? String.format(
+                                Locale.ROOT, "Plan %d finished in %.1f s.%n", outcome.plan(), outcome.millis() / 1e3)
+                        : replacement
+                                .map(plan -> "Plan %d (%s) has replaced it.%n".formatted(plan.number(), plan.reason()))
+                                .orElse(""));
+    }
+
+    private JobStatus.Plan follow(RemoteJob job, long number) {
+        Set<String> problemsShown = new HashSet<>();
+        Progress progress = new Progress();
+        Poll poll = new Poll(timeout);
+        try (StatusLine line = new StatusLine(output.remarks())) {
+            do {
+                Status status = job.status(timeout.compareTo(DURING_PLAN) < 0 ? timeout : DURING_PLAN);
+                status.problems().stream().filter(problemsShown::add).forEach(problem -> line.keep("  ! " + problem));
+                JobStatus.Plan plan = status.plan();
+                if (plan.number() > number || (plan.number() == number && plan.finished())) {
+                    return plan;
+                }
+                line.show(progress.describe(plan, System.nanoTime(), line.isOnTerminal()));
+            } while (poll.again());
+        }
+        throw Exit.TIMED_OUT.because(
+                "plan " + number + " is still under way; 'tidewater status' shows how far it has come");
+    }
+
+    private static String describe(Preview plan) {
+        Table moves = new Table(3, "KEYS", "FROM", "TO", "STATE");
+        plan.moves()
+                .forEach(
+                        move -> moves.add(move.range(), move.from().orElse("-"), move.to(), Words.bytes(move.bytes())));
+        return "%sThis would move %s (%s), and leave %s at work. Nothing has changed.%n%s"
+                .formatted(
+                        plan.moves().isEmpty() ? "" : moves,
+                        Words.count(plan.movedRanges(), "range"),
+                        Words.bytes(plan.movedBytes()),
+                        Words.count(plan.workers(), "worker"),
+                        shortfall(plan.missingWorkers(), "this shows the job once they have"));
+    }
+
+    private static String shortfall(int missing, String consequence) {
+        return missing == 0
+                ? ""
+                : "  ! %d of the workers %s not joined; %s%n"
+                        .formatted(missing, missing == 1 ? "has" : "have", consequence);
+    }
+}

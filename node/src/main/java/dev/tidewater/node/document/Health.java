@@ -1,0 +1,51 @@
+package dev.tidewater.node.document;
+
+import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.engine.protocol.RangeStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Whether anybody needs to do anything about the job, and if so why. A move is no reason. */
+public record Health(boolean healthy, List<String> reasons) {
+    private static final int MOST_SECONDS_OF_LAG = 30;
+
+    static Health of(JobStatus status) {
+        List<String> reasons = new ArrayList<>(status.problems());
+        if (reasons.isEmpty() && status.wantedWorkers() == 0) {
+            reasons.add("the job has not been started; 'tidewater rescale N' starts it on N workers");
+        } else if (reasons.isEmpty() && !status.running()) {
+            reasons.add("some ranges are waiting for an owner to take them up");
+        }
+        List<JobStatus.Worker> behind = status.workers().stream()
+                .filter(worker -> secondsOfLag(worker) > MOST_SECONDS_OF_LAG)
+                .sorted((one, other) -> Long.compare(secondsOfLag(other), secondsOfLag(one)))
+                .toList();
+        if (!behind.isEmpty()) {
+            reasons.add("%s has about %d s of input waiting, at its present rate%s"
+                    .formatted(
+                            behind.getFirst().info().id(),
+                            secondsOfLag(behind.getFirst()),
+                            behind.size() == 1 ? "" : ", and " + (behind.size() - 1) + " more are behind"));
+        }
+        return new Health(reasons.isEmpty(), reasons);
+    }
+
+    Health with(List<String> more) {
+        return new Health(
+                healthy && more.isEmpty(),
+                Stream.concat(reasons.stream(), more.stream()).toList());
+    }
+
+    /** A range's lag counts its whole partition. A range that processes nothing has a problem of its own to report. */
+    private static long secondsOfLag(JobStatus.Worker worker) {
+        double waiting = worker.ranges().stream()
+                .mapToDouble(
+                        range -> (double) range.lag() * range.range().slice().width() / Keys.HASH_LIMIT)
+                .sum();
+        long rate =
+                worker.ranges().stream().mapToLong(RangeStatus::eventsPerSecond).sum();
+        return rate == 0 ? 0 : Math.round(waiting / rate);
+    }
+}
