@@ -42,6 +42,32 @@ class CommandLineIT {
     }
 
     @Test
+    void exitCodesTellAMistakeFromAJobThatCannotBeReached() throws IOException {
+        Path config = Files.writeString(directory.resolve("grid.yaml"), "url: http://127.0.0.1:1\ntimeout: soon");
+
+        Run misused = Run.tidewater("rescale", 2, "--config", config);
+        Run unreachable = Run.tidewater("status", "--json", "--config", config);
+
+        assertThat(misused.exitCode()).isEqualTo(2);
+        assertThat(misused.failsInOneLine()).contains("'soon' is not a duration", "'timeout' at " + config + ":2");
+        assertThat(unreachable.exitCode()).isEqualTo(5);
+        assertThat(unreachable.output()).contains("\"error\"");
+    }
+
+    @Test
+    void bashCompletesCommandsAndOptions() {
+        String script = """
+                source <("$0" completion)
+                compopt() { :; }
+                try() { COMP_WORDS=("$@"); COMP_CWORD=$(($# - 1)); COMP_LINE="$*"; _complete_tidewater; echo "${COMPREPLY[@]}"; }
+                try tidewater dem; try tidewater rescale --dr
+                """;
+
+        assertThat(new Run(Path.of("/usr/bin/env"), "bash", "-c", script, Run.HOME.resolve("tidewater")).succeeds())
+                .isEqualTo("demo\n--dry-run\n");
+    }
+
+    @Test
     void aClusterThatCannotStartShowsWhyAndLeavesNothingRunning() throws IOException {
         try (TestCluster cluster = new TestCluster(directory)) {
             Run up = cluster.run("up", "--job=metering", "--workers=1", "--worker-jvm-option=-XX:+NoSuchThing");

@@ -66,6 +66,11 @@ final class Run implements AutoCloseable {
         return process.pid();
     }
 
+    /** Sends SIGTERM. */
+    void terminate() {
+        process.destroy();
+    }
+
     int exitCode() {
         try {
             if (!process.waitFor(PATIENCE)) {

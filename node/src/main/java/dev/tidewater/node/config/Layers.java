@@ -130,8 +130,8 @@ public final class Layers {
             throw new ProblemException(setting.origin() + " takes one value");
         }
         String name = option.longestName();
-        chosen.add(option);
-        origins.computeIfAbsent(name, _ -> new ArrayList<>()).add(setting.origin());
+        List<String> earlier = chosen.add(option) ? List.of() : List.of("the command line");
+        origins.computeIfAbsent(name, _ -> new ArrayList<>(earlier)).add(setting.origin());
         added.addAll(
                 0, setting.values().stream().map(value -> name + "=" + value).toList());
     }

@@ -97,7 +97,8 @@ public final class Json {
             case null -> throw new IllegalArgumentException(name + " is missing");
             case Map<?, ?> fields when type instanceof Class<?> kind && kind.isRecord() -> recordOf(fields, kind);
             case Integer number when type == int.class || type == long.class -> number;
-            case Long number when type == long.class -> number;
+            case Integer number when type == Long.class -> number.longValue();
+            case Long number when type == long.class || type == Long.class -> number;
             case Boolean flag when type == boolean.class || type == Boolean.class -> flag;
             case String text when type == String.class -> text;
             default -> throw new IllegalArgumentException(name + " cannot be " + value);
@@ -120,7 +121,7 @@ public final class Json {
         }
     }
 
-    private static String nameOf(RecordComponent component) {
+    public static String nameOf(RecordComponent component) {
         return CAPITAL.matcher(component.getName()).replaceAll("_").toLowerCase(Locale.ROOT);
     }
 }

@@ -20,6 +20,7 @@ import dev.tidewater.node.console.Console;
 import dev.tidewater.node.drill.Drill;
 import dev.tidewater.node.http.ApiServer;
 import dev.tidewater.node.metrics.Monitor;
+import dev.tidewater.node.openapi.OpenApi;
 import dev.tidewater.node.problem.ProblemException;
 import dev.tidewater.node.security.Defences;
 import dev.tidewater.node.setup.Endpoint;
@@ -67,6 +68,7 @@ public final class Nodes {
         loop.execute(config.loaded()::claimThread);
         this.monitor = new Monitor(loop, System::nanoTime);
         api.add(monitor.routes());
+        api.add(OpenApi.routes(api::routes));
     }
 
     /** Returns when the worker is dismissed. */

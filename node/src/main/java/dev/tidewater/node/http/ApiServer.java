@@ -85,7 +85,7 @@ public final class ApiServer implements AutoCloseable {
         routes.addAll(more);
     }
 
-    List<Route> routes() {
+    public List<Route> routes() {
         return List.copyOf(routes);
     }
 

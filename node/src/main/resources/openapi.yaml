@@ -1,0 +1,148 @@
+# Nodes serve this at /v1/openapi.json. They add each operation's security and its default response from their table of routes,
+# and the schemas of the records that dev.tidewater.node.openapi.OpenApi lists.
+openapi: 3.1.0
+info:
+  title: Tidewater
+  version: "1"
+  description: Every node of a job serves all of this. Tokens are needed only if the nodes were given --secrets.
+paths:
+  /v1/keys/{key}:
+    get:
+      operationId: readKey
+      summary: The job's committed view of a key.
+      parameters:
+        - {name: key, in: path, required: true, description: Percent-encoded bytes., schema: {type: string}}
+        - $ref: "#/components/parameters/stale"
+      responses:
+        "200":
+          description: The view, which is never older than one whose read ended before this one began.
+          headers: &position
+            Tidewater-Epoch: {description: The epoch of the range that answered., schema: {type: integer}}
+            Tidewater-Offset: {description: The input offset that its state has reached., schema: {type: integer}}
+          content: {application/json: {schema: {}}}
+        "404":
+          description: The key's owner has no state for it.
+          headers: *position
+          content: &failure {application/json: {schema: {$ref: "#/components/schemas/Failure"}}}
+  /v1/status:
+    get:
+      operationId: status
+      summary: Whether the job is healthy, its plans, and every worker and range.
+      responses:
+        "200":
+          description: As old as each worker's last heartbeat.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+  /v1/capacity:
+    get:
+      operationId: capacity
+      summary: How many workers should be running, for whatever starts machines.
+      responses:
+        "200":
+          description: >-
+            Keep wanted_machines running. It rises ahead of a scheduled growth, and falls only as released workers finish
+            handing over.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Capacity"}}}
+  /v1/rescale:
+    post:
+      operationId: rescale
+      summary: Runs the job on this many workers, without stopping it.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Rescale"}, example: {workers: 8}}}
+      responses:
+        "200": {$ref: "#/components/responses/Plan"}
+        "409": {$ref: "#/components/responses/Refused"}
+  /v1/repartition:
+    post:
+      operationId: repartition
+      summary: Moves ranges among the job's workers, without stopping it.
+      description: >-
+        The action is split (the target is a range; by default the busiest), merge (a partition; by default all neighbours
+        on one worker), rebalance (none) or drain (a worker).
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/Repartition"}, example: {action: drain, target: w3}}
+      responses:
+        "200": {$ref: "#/components/responses/Plan"}
+        "409": {$ref: "#/components/responses/Refused"}
+  /v1/health:
+    get:
+      operationId: health
+      summary: For a liveness probe.
+      responses:
+        "200": {description: The engine's thread is not stuck.}
+  /v1/ready:
+    get:
+      operationId: ready
+      summary: For a readiness probe.
+      responses:
+        "200": {description: "This node has started and, if it is a worker, has joined and warmed up."}
+  /metrics:
+    get:
+      operationId: metrics
+      summary: This node's metrics and, from the leading controller, the job's.
+      responses:
+        "200": {description: In Prometheus's text format., content: {text/plain: {schema: {type: string}}}}
+  /v1/scene:
+    get:
+      operationId: scene
+      summary: All that the console shows of one moment.
+      responses:
+        "200":
+          description: With hot keys, recent rejects and the progress of each move.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Scene"}}}
+  /v1/trends:
+    get:
+      operationId: trends
+      summary: Throughput, lag and latency over time.
+      responses:
+        "200":
+          description: By the second and by the minute.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SceneTrends"}}}
+  /:
+    get:
+      operationId: console
+      summary: The web console.
+      responses:
+        "200": {description: Its page., content: {text/html: {schema: {type: string}}}}
+  /console/{file}:
+    get:
+      operationId: consoleFile
+      summary: One of the console's scripts, styles or images.
+      parameters:
+        - {name: file, in: path, required: true, schema: {type: string}}
+      responses:
+        "200": {description: The file.}
+  /v1/openapi.json:
+    get:
+      operationId: openApi
+      summary: This description.
+      responses:
+        "200": {description: OpenAPI 3.1., content: {application/json: {schema: {type: object}}}}
+components:
+  securitySchemes:
+    readToken: {type: http, scheme: bearer, description: One from read.token.}
+    operateToken: {type: http, scheme: bearer, description: One from operate.token.}
+  parameters:
+    stale:
+      name: stale
+      in: query
+      description: Accepts a faster answer that is committed but may be old.
+      schema: {type: boolean, default: false}
+  responses:
+    Plan:
+      description: >-
+        The plan, which is in the control log and under way. With dry_run, the moves that it would make, and nothing has
+        changed. missing_workers counts wanted workers that have not joined; the job grows when they do.
+      content:
+        application/json:
+          schema: {anyOf: [{$ref: "#/components/schemas/Planned"}, {$ref: "#/components/schemas/Preview"}]}
+    Refused:
+      description: Nothing has changed.
+      content: *failure
+    Failure:
+      description: >-
+        400 if the request makes no sense, 401 or 403 if it lacks the right token, and 503 if the node could not find out.
+        A command that is answered with 503 may still take effect.
+      content: *failure
