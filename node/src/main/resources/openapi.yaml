@@ -24,6 +24,91 @@ paths:
           description: The key's owner has no state for it.
           headers: *position
           content: &failure {application/json: {schema: {$ref: "#/components/schemas/Failure"}}}
+  /v1/state:
+    get:
+      operationId: readState
+      summary: A named value, map or list, or a stage's view, for several keys.
+      parameters:
+        - name: key
+          in: query
+          required: true
+          schema: {type: array, items: {type: string}, minItems: 1, maxItems: 1000}
+        - {name: name, in: query, description: "The state; without it, the view.", schema: {type: string}}
+        - {name: stage, in: query, description: Needed only if more than one could be meant., schema: {type: string}}
+        - {name: from, in: query, description: The first of a map's keys or a list's positions., schema: {type: string}}
+        - {name: until, in: query, description: The first that is left out., schema: {type: string}}
+        - {name: limit, in: query, description: The most entries for each key., schema: {type: integer, default: 1000}}
+        - $ref: "#/components/parameters/stale"
+      responses:
+        "200":
+          description: One result for each key, in order. Each is read as it would be alone.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [stage, results]
+                properties:
+                  stage: {type: string}
+                  results:
+                    type: array
+                    items:
+                      type: object
+                      required: [key, epoch, offset]
+                      properties:
+                        key: {}
+                        epoch: {type: integer}
+                        offset: {type: integer}
+                        value: {description: Of a value or a view; null if there is none.}
+                        entries: {type: array, items: {type: object, properties: {at: {}, value: {}}}}
+                        next: {description: "If the limit was reached, where to go on from."}
+  /v1/savepoints:
+    post:
+      operationId: takeSavepoint
+      summary: Begins a savepoint of the running job.
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/SavepointInfoOrder"}}}
+      responses:
+        "200":
+          description: It has begun. Ask for it by its id until its status is complete or failed.
+          content: &savepoint {application/json: {schema: {$ref: "#/components/schemas/SavepointInfo"}}}
+        "409": {$ref: "#/components/responses/Refused"}
+    get:
+      operationId: listSavepoints
+      summary: The savepoints of every job in the store.
+      responses:
+        "200":
+          description: Oldest first.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SavepointInfoAll"}}}
+  /v1/savepoints/{id}:
+    get:
+      operationId: findSavepoint
+      summary: One savepoint.
+      parameters:
+        - $ref: "#/components/parameters/savepoint"
+      responses:
+        "200": {description: Complete or not., content: *savepoint}
+        "404": &noSavepoint {description: There is no such savepoint., content: *failure}
+    delete:
+      operationId: deleteSavepoint
+      summary: Deletes a savepoint, or gives up on one that is being taken.
+      parameters:
+        - $ref: "#/components/parameters/savepoint"
+        - {name: force, in: query, description: Even if it is incomplete or in use., schema: {type: boolean, default: false}}
+      responses:
+        "200":
+          description: It is gone.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SavepointInfoDeleted"}}}
+        "404": *noSavepoint
+        "409": {$ref: "#/components/responses/Refused"}
+  /v1/exports/{id}:
+    get:
+      operationId: exportSavepoint
+      summary: All the state in a savepoint.
+      parameters:
+        - $ref: "#/components/parameters/savepoint"
+      responses:
+        "200": {description: "JSON lines, streamed.", content: {application/jsonl: {schema: {type: string}}}}
+        "404": *noSavepoint
   /v1/status:
     get:
       operationId: status
@@ -125,6 +210,7 @@ components:
     readToken: {type: http, scheme: bearer, description: One from read.token.}
     operateToken: {type: http, scheme: bearer, description: One from operate.token.}
   parameters:
+    savepoint: {name: id, in: path, required: true, schema: {type: string}}
     stale:
       name: stale
       in: query

@@ -1,5 +1,6 @@
 package dev.tidewater.node.cli;
 
+import dev.tidewater.node.document.Done;
 import dev.tidewater.node.problem.ProblemException;
 import dev.tidewater.node.security.DevelopmentSecrets;
 import java.nio.file.Path;
@@ -7,6 +8,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -33,6 +35,9 @@ final class CertsCommand implements Runnable {
     @Option(names = "--days", paramLabel = "N", description = "How long they last. Default: 365.")
     private int days = 365;
 
+    @Mixin
+    private Output output;
+
     @Override
     public void run() {
         if (!name.matches("[a-z0-9]([a-z0-9-]{0,40}[a-z0-9])?")) {
@@ -48,9 +53,9 @@ final class CertsCommand implements Runnable {
         }
         DevelopmentSecrets.write(directory, name, hosts, Instant.now().plus(Duration.ofDays(days)))
                 .check();
-        System.out.printf("""
+        output.print(new Done.Certified(directory.toString()), () -> """
                 Wrote secrets to %s. Give nodes and commands --secrets %<s.
                 A node needs every file. A person needs only ca.crt, and read.token or operate.token.
-                """, directory);
+                """.formatted(directory));
     }
 }

@@ -49,7 +49,8 @@ public final class Commands {
             "upgrade",
             "worker",
             "controller",
-            "certs", "completion");
+            "certs",
+            "completion");
 
     @Option(
             names = {"-h", "--help"},

@@ -1,6 +1,6 @@
 package dev.tidewater.node.cli;
 
-import dev.tidewater.node.document.Stopped;
+import dev.tidewater.node.document.Done;
 import dev.tidewater.node.local.LocalCluster;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
@@ -19,7 +19,7 @@ final class DownCommand implements Runnable {
     public void run() {
         int stopped = new LocalCluster(directory).down();
         output.print(
-                new Stopped(stopped),
+                new Done.Stopped(stopped),
                 () -> stopped == 0
                         ? "The cluster was not running.\n"
                         : "Stopped the cluster. Its data stays in " + directory + ".\n");

@@ -60,7 +60,8 @@ final class SavepointCommand {
     void take(
             @ArgGroup(multiplicity = "1") Target target,
             @Option(names = "--label", paramLabel = "TEXT", description = "To remember it by.") Optional<String> label,
-            @Option(names = "--no-wait", description = "Prints its id as soon as it is begun.") boolean noWait) {
+            @Option(names = "--no-wait", description = "Prints its id as soon as it is begun.") boolean noWait,
+            @Mixin Output output) {
         RemoteSavepoints savepoints = new RemoteSavepoints(target.job());
         SavepointInfo info = savepoints.take(label);
         Poll untilReport = new Poll(REPORT_INTERVAL);
@@ -80,11 +81,12 @@ final class SavepointCommand {
             throw new ProblemException(
                     "savepoint " + info.id() + " has failed: " + info.problem().orElse(info.status()));
         }
-        System.out.println(info.id());
+        String id = info.id();
+        output.print(info, () -> id + "\n");
     }
 
     @Command(description = "Lists the savepoints of every job in the store.")
-    void list(@ArgGroup(multiplicity = "1") Where where) {
+    void list(@ArgGroup(multiplicity = "1") Where where, @Mixin Output output) {
         Optional<StoredSavepoints> stored = where.stored();
         List<SavepointInfo> all;
         try {
@@ -92,13 +94,18 @@ final class SavepointCommand {
         } catch (IOException e) {
             throw new ProblemException("cannot list the store: " + e.getMessage(), e);
         }
+        output.print(new SavepointInfo.All(all), () -> describe(all));
+    }
+
+    private static String describe(List<SavepointInfo> all) {
         Table table = new Table(4, "ID", "STATUS", "TAKEN", "LABEL", "SIZE");
         for (SavepointInfo info : all) {
             String status = info.status() + (info.usedBy().isEmpty() ? "" : ", in use");
             table.add(info.id(), status, info.taken().orElse("-"), info.label(), Words.bytes(info.bytes()));
         }
-        System.out.print(table);
-        all.forEach(info -> info.problem().ifPresent(why -> System.out.println("  ! " + info.id() + ": " + why)));
+        StringBuilder text = new StringBuilder(table.toString());
+        all.forEach(info -> info.problem().ifPresent(why -> text.append("  ! " + info.id() + ": " + why + "\n")));
+        return text.toString();
     }
 
     @Command(description = "Deletes a savepoint, or gives up on one that is being taken.")
@@ -108,7 +115,8 @@ final class SavepointCommand {
             @Option(
                             names = "--force",
                             description = "Even if it is incomplete or in use, because those jobs are gone for good.")
-                    boolean force) {
+                    boolean force,
+            @Mixin Output output) {
         SavepointId checked = JobOptions.savepointId(id);
         Optional<StoredSavepoints> stored = where.stored();
         try {
@@ -120,7 +128,7 @@ final class SavepointCommand {
         } catch (IOException e) {
             throw new ProblemException("cannot delete " + id + ": " + e.getMessage(), e);
         }
-        System.out.println("Deleted " + id + ".");
+        output.print(new SavepointInfo.Deleted(id), () -> "Deleted " + id + ".\n");
     }
 
     @Command(

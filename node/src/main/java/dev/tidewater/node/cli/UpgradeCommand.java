@@ -1,5 +1,6 @@
 package dev.tidewater.node.cli;
 
+import dev.tidewater.node.document.Done;
 import dev.tidewater.node.local.LocalCluster;
 import java.nio.file.Path;
 import java.util.Locale;
@@ -20,10 +21,15 @@ final class UpgradeCommand implements Runnable {
     @Mixin
     private JobOptions job;
 
+    @Mixin
+    private Output output;
+
     @Override
     public void run() {
         long startNanos = System.nanoTime();
-        new LocalCluster(directory).upgrade(job.toChoice(), System.out::println);
-        System.out.printf(Locale.ROOT, "Upgraded in %.1f s.%n", (System.nanoTime() - startNanos) / 1e9);
+        new LocalCluster(directory).upgrade(job.toChoice(), output.remarks()::println);
+        long millis = (System.nanoTime() - startNanos) / 1_000_000;
+        output.print(
+                new Done.Upgraded(millis), () -> String.format(Locale.ROOT, "Upgraded in %.1f s.%n", millis / 1e3));
     }
 }

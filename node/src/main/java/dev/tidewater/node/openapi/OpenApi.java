@@ -8,6 +8,7 @@ import dev.tidewater.node.document.Planned;
 import dev.tidewater.node.document.Preview;
 import dev.tidewater.node.document.Repartition;
 import dev.tidewater.node.document.Rescale;
+import dev.tidewater.node.document.SavepointInfo;
 import dev.tidewater.node.document.Status;
 import dev.tidewater.node.http.Response;
 import dev.tidewater.node.http.Route;
@@ -31,6 +32,9 @@ public final class OpenApi {
             Preview.class,
             Repartition.class,
             Rescale.class,
+            SavepointInfo.All.class,
+            SavepointInfo.Deleted.class,
+            SavepointInfo.Order.class,
             Scene.class,
             Scene.Trends.class,
             Status.class);

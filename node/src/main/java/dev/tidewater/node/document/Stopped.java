@@ -1,4 +1,0 @@
-package dev.tidewater.node.document;
-
-/** What {@code down --json} prints. */
-public record Stopped(int stoppedProcesses) {}
