@@ -16,3 +16,4 @@ transitive ones, which the test kit needs. `tidewater new` writes a Maven reposi
 **Foreign inputs.** `kcat` in each compression, open and aborted transactions, and compacted gaps at a range's first offset all gave right answers at the
 first try. The one wrong guess was the test's: that a range stopped at an open transaction has no lag. It has, up to the high watermark, and should, or
 the partition would count as idle and the records behind the transaction would come late.
+Two bugs planted by hand in the reader each failed that test: admitting aborted batches, and not advancing over a gap.
