@@ -16,9 +16,6 @@ final class TransferRate {
     private static final double FIRST_BYTES_PER_SECOND = 12 << 20;
     private static final double RISE = 1.12;
     private static final double FALL = 0.8;
-    /** What is remembered of the best window, a window later. */
-    private static final double MEMORY = 0.97;
-
     private static final long TOLERATED_DELAY_NANOS = Duration.ofMillis(8).toNanos();
     private static final int DELAYED_WINDOWS_BEFORE_PAUSE = 6;
     private static final int WINDOWS_PER_PAUSE = 3;
@@ -34,9 +31,6 @@ final class TransferRate {
 
     private final Settings settings;
     private double bytesPerSecond = FIRST_BYTES_PER_SECOND;
-    /** The most that has been carried lately. One window says little: on a slow link it holds a handful of pieces. */
-    private double carriedBytesPerSecond;
-
     private long quickestCommitNanos = UNKNOWN;
     private long longestQueueingNanos;
     private long usualCommitNanos = UNKNOWN;
@@ -66,7 +60,6 @@ final class TransferRate {
 
     /** @param moveBytes the size of this node's whole part in the move */
     void endWindow(double usedBytesPerSecond, Demand demand, long moveBytes) {
-        carriedBytesPerSecond = Math.max(usedBytesPerSecond, MEMORY * carriedBytesPerSecond);
         if (settings.transferBytesPerSecond() > 0) {
             bytesPerSecond = (double) settings.transferBytesPerSecond();
         } else if (demand == Demand.NONE) {
@@ -79,7 +72,7 @@ final class TransferRate {
                 learnUsual(2);
             }
         } else {
-            steer(demand);
+            steer(usedBytesPerSecond, demand);
             // A third is added for the pauses.
             double floor = moveBytes * 1.33e9 / settings.moveDeadline().toNanos();
             bytesPerSecond = Math.max(bytesPerSecond, Math.max(floor, LEAST_BYTES_PER_SECOND));
@@ -96,20 +89,17 @@ final class TransferRate {
         }
     }
 
-    private void steer(Demand demand) {
+    private void steer(double usedBytesPerSecond, Demand demand) {
         if (usualCommitNanos == UNKNOWN || quickestCommitNanos < usualCommitNanos) {
             learnUsual(16);
         }
-        // No rate keeps a commit from finding one piece ahead of it, which on a slow link takes a while.
-        double pieceNanos = settings.transferChunkBytes() * 1e9 / carriedBytesPerSecond;
-        long toleratedNanos = TOLERATED_DELAY_NANOS + Math.min(TOLERATED_DELAY_NANOS, (long) pieceNanos);
         boolean commitsAreSlow = quickestCommitNanos != UNKNOWN
-                && quickestCommitNanos > usualCommitNanos + usualCommitNanos / 3 + toleratedNanos;
+                && quickestCommitNanos > usualCommitNanos + usualCommitNanos / 3 + TOLERATED_DELAY_NANOS;
         delayedWindows = commitsAreSlow ? delayedWindows + 1 : Math.max(0, delayedWindows - 1);
-        if (commitsAreSlow || longestQueueingNanos > 3 * toleratedNanos) {
+        if (commitsAreSlow || longestQueueingNanos > 3 * TOLERATED_DELAY_NANOS) {
             // What has been asked for may be well above what the link has been carrying.
-            bytesPerSecond = FALL * Math.min(bytesPerSecond, carriedBytesPerSecond);
-        } else if (carriedBytesPerSecond > (demand == Demand.WAITING_TO_ASK ? 0.33 : 0.6) * bytesPerSecond) {
+            bytesPerSecond = FALL * Math.min(bytesPerSecond, Math.max(usedBytesPerSecond, bytesPerSecond / 2));
+        } else if (usedBytesPerSecond > (demand == Demand.WAITING_TO_ASK ? 0.25 : 0.6) * bytesPerSecond) {
             // Where answers take long, it is the bytes in flight that hold asks back, and they follow the rate.
             bytesPerSecond *= RISE;
         }
