@@ -30,6 +30,7 @@ one won. Figures here are as they were measured then; [docs/benchmarks.md](../do
 - [Commit interval, journal size and the collector](cost-of-a-commit.md)
 - [What an event costs](cost-of-an-event.md)
 - [Our own Kafka client](own-kafka-client.md), [the transport](transport.md), [start-up](node-start-up.md), [metering's JSON](metering-json.md)
+- [TLS between nodes, and who counts as one](tls.md)
 - [The load generator](load-generator.md), and [making the peers hard to beat](fair-peers.md)
 
 ## Evidence, and the bugs that it found

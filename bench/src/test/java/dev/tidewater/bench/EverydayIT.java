@@ -26,6 +26,8 @@ class EverydayIT {
         bench.command()
                 .addAll(List.of(
                         "--bill-all", "--patience=60s", "--worker-heap=768m", "--dir=" + cluster, "--out=" + scratch));
+        // This is also the test of a local cluster that has secrets.
+        bench.command().add("--secure");
         bench.environment().put("TIDEWATER_NO_BUILD", "1");
         bench.environment().put("TIDEWATER_TOOL_OPTS", "-Xms256m -XX:SoftMaxHeapSize=256m");
 

@@ -62,6 +62,9 @@ public final class Nodes {
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> crash(failure));
         this.config = config;
         this.defences = Defences.raise(config.protection(), config.listen(), config.http());
+        if (!config.kafka().isEncrypted() && defences.peers().isPresent()) {
+            LOG.warn("Kafka is reached without TLS, and the journal there holds the job's state; see --kafka-config");
+        }
         this.store = Services.openStore(config.store());
         this.api = bindApi(config, defences);
         this.loop = new EventLoop("engine", Nodes::crash);

@@ -27,6 +27,13 @@ public record KafkaAccess(List<Endpoint> bootstrap, Optional<Path> settingsFile)
         return config;
     }
 
+    /** Throws if the file cannot be used. */
+    public boolean isEncrypted() {
+        return clientConfig()
+                .getOrDefault(CommonClientConfigs.SECURITY_PROTOCOL_CONFIG, "")
+                .matches("(?i)\\s*(SASL_)?SSL\\s*");
+    }
+
     private static Map<String, String> read(Path file) {
         Properties properties = new Properties();
         try (InputStream in = Files.newInputStream(file)) {
