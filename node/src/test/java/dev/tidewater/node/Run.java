@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** One run of the launcher, with what it prints to either stream, which stays in target/runs. */
@@ -20,6 +21,13 @@ final class Run implements AutoCloseable {
     private final Path output;
 
     Run(Path launcher, Object... arguments) {
+        this(
+                Map.of("AWS_ACCESS_KEY_ID", S3Server.KEY_ID, "AWS_SECRET_ACCESS_KEY", S3Server.SECRET),
+                launcher,
+                arguments);
+    }
+
+    Run(Map<String, String> environment, Path launcher, Object... arguments) {
         List<String> command = Stream.concat(Stream.of(launcher), Stream.of(arguments))
                 .map(String::valueOf)
                 .toList();
@@ -29,8 +37,7 @@ final class Run implements AutoCloseable {
                     Files.createDirectories(HOME.resolve("node/target/runs")), arguments[0] + "-", ".log");
             ProcessBuilder builder =
                     new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(output.toFile());
-            builder.environment().put("AWS_ACCESS_KEY_ID", S3Server.KEY_ID);
-            builder.environment().put("AWS_SECRET_ACCESS_KEY", S3Server.SECRET);
+            builder.environment().putAll(environment);
             process = builder.start();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
