@@ -159,7 +159,7 @@ public final class EventLoop implements Loop, Executor, AutoCloseable {
                     "Thread {} stalled for {} ms in {}; look for a slow job function, a long GC pause or a starved CPU",
                     thread.getName(),
                     TimeUnit.NANOSECONDS.toMillis(tookNanos),
-                    action.getClass().getName());
+                    action.getClass().getNestHost().getSimpleName());
         }
     }
 

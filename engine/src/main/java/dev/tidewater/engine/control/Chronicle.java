@@ -3,6 +3,7 @@ package dev.tidewater.engine.control;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.protocol.Amounts;
 import dev.tidewater.engine.protocol.JobStatus.Role;
 import dev.tidewater.engine.protocol.Observation;
 import dev.tidewater.engine.protocol.PastPlan;
@@ -98,15 +99,24 @@ final class Chronicle {
             moves.put(move.epoch(), moving);
             if (logged++ < MOST_MOVES_LOGGED || LOG.isDebugEnabled()) {
                 LOG.info(
-                        "Plan {}: {} {} goes to {}{}",
+                        "Plan {}: {} {} {}",
                         planned.plan().number(),
                         move.range(),
                         move.epoch(),
-                        state.member(move.owner()).id(),
-                        moving.from.isEmpty() ? "" : " from " + moving.from);
+                        describe(move, moving));
             }
         }
         lastOwners.keySet().removeIf(epoch -> !isCurrent(epoch));
+    }
+
+    private String describe(ControlEvent.Move move, Moving moving) {
+        String to = state.member(move.owner()).id();
+        if (moving.from.isEmpty()) {
+            return "goes to " + to;
+        }
+        return moving.from.equals(to) && moving.bytes == 0
+                ? "stays on " + to + " with new bounds"
+                : "goes from " + moving.from + " to " + to + " with " + Amounts.bytes(moving.bytes);
     }
 
     private Moving estimate(ControlEvent.Move move) {
@@ -189,11 +199,11 @@ final class Chronicle {
 
     private void conclude(PastPlan plan) {
         LOG.info(
-                "Plan {} ({}) {} after {} s",
+                "Plan {} ({}) {} after {}",
                 plan.number(),
                 plan.reason(),
                 plan.overtaken() ? "was overtaken by the next" : "has landed",
-                plan.millis() / 1000.0);
+                Amounts.millis(plan.millis()));
         council.decisions().decide(new ControlEvent.Concluded(plan));
     }
 

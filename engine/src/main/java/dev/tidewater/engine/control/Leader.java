@@ -166,7 +166,16 @@ final class Leader implements Exchange.Handler {
 
     private void end(Member member, Collection<Checkpoint> closings, long fenceOffset) {
         boolean heldNothing = state.isDismissed(state.member(member.term()));
-        closings.forEach(this::close);
+        for (Checkpoint closing : closings) {
+            if (close(closing)) {
+                LOG.info(
+                        "{} {} is closed at offset {} by the fence of {}",
+                        closing.range(),
+                        closing.epoch(),
+                        closing.offset(),
+                        member.id());
+            }
+        }
         decisions.decide(new ControlEvent.TermEnded(member.term(), fenceOffset));
         roster.forget(member.term());
         LOG.info("Term {} of {} has ended", member.term(), member.id());
@@ -176,12 +185,15 @@ final class Leader implements Exchange.Handler {
         }
     }
 
-    private void close(Checkpoint closing) {
-        if (state.findTenure(closing.epoch())
+    /** Returns whether it was open. */
+    private boolean close(Checkpoint closing) {
+        boolean open = state.findTenure(closing.epoch())
                 .filter(tenure -> !tenure.isClosed())
-                .isPresent()) {
+                .isPresent();
+        if (open) {
             decisions.decide(new ControlEvent.Closed(closing));
         }
+        return open;
     }
 
     private void tick() {

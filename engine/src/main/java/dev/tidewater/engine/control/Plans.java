@@ -3,6 +3,7 @@ package dev.tidewater.engine.control;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.placement.Placement;
+import dev.tidewater.engine.protocol.Amounts;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Verdict;
@@ -140,12 +141,12 @@ final class Plans {
                 change.wanted() == staff.wanted() ? sizedMillis : Math.max(nowMillis, sizedMillis + 1),
                 lastOrder);
         LOG.info(
-                "Plan {} ({}): {} ranges, {}% of the keys and {} bytes move; {} workers",
+                "Plan {} ({}): {} ranges, {}% of the keys and {} move; {} workers",
                 plan.number(),
                 change.reason(),
                 moves.size(),
                 Math.round(1e4 * holdings.shareMovedBy(moves)) / 100.0,
-                movedBytes,
+                Amounts.bytes(movedBytes),
                 after.size());
         council.decisions()
                 .decide(new ControlEvent.Planned(

@@ -16,8 +16,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One epoch, from its grant until its frozen copy is dropped.
@@ -30,7 +28,6 @@ import org.slf4j.LoggerFactory;
  * </pre>
  */
 final class HeldRange {
-    private static final Logger LOG = LoggerFactory.getLogger(HeldRange.class);
 
     private static final int LAG_OF_A_BACKLOG = 4096;
 
@@ -44,6 +41,7 @@ final class HeldRange {
 
     private final Workshop workshop;
     private final InputQueue input;
+    private final EpochLog log;
     private Grant grant;
     private Phase phase = Phase.WAITING;
     private @Nullable Processor processor;
@@ -52,6 +50,7 @@ final class HeldRange {
     HeldRange(Workshop workshop, Grant grant) {
         this.workshop = workshop;
         this.grant = grant;
+        this.log = new EpochLog(workshop.facilities().ports().loop(), grant);
         this.input = workshop.inputs().open(grant.range(), grant.offsetHint());
         Network network = workshop.facilities().ports().network();
         grant.sources().forEach(source -> network.connect(source.address()));
@@ -117,7 +116,7 @@ final class HeldRange {
             processor.tick();
             if (processor.state().hasLanded() && !reportedLanded && phase == Phase.OPEN) {
                 reportedLanded = true;
-                LOG.info("{} {} has landed", grant.range(), grant.epoch());
+                log.landed(processor.state().lineage().bytes());
                 workshop.reportSoon().run();
             }
         }
@@ -147,7 +146,7 @@ final class HeldRange {
     void close() {
         phase = Phase.CLOSED;
         Checkpoint closing = processor().checkpoint();
-        LOG.info("{} {} is released at offset {}", grant.range(), grant.epoch(), closing.offset());
+        log.released(grant, closing);
         grant.successors().stream()
                 .flatMap(successor -> successor.address().stream())
                 .distinct()
@@ -157,6 +156,12 @@ final class HeldRange {
                                 address,
                                 new Message.Handover(workshop.facilities().instance(), closing)));
         workshop.reportSoon().run();
+    }
+
+    /** The controller has no more use for it. */
+    void retire() {
+        log.retired();
+        drop();
     }
 
     void drop() {
@@ -205,7 +210,6 @@ final class HeldRange {
     }
 
     private void begin(Checkpoint start) {
-        LOG.info("{} {} begins at offset {}", start.range(), start.epoch(), start.offset());
         if (!start.leads().isEmpty()) {
             witness(Rare.JOINED_AT_DIFFERENT_OFFSETS);
         }
@@ -213,6 +217,7 @@ final class HeldRange {
         RangeState state = new RangeState(workshop.facilities(), start, grant, workshop.committer()::restateSoon);
         processor = new Processor(workshop, start, input, state);
         phase = Phase.OPEN;
+        log.begins(grant, start, state.bytesLeft());
         // Whoever closes this term needs the epoch's checkpoint before any of its sections.
         workshop.committer().restateSoon();
         workshop.wake().run();

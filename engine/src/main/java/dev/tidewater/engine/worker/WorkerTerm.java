@@ -61,6 +61,7 @@ final class WorkerTerm implements Exchange.Handler {
     private final Cuts cuts;
     private final PartCopies partCopies;
     private final ControllerLink link;
+    private final TroubleLog troubleLog = new TroubleLog();
 
     /** A handover can outrun the assignment that asks for it, but never begins an epoch by itself. */
     private final LinkedHashMap<Epoch, Checkpoint> handovers = new LinkedHashMap<>();
@@ -213,7 +214,7 @@ final class WorkerTerm implements Exchange.Handler {
         Set<Epoch> granted = assignment.grants().stream().map(Grant::epoch).collect(Collectors.toSet());
         for (Epoch epoch : List.copyOf(ranges.keySet())) {
             if (!granted.contains(epoch)) {
-                Objects.requireNonNull(ranges.remove(epoch)).drop();
+                Objects.requireNonNull(ranges.remove(epoch)).retire();
             }
         }
         for (Grant grant : assignment.grants()) {
@@ -287,7 +288,9 @@ final class WorkerTerm implements Exchange.Handler {
     }
 
     private Report heartbeatReport() {
-        return report(workshop.pulse().sampler().takeVitals(behindMillis()));
+        Report report = report(workshop.pulse().sampler().takeVitals(behindMillis()));
+        report.vitals().ifPresent(vitals -> troubleLog.onReport(report, vitals));
+        return report;
     }
 
     private Report report(Optional<Vitals> vitals) {

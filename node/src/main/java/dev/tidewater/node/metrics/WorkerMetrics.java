@@ -13,7 +13,7 @@ final class WorkerMetrics {
     private WorkerMetrics() {}
 
     static void write(Optional<TermFigures> figures, Sheet sheet) {
-        sheet.flag("worker_joined", "Whether a controller has admitted this worker.", figures.isPresent());
+        sheet.flag("worker_joined", "Whether this worker has a term, and its engine answers.", figures.isPresent());
         figures.ifPresent(term -> {
             writeWaits(term, sheet);
             writeCounters(term.report().counters(), sheet);

@@ -1,13 +1,13 @@
 // Figures as people read them: three digits and a unit.
 
-function scaled(value, units) {
+function scaled(value, units, base = 1000) {
   let step = 0;
-  for (; value >= 999.5 && step < units.length - 1; step++) value /= 1000;
+  for (; value >= 999.5 && step < units.length - 1; step++) value /= base;
   return Number(value.toPrecision(3)) + units[step];
 }
 
 export const count = (value) => scaled(value, ['', 'k', 'M', 'B']);
-export const bytes = (value) => scaled(Math.round(value), [' B', ' kB', ' MB', ' GB', ' TB']);
+export const bytes = (value) => scaled(Math.round(value), [' B', ' KiB', ' MiB', ' GiB', ' TiB'], 1024);
 export const percent = (share) => `${Math.floor(share * 100)}%`;
 export const plural = (number, noun) => `${number.toLocaleString('en')} ${noun}${number === 1 ? '' : 's'}`;
 export const sum = (items, figure) => items.reduce((total, item) => total + figure(item), 0);

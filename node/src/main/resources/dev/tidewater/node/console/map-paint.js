@@ -13,23 +13,35 @@ const ROLE_COLOURS = { leaving: colour.warm, failed: colour.bad, 'not joined': c
 
 /** @param focus ids of the workers that are to stand out, if any are */
 export function paint(ctx, { tiles, streams }, focus, millis) {
-  for (const tile of tiles) {
+  const eachTile = (paintOne) => tiles.forEach((tile) => {
     ctx.globalAlpha = !focus || focus.has(tile.id) ? 1 : 0.3;
+    paintOne(tile);
+  });
+  eachTile((tile) => {
     paintTile(ctx, tile);
     tile.cells.forEach((cell) => paintCell(ctx, cell, millis));
-  }
+  });
   const wanted = focus ? streams.filter((stream) => stream.workers.some((id) => focus.has(id))) : streams;
   // A thousand streams would hide the map. Those that are drawn are chosen by name, so that they do not flicker.
   const drawn = wanted.length <= MOST_STREAMS ? wanted : wanted.filter((it) => luckOf(it) * wanted.length < MOST_STREAMS);
   drawn.forEach((stream) => paintStream(ctx, stream, millis));
+  eachTile((tile) => {
+    paintTitle(ctx, tile);
+    tile.cells.forEach((cell) => paintLabels(ctx, cell));
+  });
   ctx.globalAlpha = 1;
 }
 
-function paintTile(ctx, { worker, box, titleHeight, cells }) {
-  const idle = worker.role === 'spare' || worker.role === 'not joined';
+const isIdle = ({ role }) => role === 'spare' || role === 'not joined';
+
+function paintTile(ctx, { worker, box }) {
+  const idle = isIdle(worker);
   outline(ctx, box, 10);
   if (!idle) fill(ctx, colour.tile);
   if (worker.role !== 'active') stroke(ctx, ROLE_COLOURS[worker.role] ?? colour.line, idle ? [5, 4] : []);
+}
+
+function paintTitle(ctx, { worker, box, titleHeight, cells }) {
   if (titleHeight === 0) return;
   const roomy = titleHeight > 20;
   const [left, middle] = [box.x + (roomy ? 12 : 4), box.y + titleHeight / 2 + 1];
@@ -39,7 +51,7 @@ function paintTile(ctx, { worker, box, titleHeight, cells }) {
   ctx.font = font(12);
   const figuresWidth = roomy ? ctx.measureText(figures).width + 8 : 0;
   ctx.font = font(roomy ? 14 : 10, 600);
-  write(ctx, fitted(ctx, worker.id, room - figuresWidth), left, middle, idle && !cells.length ? colour.quiet : colour.text);
+  write(ctx, fitted(ctx, worker.id, room - figuresWidth), left, middle, isIdle(worker) && !cells.length ? colour.quiet : colour.text);
   ctx.font = font(12);
   if (roomy) write(ctx, figures, left + room, middle, ROLE_COLOURS[worker.role] ?? colour.quiet, 'right');
 }
@@ -60,7 +72,6 @@ function paintCell(ctx, cell, millis) {
     outline(ctx, box, 6);
     stroke(ctx, edge, detailed && cell.kind !== 'owned' ? [4, 3] : [], detailed ? 1.25 : 0.75);
   }
-  if (box.width >= 34 && box.height >= 22) paintLabels(ctx, cell, full && !held && box.heat > 0.5);
 }
 
 function edgeOf(cell, full, held) {
@@ -107,16 +118,22 @@ function paintHatching(ctx, box, detailed) {
   ctx.restore();
 }
 
-function paintLabels(ctx, cell, onLight) {
+function paintLabels(ctx, cell) {
   const { x, y, width, height } = cell.shown;
-  const ink = { owned: onLight ? colour.well : colour.text, frozen: colour.quiet, planned: colour.plan }[cell.kind];
+  if (width < 34 || height < 22) return;
   const [partition, part] = cell.name.split(':');
   ctx.font = font(11, 600);
-  write(ctx, part ? `${partition}′` : partition, x + 7, y + 12, ink);
+  write(ctx, part ? `${partition}′` : partition, x + 7, y + 12, inkAt(cell, 12));
   if (width >= 48 && height >= 42) {
     ctx.font = font(11);
-    write(ctx, fitted(ctx, remarkOn(cell), width - 10), x + 7, y + height - 11, ink);
+    write(ctx, fitted(ctx, remarkOn(cell), width - 10), x + 7, y + height - 11, inkAt(cell, height - 11));
   }
+}
+
+/** Hot water is light, so what is written under its surface is dark. */
+function inkAt({ kind, range, shown }, depth) {
+  if (kind !== 'owned') return kind === 'frozen' ? colour.quiet : colour.plan;
+  return !range.problem && shown.heat > 0.48 && depth > shown.height * (1 - shown.level) ? colour.well : colour.text;
 }
 
 function remarkOn({ kind, range, move, level, to }) {
@@ -131,7 +148,7 @@ function paintStream(ctx, stream, millis) {
   const [from, to] = [stream.from.shown, stream.to.shown].map((box) => [box.x + box.width / 2, box.y + box.height / 2]);
   const lift = Math.min(90, 0.22 * Math.hypot(to[0] - from[0], to[1] - from[1]));
   const bend = [(from[0] + to[0]) / 2, Math.max(0, (from[1] + to[1]) / 2 - lift)];
-  ctx.globalAlpha = stream.planned ? 0.6 : 0.3;
+  ctx.globalAlpha = stream.planned ? 0.75 : 0.38;
   ctx.beginPath();
   ctx.moveTo(...from);
   ctx.quadraticCurveTo(...bend, ...to);
