@@ -1,0 +1,17 @@
+# Give each Tidewater job a scrape job of its own: the alerts and the dashboard tell jobs apart by the label `job`.
+global:
+  scrape_interval: 15s
+  evaluation_interval: 15s
+
+rule_files:
+  - alerts.yml
+
+scrape_configs:
+  - job_name: metering
+    # Every controller and every worker, at its --http address. On Kubernetes, discover the pods instead.
+    static_configs:
+      - targets: ["ctl:8000", "host1:8001", "host2:8001"]
+    # For nodes that run with --secrets:
+    # scheme: https
+    # authorization: { credentials_file: /etc/prometheus/tidewater-read-token }
+    # tls_config: { ca_file: /etc/prometheus/tidewater-ca.pem }
