@@ -13,5 +13,5 @@ scrape_configs:
       - targets: ["ctl:8000", "host1:8001", "host2:8001"]
     # For nodes that run with --secrets:
     # scheme: https
-    # authorization: { credentials_file: /etc/prometheus/tidewater-read-token }
-    # tls_config: { ca_file: /etc/prometheus/tidewater-ca.pem }
+    # authorization: { credentials_file: /etc/tidewater/read.token }
+    # tls_config: { ca_file: /etc/tidewater/ca.crt }

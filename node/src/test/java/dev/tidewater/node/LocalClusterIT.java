@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.jr.ob.JSON;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.protocol.PastPlan;
 import dev.tidewater.node.document.Status;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -198,12 +199,15 @@ class LocalClusterIT {
         List<Long> pids = cluster.status().workersAndSpares().stream()
                 .map(Status.Worker::pid)
                 .toList();
+        List<PastPlan> history = cluster.status().history();
 
         load.during(() -> {
             cluster.kill("c1");
             cluster.run("up").succeeds();
         });
 
+        assertThat(history).isNotEmpty();
+        assertThat(cluster.status().history()).containsSequence(history);
         assertThat(cluster.status().workersAndSpares())
                 .map(Status.Worker::pid)
                 .containsExactlyInAnyOrderElementsOf(pids);

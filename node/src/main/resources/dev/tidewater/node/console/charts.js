@@ -109,7 +109,7 @@ function createChart(figure) {
   const line = { points: { show: false }, stroke: figure.stroke };
   const chart = new uPlot({
     ...size(),
-    padding: [16, 4, 0, 0],
+    padding: [16, 12, 0, 0],
     legend: { show: false },
     cursor: { y: false, drag: { x: false }, sync: { key: 'trends' } },
     scales: {
@@ -117,7 +117,7 @@ function createChart(figure) {
       y: { range: (_, least, most) => [0, Math.max(10, (most ?? 0) * 1.15)] },
     },
     axes: [
-      { ...axis, size: 22, space: 90, grid: { show: false }, values: (_, times, __, ___, step) => times.map(clock(step)) },
+      { ...axis, size: 22, space: 60, grid: { show: false }, values: (_, times, __, ___, step) => times.map(clock(step)) },
       { ...axis, size: 46, space: 26, grid: { stroke: colour.line, width: 1 }, values: (_, all) => all.map(figure.format) },
     ],
     series: [

@@ -2,20 +2,24 @@
 
 const TILE_ASPECT = 1.35;
 const CELL_ASPECT = 1.1;
+const SMALLEST_CELL_PIXELS = 20;
 
 /** Returns the height that the map needs. */
 export function layOut(tiles, width) {
   const room = width < 700 ? 620 : 430;
-  const height = tiles.length <= 4 && width >= 700 ? 280 : room + (tiles.length > 200 ? 90 : 0);
+  const height = tiles.length <= 4 && width >= 700 ? 280 : room + (tiles.length > 200 ? 50 : 0);
   const grid = gridFor(tiles.length, width, height, TILE_ASPECT);
-  const gap = Math.max(2, Math.min(14, grid.height / 12));
+  const gap = Math.max(3, Math.min(14, grid.height / 12));
   // Cells are of one size, so that the emptiness of a tile shows; but one crowded worker does not shrink all the others'.
   const counts = tiles.map((tile) => tile.cells.length).sort((a, b) => a - b);
   const usual = counts[Math.floor(counts.length * 0.9)];
   tiles.forEach((tile, index) => {
     tile.box = boxIn({ x: 0, y: 0, width, height }, grid, index, gap);
     tile.titleHeight = titleHeightFor(tile.box);
-    layOutCells(tile, Math.max(usual, tile.cells.length));
+    const area = areaOf(tile);
+    tile.striped = gridFor(usual, area.width, area.height, CELL_ASPECT).size < SMALLEST_CELL_PIXELS;
+    if (tile.striped) layOutStripes(tile, tile.titleHeight > 0 ? area : tile.box);
+    else layOutCells(tile, area, Math.max(usual, tile.cells.length));
   });
   return height;
 }
@@ -25,11 +29,30 @@ function titleHeightFor({ width, height }) {
   return width >= 40 && height >= 36 ? 16 : 0;
 }
 
-function layOutCells(tile, places) {
+function areaOf(tile) {
   const { x, y, width, height } = tile.box;
   const margin = Math.max(1.5, Math.min(10, height / 16));
   const top = tile.titleHeight || margin;
-  const area = { x: x + margin, y: y + top, width: width - 2 * margin, height: height - top - margin };
+  return { x: x + margin, y: y + top, width: width - 2 * margin, height: height - top - margin };
+}
+
+/**
+ * Where cells would be specks, a worker is one tank with a stripe for each range. Its frozen copies then take room only
+ * if it has nothing else; the others are points for streams to start from.
+ */
+function layOutStripes(tile, area) {
+  const unfrozen = tile.cells.filter((cell) => cell.kind !== 'frozen');
+  const stripes = unfrozen.length > 0 ? unfrozen : tile.cells;
+  tile.cells.forEach((cell) => {
+    cell.box = { x: area.x + area.width / 2, y: area.y + area.height / 2, width: 0, height: 0 };
+  });
+  stripes.forEach((cell, index) => {
+    const [from, until] = [index, index + 1].map((edge) => Math.round(area.x + (area.width * edge) / stripes.length));
+    cell.box = { x: from, y: Math.round(area.y), width: Math.max(1, until - from), height: Math.round(area.height) };
+  });
+}
+
+function layOutCells(tile, area, places) {
   const grid = gridFor(places, area.width, area.height, CELL_ASPECT);
   const gap = Math.max(0.75, Math.min(6, grid.width / 10, grid.height / 10));
   tile.cells.forEach((cell, index) => {

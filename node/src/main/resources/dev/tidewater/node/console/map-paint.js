@@ -3,9 +3,9 @@
 import { bytes, count, duration, percent } from './format.js';
 import { colour, font, heatColour } from './palette.js';
 
-/** Below this size, corners, dashes and waves would cost time and not be seen. */
-const DETAILED_PIXELS = 20;
-const MOST_STREAMS = 40;
+/** Below this size, round corners would cost time and not be seen. */
+const ROUNDED_PIXELS = 14;
+const MOST_STREAMS = 24;
 const DROPS_PER_STREAM = 5;
 const DROP_MILLIS = 2600;
 
@@ -19,13 +19,14 @@ export function paint(ctx, { tiles, streams }, focus, millis) {
   });
   eachTile((tile) => {
     paintTile(ctx, tile);
-    tile.cells.forEach((cell) => paintCell(ctx, cell, millis));
+    tile.cells.forEach((cell) => (tile.striped ? paintStripe(ctx, cell) : paintCell(ctx, cell, millis)));
   });
-  const wanted = focus ? streams.filter((stream) => stream.workers.some((id) => focus.has(id))) : streams;
+  const wanted = focus ? streams.filter((stream) => stream.workers.every((id) => focus.has(id))) : streams;
   // A thousand streams would hide the map. Those that are drawn are chosen by name, so that they do not flicker.
   const drawn = wanted.length <= MOST_STREAMS ? wanted : wanted.filter((it) => luckOf(it) * wanted.length < MOST_STREAMS);
   drawn.forEach((stream) => paintStream(ctx, stream, millis));
   eachTile((tile) => {
+    paintEdge(ctx, tile);
     paintTitle(ctx, tile);
     tile.cells.forEach((cell) => paintLabels(ctx, cell));
   });
@@ -35,10 +36,17 @@ export function paint(ctx, { tiles, streams }, focus, millis) {
 const isIdle = ({ role }) => role === 'spare' || role === 'not joined';
 
 function paintTile(ctx, { worker, box }) {
-  const idle = isIdle(worker);
   outline(ctx, box, 10);
-  if (!idle) fill(ctx, colour.tile);
-  if (worker.role !== 'active') stroke(ctx, ROLE_COLOURS[worker.role] ?? colour.line, idle ? [5, 4] : []);
+  if (!isIdle(worker)) fill(ctx, colour.tile);
+}
+
+/** A held stripe is too thin to catch the eye, so its whole tile is ringed. */
+function paintEdge(ctx, { worker, box, striped }) {
+  const alarmed = worker.role === 'failed' || (striped && worker.ranges.some((range) => range.problem));
+  if (worker.role === 'active' && !alarmed) return;
+  outline(ctx, box, 10);
+  if (alarmed) stroke(ctx, colour.bad, [], 3);
+  else stroke(ctx, ROLE_COLOURS[worker.role] ?? colour.line, isIdle(worker) ? [5, 4] : [], striped ? 0.6 : 1);
 }
 
 function paintTitle(ctx, { worker, box, titleHeight, cells }) {
@@ -56,21 +64,35 @@ function paintTitle(ctx, { worker, box, titleHeight, cells }) {
   if (roomy) write(ctx, figures, left + room, middle, ROLE_COLOURS[worker.role] ?? colour.quiet, 'right');
 }
 
+/** There may be ten thousand of these in a frame, so they are plain rectangles. */
+function paintStripe(ctx, { kind, range, departs, shown: { x, y, width, height, level, heat } }) {
+  const band = (style, top, depth) => {
+    ctx.fillStyle = style;
+    ctx.fillRect(x, top, width, depth);
+  };
+  const surface = y + height * (1 - level);
+  if (width === 0) return;
+  if (kind === 'planned') return band(`${colour.plan}77`, y, height);
+  if (kind === 'owned' && range.problem) return band(colour.bad, y, height);
+  band(kind === 'frozen' ? `${colour.frozen}88` : heatColour(heat), surface, height * level);
+  if (kind === 'owned' && level < 1) band(colour.water, Math.min(surface, y + height - 1.5), 1.5);
+  if (departs) band(colour.plan, y, 3);
+}
+
 function paintCell(ctx, cell, millis) {
   const box = cell.shown;
-  const detailed = Math.min(box.width, box.height) >= DETAILED_PIXELS;
   const frozen = cell.kind === 'frozen';
   const full = cell.kind === 'owned' && box.level > 0.995;
   const water = frozen ? `${colour.frozen}55` : heatColour(box.heat);
   outline(ctx, box, 6);
   fill(ctx, full ? water : colour.well);
-  if (!full && box.level > 0.005) paintWater(ctx, cell, water, detailed ? millis : null);
+  if (!full && box.level > 0.005) paintWater(ctx, cell, water, millis);
   const held = cell.kind === 'owned' && cell.range.problem;
-  if (held) paintHatching(ctx, box, detailed);
+  if (held) paintHatching(ctx, box);
   const edge = edgeOf(cell, full, held);
-  if (edge && (detailed || !frozen)) {
+  if (edge) {
     outline(ctx, box, 6);
-    stroke(ctx, edge, detailed && cell.kind !== 'owned' ? [4, 3] : [], detailed ? 1.25 : 0.75);
+    stroke(ctx, edge, cell.kind === 'owned' ? [] : [4, 3], 1.25);
   }
 }
 
@@ -84,11 +106,6 @@ function edgeOf(cell, full, held) {
 function paintWater(ctx, cell, water, millis) {
   const { x, y, width, height, level } = cell.shown;
   const surface = y + height * (1 - level);
-  if (millis === null) {
-    ctx.fillStyle = cell.kind === 'frozen' ? water : colour.water;
-    ctx.fillRect(x, surface, width, height * level);
-    return;
-  }
   const swell = cell.kind === 'frozen' ? 0 : Math.min(2.5, height / 24);
   ctx.save();
   ctx.clip();
@@ -103,10 +120,9 @@ function paintWater(ctx, cell, water, millis) {
   ctx.restore();
 }
 
-function paintHatching(ctx, box, detailed) {
+function paintHatching(ctx, box) {
   outline(ctx, box, 6);
-  fill(ctx, detailed ? colour.well : colour.bad);
-  if (!detailed) return;
+  fill(ctx, colour.well);
   ctx.save();
   ctx.clip();
   ctx.beginPath();
@@ -176,7 +192,7 @@ function luckOf(stream) {
 function outline(ctx, { x, y, width, height }, radius) {
   const least = Math.min(width, height);
   ctx.beginPath();
-  if (least < DETAILED_PIXELS) ctx.rect(x, y, width, height);
+  if (least < ROUNDED_PIXELS) ctx.rect(x, y, width, height);
   else ctx.roundRect(x + 0.5, y + 0.5, width - 1, height - 1, Math.min(radius, least / 7));
 }
 

@@ -83,11 +83,11 @@ function point(at) {
   askForFrame();
 }
 
-/** The workers that were searched for; or the one under the pointer, with those that it trades state with. */
+/** The worker under the pointer if it is in a move, or else those that were searched for; with all that they trade state with. */
 function focus() {
-  const id = pointedTile()?.id;
-  const partners = model.streams.filter((stream) => stream.workers.includes(id)).flatMap((stream) => stream.workers);
-  return partners.length > 0 ? new Set(partners) : found;
+  const partnersOf = (ids) => model.streams.map((it) => it.workers).filter((ends) => ends.some((id) => ids.has(id))).flat();
+  const partners = partnersOf(new Set([pointedTile()?.id]));
+  return partners.length > 0 ? new Set(partners) : found && new Set([...found, ...partnersOf(found)]);
 }
 
 function askForFrame() {
