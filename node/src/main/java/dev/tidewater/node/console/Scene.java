@@ -27,6 +27,7 @@ public record Scene(
         String controller,
         boolean running,
         int wantedWorkers,
+        JobStatus.Capacity capacity,
         List<String> problems,
         JobStatus.Plan plan,
         List<PastPlan> history,
@@ -39,7 +40,13 @@ public record Scene(
     public record Trends(List<Observation.Sample> seconds, List<Observation.Sample> minutes) {}
 
     public record Worker(
-            String id, String role, long eventsPerSecond, long behindMillis, long p99Millis, List<Range> ranges) {}
+            String id,
+            String role,
+            String stance,
+            long eventsPerSecond,
+            long behindMillis,
+            long p99Millis,
+            List<Range> ranges) {}
 
     /** @param move present if the latest plan moved it */
     public record Range(
@@ -79,6 +86,7 @@ public record Scene(
                 status.controller().text(),
                 status.running(),
                 status.wantedWorkers(),
+                status.capacity(),
                 status.problems(),
                 status.plan(),
                 status.history(),
@@ -97,6 +105,7 @@ public record Scene(
         return new Worker(
                 worker.info().id(),
                 worker.role().name().toLowerCase(Locale.ROOT),
+                worker.stance().name().toLowerCase(Locale.ROOT),
                 pace.eventsPerSecond(),
                 pace.behindMillis(),
                 pace.p99Millis(),

@@ -72,7 +72,7 @@ function bandsOf({ plan, history, wanted_workers: workers, now_millis: now }) {
   return plans.map((each) => ({
     from: each.started_millis / 1000,
     until: (each.started_millis + each.millis) / 1000,
-    label: /^(failover|split|merge|rebalance|drain)/.exec(each.reason)?.[0] ?? `→ ${each.workers}`,
+    label: /^(failover|split|merge|rebalance|spread|drain)/.exec(each.reason)?.[0] ?? `→ ${each.workers}`,
   }));
 }
 

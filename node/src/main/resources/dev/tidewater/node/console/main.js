@@ -3,7 +3,7 @@
 import { call } from './api.js';
 import { showTrends } from './charts.js';
 import { byId, resize, setText } from './dom.js';
-import { bytes, plural, sum, timeOfDay } from './format.js';
+import { bytes, moment, plural, sum, timeOfDay } from './format.js';
 import { showMap } from './map.js';
 import { showPlans } from './plans.js';
 import { followPlan } from './rescale.js';
@@ -42,6 +42,9 @@ function showHeader(scene) {
     plural(ranges.length, 'range'),
     `${bytes(sum(ranges, (range) => range.bytes))} of state`,
   ].filter(Boolean).join(' · '));
+  const { policy, next } = scene.capacity;
+  setText(byId('schedule'), next ? `Next: ${next.workers} at ${moment(next.at_millis, scene.now_millis)} ·` : '');
+  byId('rescale').title = `Sizing: ${policy}`;
   showHealth(...healthOf(scene), scene.problems);
 }
 

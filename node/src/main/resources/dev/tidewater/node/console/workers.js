@@ -62,7 +62,7 @@ function columns() {
   });
   return [
     { title: 'Worker', text: (worker) => worker.id, action: (worker) => () => findWorker(worker.id), ...sortable(null) },
-    { title: 'Role', text: (worker) => worker.role, tone: (worker) => ROLE_TONES[worker.role] },
+    { title: 'Role', text: ({ role, stance }) => (stance === 'warm' ? role : `${role}, ${stance}`), tone: (worker) => ROLE_TONES[worker.role] },
     ...FIGURES.map((figure) => {
       const most = figure.hasBar && Math.max(...scene.workers.map(figure.of));
       return {

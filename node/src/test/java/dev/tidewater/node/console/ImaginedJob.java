@@ -8,6 +8,7 @@ import dev.tidewater.engine.protocol.Counters;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Observation;
 import dev.tidewater.engine.protocol.RangeStatus;
+import dev.tidewater.engine.protocol.Stance;
 import dev.tidewater.engine.protocol.Vitals;
 import dev.tidewater.engine.protocol.WorkerInfo;
 import java.nio.charset.StandardCharsets;
@@ -47,7 +48,8 @@ record ImaginedJob(int workers, int rangesEach, double landed, Optional<String> 
                 }
             }
             WorkerInfo info = new WorkerInfo("w" + (worker + 1), new Address("host:1"), "", 1, "");
-            all.add(new JobStatus.Worker(info, new Term(worker), JobStatus.Role.ACTIVE, ranges, Counters.ZERO));
+            all.add(new JobStatus.Worker(
+                    info, new Term(worker), JobStatus.Role.ACTIVE, Stance.WARM, ranges, Counters.ZERO));
             long rate = ranges.stream().mapToLong(RangeStatus::eventsPerSecond).sum();
             paces.add(new Observation.Pace(new Term(worker), rate, 0, random.nextLong(30, 90)));
         }
@@ -98,6 +100,7 @@ record ImaginedJob(int workers, int rangesEach, double landed, Optional<String> 
                 new Address("host:0"),
                 workers * rangesEach,
                 workers,
+                new JobStatus.Capacity("by hand", workers, Optional.empty()),
                 true,
                 plan,
                 all,
