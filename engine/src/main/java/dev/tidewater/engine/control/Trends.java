@@ -1,5 +1,8 @@
 package dev.tidewater.engine.control;
 
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.Histogram;
 import dev.tidewater.engine.protocol.JobStatus;
@@ -70,15 +73,21 @@ final class Trends {
                 latest.entrySet().stream()
                         .map(heard -> paceOf(heard.getKey(), heard.getValue().vitals()))
                         .toList(),
-                latest.values().stream()
-                        .flatMap(heard -> heard.vitals().hotKeys().stream())
-                        .sorted(Comparator.comparingLong(Vitals.HotKey::eventsPerSecond)
-                                .reversed())
-                        .limit(HOT_KEYS_SHOWN)
-                        .toList(),
+                hotKeys(),
                 List.copyOf(rejects.reversed()),
                 after(now - lastMillis, seconds),
                 after(now - lastMillis, minutes));
+    }
+
+    /** For a few seconds after a move, both owners name a key. */
+    private List<Vitals.HotKey> hotKeys() {
+        Set<Map.Entry<Integer, String>> seen = new HashSet<>();
+        return latest.values().stream()
+                .flatMap(heard -> heard.vitals().hotKeys().stream())
+                .sorted(Comparator.comparingLong(Vitals.HotKey::eventsPerSecond).reversed())
+                .filter(hot -> seen.add(Map.entry(hot.range().partition(), Arrays.toString(hot.key()))))
+                .limit(HOT_KEYS_SHOWN)
+                .toList();
     }
 
     private void takeSample() {

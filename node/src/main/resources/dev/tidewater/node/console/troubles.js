@@ -7,6 +7,9 @@ import { findWorker } from './workers.js';
 
 const MOST_ROWS = 50;
 
+/** A handover takes milliseconds, and a failover a second or two. */
+const LONG_WAIT_MILLIS = 5000;
+
 const KEY_COLUMN = {
   title: 'Key',
   kind: 'key',
@@ -17,7 +20,8 @@ const KEY_COLUMN = {
 export function showTroubles(scene) {
   const ranges = scene.workers.flatMap((worker) => worker.ranges.map((range) => ({ owner: worker.id, ...range })));
   showHotKeys(scene.hot_keys, new Map(ranges.map((range) => [range.range, range.owner])));
-  showHeld(ranges.filter((range) => range.problem));
+  const overdue = scene.now_millis - scene.plan.started_millis > LONG_WAIT_MILLIS;
+  showHeld(ranges.filter((range) => range.problem || (overdue && range.phase === 'waiting')));
   showRejects(scene.rejects, scene.now_millis);
 }
 
@@ -39,7 +43,7 @@ function showHeld(held) {
   fillTable(byId('held'), [
     { title: 'Range', kind: 'prose', text: (range) => `${range.range} e${range.epoch}`, tone: () => 'bad' },
     { title: 'Worker', text: (range) => range.owner, action: (range) => () => findWorker(range.owner) },
-    { title: 'Reason', kind: 'prose', text: (range) => range.problem },
+    { title: 'Reason', kind: 'prose', text: (range) => range.problem ?? `waiting for ${range.move?.from || 'its last owner'} to let go` },
   ], held.slice(0, MOST_ROWS), held.length > 0 ? note : 'None. No range reports a problem.');
 }
 
