@@ -1,8 +1,5 @@
 package dev.tidewater.engine.control;
 
-import java.util.Arrays;
-import java.util.HashSet;
-import java.util.Set;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.Histogram;
 import dev.tidewater.engine.protocol.JobStatus;
@@ -14,11 +11,14 @@ import dev.tidewater.engine.protocol.Vitals;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 
