@@ -136,6 +136,8 @@ class MonitoringIT {
             browser.awaitText("#lookup-view", "\"total_wh\": ");
             browser.type("#lookup-key", "meter-1\n");
             browser.awaitText("#lookup-view", "\"digest\": ");
+            browser.type("#lookup-state", "meter\n");
+            browser.awaitText("#lookup-view", "\"key\": \"meter-1\"");
 
             browser.type("#rescale-workers", "2\n");
             browser.awaitText("#preview", "On 2 workers", "would move");

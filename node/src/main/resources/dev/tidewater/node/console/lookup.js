@@ -1,27 +1,37 @@
-// Reads one key, as any client would.
+// Reads one key's view, or one of its states by name, as any client would.
 
 import { reasonOf, request } from './api.js';
 import { byId } from './dom.js';
 
+const KEYS = '/v1/keys/';
 const LONGEST_VIEW = 20_000;
+const MOST_ENTRIES = 50;
 
 let latest = 0;
 
 byId('lookup').onsubmit = (event) => {
   event.preventDefault();
   const key = byId('lookup-key').value;
-  lookUp(key, `/v1/keys/${encodeURIComponent(key)}`);
+  lookUp(key, KEYS + encodeURIComponent(key));
 };
 
 export async function lookUp(key, path) {
   const mine = ++latest;
   byId('lookup-key').value = key;
   show({ note: 'Asking its owner…' });
-  const answer = await read(path).catch((error) => ({ note: `Could not read it: ${error.message}` }));
+  const state = byId('lookup-state').value.trim();
+  const reading = state ? readState(state, path.slice(KEYS.length)) : readView(path);
+  const answer = await reading.catch((error) => ({ note: `Could not read it: ${error.message}` }));
   if (mine === latest) show(answer);
 }
 
-async function read(path) {
+async function readState(name, encodedKey) {
+  const response = await request(`/v1/state?name=${encodeURIComponent(name)}&limit=${MOST_ENTRIES}&key=${encodedKey}`);
+  if (!response.ok) throw new Error(await reasonOf(response));
+  return { note: `Committed state, up to ${MOST_ENTRIES} entries.`, view: indented((await response.text()).slice(0, LONGEST_VIEW)) };
+}
+
+async function readView(path) {
   const response = await request(path);
   const epoch = response.headers.get('Tidewater-Epoch');
   if (!epoch) throw new Error(await reasonOf(response));
