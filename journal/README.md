@@ -33,6 +33,9 @@ one won. Figures here are as they were measured then; [docs/benchmarks.md](../do
 - [TLS between nodes, and who counts as one](tls.md)
 - [The load generator](load-generator.md), and [making the peers hard to beat](fair-peers.md)
 
+## Operating
+- [The console, and measuring for it](console.md)
+
 ## Evidence, and the bugs that it found
 - [Model checking](model-checking.md)
 - [Bugs found by the simulator](bugs-found-by-the-simulator.md), [by chaos](bugs-found-by-chaos.md) and [by fuzzing](fuzzing.md)
