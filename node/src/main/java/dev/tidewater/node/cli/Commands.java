@@ -104,9 +104,9 @@ public final class Commands {
                 .exitCodeList(Exit.meanings());
         // The footer continues the list of commands.
         List<String> sections = new ArrayList<>(line.getHelpSectionKeys());
-        sections.remove(UsageMessageSpec.SECTION_KEY_FOOTER);
-        sections.add(
-                sections.indexOf(UsageMessageSpec.SECTION_KEY_COMMAND_LIST) + 1, UsageMessageSpec.SECTION_KEY_FOOTER);
+        List<String> footer = List.of(UsageMessageSpec.SECTION_KEY_FOOTER_HEADING, UsageMessageSpec.SECTION_KEY_FOOTER);
+        sections.removeAll(footer);
+        sections.addAll(sections.indexOf(UsageMessageSpec.SECTION_KEY_COMMAND_LIST) + 1, footer);
         return line.registerConverter(Endpoint.class, Commands::endpoint)
                 .registerConverter(Duration.class, Commands::duration)
                 .setHelpSectionKeys(sections)
