@@ -34,6 +34,8 @@ one won. Figures here are as they were measured then; [docs/benchmarks.md](../do
 - [The load generator](load-generator.md), and [making the peers hard to beat](fair-peers.md)
 
 ## Operating
+- [Draining on SIGTERM](draining.md)
+- [Scaling by load without flapping](autoscaling.md)
 - [The console, and measuring for it](console.md)
 
 ## Evidence, and the bugs that it found
