@@ -56,7 +56,7 @@ public final class KeyedFlow<K, V> {
         return new KeyedFlow<>(route.union(other.route), inTimeOrder || other.inTimeOrder);
     }
 
-    /** Treats each record as its key's new value. */
+    /** Treats each record as its key's new value. Of two with one timestamp, the one that arrives last counts. */
     public Table<K, V> asTable() {
         return new Table<>(new KeyedFlow<>(route.map(Optional::of, Packing.optional(valueCodec())), false));
     }

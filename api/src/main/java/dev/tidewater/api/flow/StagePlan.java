@@ -1,6 +1,8 @@
 package dev.tidewater.api.flow;
 
+import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Context;
+import dev.tidewater.api.OnFailure;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
 import java.util.ArrayList;
@@ -56,7 +58,8 @@ final class StagePlan<K, V> {
 
     Stage<?, ?> build() {
         Optional<Placed<K>> timed = first(Operator.Needs.EVENT_TIME);
-        timed.ifPresent(placed -> requireEventTime(placed.name()));
+        timed.map(Placed::name).ifPresent(this::requireEventTime);
+        timed.map(Placed::name).ifPresent(this::requireNoTimerIsDropped);
         if (timed.isPresent() || first(Operator.Needs.WHOLE_CONTEXT).isPresent()) {
             builder.onTimer(this::onTimer);
         }
@@ -70,8 +73,31 @@ final class StagePlan<K, V> {
             if (isOperators
                     ? timer.tag().startsWith(placed.tagStart())
                     : placed.operator().needs().contains(Operator.Needs.WHOLE_CONTEXT)) {
-                placed.operator().onTimer(key, timer, context);
+                fire(placed, key, timer, context);
             }
+        }
+    }
+
+    /** To drop the timer of a window or a join would lose many records, and the timers that it was to set. */
+    private void fire(Placed<K> placed, K key, Timer timer, Context context) {
+        try {
+            placed.operator().onTimer(key, timer, context);
+        } catch (BadRecordException e) {
+            if (!placed.operator().needs().contains(Operator.Needs.EVENT_TIME)) {
+                throw e;
+            }
+            throw new IllegalStateException(
+                    "what operator " + placed.name() + " had held back was refused (" + e.getMessage()
+                            + "), and is too late to be a dead letter; check records before that operator",
+                    e);
+        }
+    }
+
+    private void requireNoTimerIsDropped(Name operator) {
+        if (settings().onFailure() == OnFailure.DEAD_LETTER) {
+            throw new IllegalArgumentException(
+                    "operator " + operator + " would lose records if a failure of its timers went"
+                            + " to the dead letters; throw BadRecordException before it, or give it a stage of its own with keyBy(...)");
         }
     }
 

@@ -7,10 +7,12 @@ import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
+import dev.tidewater.api.OnFailure;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
@@ -194,6 +196,22 @@ class PipelineTest {
     }
 
     @Test
+    void aWindowWhoseResultIsRefusedHoldsItsRangeInsteadOfLosingItsRecords() {
+        Rig rig = new Rig(
+                Disruption.NONE,
+                pipeline -> pipeline.from(topic("left").deadLetters("bad"))
+                        .byKey()
+                        .window(Windows.sliding(ofMillis(10), ofMillis(5)))
+                        .aggregate("all", Aggregate.count())
+                        .filter(_ -> {
+                            throw new BadRecordException("unwelcome");
+                        }));
+
+        assertThatThrownBy(() -> rig.send("left", "k", "x", 1).watermark(100))
+                .hasMessageContainingAll("operator all", "unwelcome");
+    }
+
+    @Test
     void mistakesAreRefusedWhenTheJobIsBuilt() {
         Windows seconds = Windows.tumbling(ofMillis(1000));
         refused(
@@ -223,6 +241,12 @@ class PipelineTest {
             keyed.process("one", new Echo(1));
             keyed.process("two", new Echo(2));
         });
+        refused(
+                "would lose records",
+                pipeline -> sessions(
+                        pipeline.from(topic("left").deadLetters("bad").onFailure(OnFailure.DEAD_LETTER)),
+                        5,
+                        Aggregate.count()));
         refused("read that with table", pipeline -> pipeline.from(topic("left").takingTombstones()));
         refused("would leave records out", _ -> Windows.sliding(ofMillis(1), ofMillis(2)));
     }
