@@ -7,7 +7,8 @@ controller has half a core for a thousand workers, so neither can give much. Fig
 - **Sample a fixed number of events a second, not a fixed share.** One in 64 would leave a quiet worker with no p99 and have a
   busy one take 8,000 samples a second. A worker takes about 1,000, at random gaps, and weights each by its gap. In a loop that
   does nothing else, that is 0.2 ms of each second at 15,000 events/s and 1.3 ms at 500,000, with 30 kB allocated at either rate.
-  We did not look for it in whole runs, whose noise is far larger. Keys sent at 300 and 168 a second were shown at 308 and 161.
+  We did not look for it in whole runs, whose noise is far larger. In the demo, the console said 32 to 48 ms where the
+  checker measured a steady p99 of 40.5 ms, and 183 ms at worst in the grow against 192. Keys sent at 300 and 168 a second were shown at 308 and 161.
 - **Fixed, round buckets rather than HdrHistogram.** Its bounds are binary, so none is the 500 ms that an alert needs, and the
   engine would gain a library. Bounds a quarter apart add up across workers and give Prometheus its buckets exactly.
 - **One heartbeat in four carries the last second**, in under 1,500 bytes whatever the input. Totals would survive a lost

@@ -31,6 +31,11 @@ public interface Engine {
     /** The URL under which a meter's key gives its usage, if the engine offers reads. It ends with a slash. */
     Optional<URI> keys();
 
+    /** A page on which people can watch the run, if the engine has one. */
+    default Optional<URI> console() {
+        return Optional.empty();
+    }
+
     /** Gives the command, and returns without waiting for its effect. The clock runs from the call. */
     void rescale(int workers) throws InterruptedException;
 

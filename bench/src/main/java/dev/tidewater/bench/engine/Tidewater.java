@@ -107,6 +107,11 @@ final class Tidewater implements Engine {
     }
 
     @Override
+    public Optional<URI> console() {
+        return Optional.of(api().keys().resolve("/"));
+    }
+
+    @Override
     public void rescale(int workers) throws InterruptedException {
         beforeRescale = status().active();
         wantedWorkers = workers;

@@ -27,7 +27,6 @@ final class Demo extends Everyday {
 
     @Override
     void play(Run run) throws InterruptedException {
-        run.engine().keys().ifPresent(api -> run.announce("Watch it in the console: " + api.resolve("/")));
         run.settleIn();
         run.note(
                 "Kafka, the workers and the load shared " + Runtime.getRuntime().availableProcessors()

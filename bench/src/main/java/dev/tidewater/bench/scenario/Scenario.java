@@ -59,6 +59,7 @@ abstract class Scenario implements Callable<Integer> {
             } else {
                 site.engine().attach();
             }
+            site.engine().console().ifPresent(page -> System.out.println("Watch it in the console: " + page));
             site.engine().keys().ifPresent(keys -> System.out.println("Try: curl " + keys + "m00000000"));
             Run run = new Run(options, site.engine());
             completed = perform(run);

@@ -17,7 +17,7 @@ final class ControllerMetrics {
         sheet.flag("controller_leading", "Whether this controller leads the job.", observation.isPresent());
         observation.ifPresent(seen -> {
             writeShape(seen.status(), sheet);
-            writePlan(seen.status().plan(), seen.wallMillis(), sheet);
+            writePlan(seen.status(), seen.wallMillis(), sheet);
             writeLoad(seen, sheet);
         });
     }
@@ -60,12 +60,15 @@ final class ControllerMetrics {
                 ranges.stream().mapToLong(RangeStatus::bytes).sum());
     }
 
-    private static void writePlan(JobStatus.Plan plan, long nowMillis, Sheet sheet) {
+    private static void writePlan(JobStatus status, long nowMillis, Sheet sheet) {
+        JobStatus.Plan plan = status.plan();
+        // Not by its moving ranges: to a leader that has just taken over, those of an old plan all seem to be.
+        boolean over = plan.number() == 0 || status.history().stream().anyMatch(past -> past.number() == plan.number());
         sheet.gauge("plan_number", "The number of the latest plan.", plan.number());
         sheet.seconds(
                 "plan_moving",
                 "How long the latest plan's ranges have been moving, or 0 once they have landed.",
-                plan.movingRanges() == 0 || plan.number() == 0 ? 0 : Math.max(0, nowMillis - plan.startedMillis()));
+                over ? 0 : Math.max(0, nowMillis - plan.startedMillis()));
         sheet.gauge("plan_landed_bytes", "State that the latest plan has moved.", plan.bytesLanded());
         sheet.gauge("plan_left_bytes", "State that the latest plan has yet to move.", plan.bytesLeft());
     }

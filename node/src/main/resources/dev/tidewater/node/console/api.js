@@ -3,6 +3,7 @@
 import { byId } from './dom.js';
 
 const TOKEN = 'tidewater-token';
+const FIRST_QUESTION = 'Paste the one in read.token to watch, or the one in operate.token to rescale too.';
 const TIMEOUT_MILLIS = 15_000;
 
 let asking = null;
@@ -22,7 +23,7 @@ export async function request(path, body) {
     });
     // A 403 for a command means that the token is only good for reading.
     const wantsToken = response.status === 401 || (response.status === 403 && body && token);
-    if (!wantsToken || !(await askForToken(await reasonOf(response.clone())))) return response;
+    if (!wantsToken || !(await askForToken(token ? await reasonOf(response.clone()) : FIRST_QUESTION))) return response;
   }
 }
 

@@ -51,7 +51,7 @@ async function rescale(workers) {
 
 function describe({ workers, missing_workers: missing, moved_ranges: ranges, moved_bytes: moved }) {
   const effect = ranges > 0 ? `${plural(ranges, 'range')} and ${bytes(moved)} of state would move` : 'nothing would move';
-  const shortfall = missing > 0 ? ` ${missing} of them ${missing === 1 ? 'has' : 'have'} yet to join: the job grows as they do.` : '';
+  const shortfall = missing > 0 ? ` ${plural(missing, 'worker')} ${missing === 1 ? 'has' : 'have'} yet to join: the job grows as they do.` : '';
   return `On ${plural(workers, 'worker')}, ${effect}.${shortfall} The plan is made afresh from the load when you confirm, and may pick other ranges.`;
 }
 

@@ -113,7 +113,7 @@ class ConsolePageIT {
     void itAsksForATokenToReadAndForAnotherToOperate() throws IOException {
         guarded = true;
         browser.open(server.url());
-        browser.awaitText("#token", "show a token");
+        browser.awaitText("#token", "read.token");
         browser.takeScreenshot("token");
         browser.type("#token-text", "reader\n");
         browser.awaitText("#summary", "8 workers");
@@ -121,7 +121,7 @@ class ConsolePageIT {
         browser.type("#rescale-workers", "9\n");
         browser.awaitText("#token", "may only read");
         browser.type("#token-text", "operator\n");
-        browser.awaitText("#preview", "1 of them has yet to join");
+        browser.awaitText("#preview", "1 worker has yet to join");
     }
 
     @Test
