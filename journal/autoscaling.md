@@ -40,5 +40,8 @@ with one hot key, but the planner sees 32 buckets a range and cannot tell. So th
 long after a plan that gained under 10%. With the real planner in the loop, a hot partition took one plan, and a hot key ten in a day.
 On a real cluster with Zipf 1.1 traffic, one plan took the busiest of four workers from about 1.25 times the mean to 1.05.
 
+**Under faults.** We ran 1,000 seeds of the simulator with each policy forced on and its thresholds lowered. In one, hot ranges were
+spread while a broker was sick; two releases stuck behind it, and two healthy workers were fenced. Policies now wait while any commit is stuck.
+
 **The schedule keeps no state of its own.** Each plan records when the wanted size last changed, and an entry is due if it is later than
 that. That one comparison makes up for a missed entry, does not repeat one after a failover, and lets an operator's order stand.

@@ -72,7 +72,7 @@ final class Autopilot {
         council.ports().loop().schedule(INTERVAL, this::tick);
         Map<Term, Long> rates = observe();
         // A new leader would take those that it has not heard yet for missing.
-        if (!staff.hasHeardFromAll() || followSchedule() || followLoad()) {
+        if (!staff.hasHeardFromAll() || isAnyCommitStuck() || followSchedule() || followLoad()) {
             return;
         }
         long total = rates.values().stream().mapToLong(Long::longValue).sum();
@@ -143,6 +143,14 @@ final class Autopilot {
 
     private Optional<Schedule.Change> scheduled() {
         return scaling.schedule().map(schedule -> schedule.latest(wallMillis()));
+    }
+
+    /** More workers would not help a sick broker, and a release that is stuck behind it gets a healthy worker fenced. */
+    private boolean isAnyCommitStuck() {
+        long limitMillis = council.settings().failureTimeout().toMillis() / 2;
+        return staff.active().stream()
+                .flatMap(term -> roster.reportOf(term).stream())
+                .anyMatch(report -> report.stalledMillis() > limitMillis);
     }
 
     private boolean isSettled() {

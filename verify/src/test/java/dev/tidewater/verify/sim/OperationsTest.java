@@ -180,6 +180,23 @@ class OperationsTest {
     }
 
     @Test
+    void aPolicyWaitsForASickBroker() {
+        Schedule schedule = Schedule.parse(List.of("00:00:30=8", "23:00=5"), ZoneOffset.UTC, Duration.ZERO);
+        start(new Scaling(false, Optional.of(schedule), Optional.empty(), false, WINDOW));
+        awaitRestOn(5);
+        long before = status().plan().number();
+        passUntil(25);
+
+        Runnable cure = cluster.kafka().broker(1).stallReplication();
+        passUntil(45);
+        assertThat(reasonsAfter(before)).isEmpty();
+        cure.run();
+
+        awaitRestOn(8);
+        assertThat(reasonsAfter(before)).containsExactly("schedule: rescale to 8");
+    }
+
+    @Test
     void theJobFollowsItsLoadWithinBounds() {
         // With the gaps that the workload leaves, a round takes about 100 offsets.
         start(new Scaling(false, Optional.empty(), Optional.of(new LoadPolicy.Limits(3, 6, 60)), false, WINDOW));
