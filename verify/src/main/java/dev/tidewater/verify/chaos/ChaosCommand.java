@@ -5,6 +5,7 @@ import ch.qos.logback.classic.Logger;
 import dev.tidewater.verify.chaos.check.Verdict;
 import dev.tidewater.verify.chaos.cluster.Cluster;
 import dev.tidewater.verify.chaos.cluster.Sandbox;
+import dev.tidewater.verify.chaos.record.Entry;
 import dev.tidewater.verify.chaos.record.RecordFiles;
 import dev.tidewater.verify.chaos.record.Recorder;
 import java.io.IOException;
@@ -63,6 +64,10 @@ public final class ChaosCommand implements Callable<Integer> {
     }
 
     private void validate() {
+        require(options.isShop() || options.job.equals("metering"), "--job must be metering or shop");
+        require(
+                options.bootstrap == null || !options.terminates(),
+                "--bootstrap goes with neither --job shop nor --sigterm");
         require((options.bootstrap == null) == options.urls.isEmpty(), "--bootstrap and --url go together");
         require(
                 options.minWorkers >= 1 && options.minWorkers <= options.maxWorkers,
@@ -91,12 +96,17 @@ public final class ChaosCommand implements Callable<Integer> {
     }
 
     private void record(Path directory, Recorder recorder) throws IOException {
+        recorder.add(new Entry.Subject(options.job));
         if (options.bootstrap != null) {
             Trial.run(options, options.bootstrap, options.urls, Optional.empty(), recorder);
             return;
         }
-        var shape =
-                new Cluster.Shape(options.controllers, options.maxWorkers + 1, options.partitions, options.settings);
+        var shape = new Cluster.Shape(
+                options.isShop() ? ShopWorkload.job(1) : MeteringWorkload.JOB,
+                options.controllers,
+                options.maxWorkers + 1,
+                options.partitions,
+                options.settings);
         try (Cluster cluster = new Cluster(launcher, directory, shape, recorder)) {
             Trial.run(options, cluster.bootstrap(), cluster.urls(), Optional.of(cluster), recorder);
         }

@@ -24,10 +24,15 @@ record Goals(Duration patience, Recorder recorder) {
     boolean require(Entry.Goal.Kind kind, String name, Supplier<Optional<String>> obstacle) {
         long startNanos = recorder.nanos();
         Optional<String> found = await(obstacle);
+        record(kind, name, startNanos, found);
+        return found.isEmpty();
+    }
+
+    /** For a goal that its caller has waited for. */
+    void record(Entry.Goal.Kind kind, String name, long startNanos, Optional<String> found) {
         long millis = TimeUnit.NANOSECONDS.toMillis(recorder.nanos() - startNanos);
         recorder.add(new Entry.Goal(kind, name, millis, found.orElse(null)));
         recorder.note(
                 found.map(why -> "gave up waiting until " + name + ": " + why).orElse(name));
-        return found.isEmpty();
     }
 }

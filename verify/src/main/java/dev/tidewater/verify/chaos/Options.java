@@ -12,6 +12,15 @@ import picocli.CommandLine.Option;
 /** What a run can be told. */
 final class Options {
     @Option(
+            names = "--job",
+            description =
+                    "metering, or shop: timers, windows, joins and re-keys, with savepoints, an upgrade and --sigterm. Default: ${DEFAULT-VALUE}.")
+    String job = "metering";
+
+    @Option(names = "--sigterm", description = "Adds SIGTERM to the faults, and requires clean drains between storms.")
+    boolean sigterm;
+
+    @Option(
             names = "--duration",
             converter = Span.class,
             description = "Of the faults, as 90s, 10m or 1h. Default: 3m.")
@@ -27,7 +36,7 @@ final class Options {
     @Option(names = "--keep", description = "Keeps the directory even if every promise held.")
     boolean keep;
 
-    @Option(names = "--meters", description = "Default: ${DEFAULT-VALUE}.")
+    @Option(names = "--meters", description = "Or customers. Default: ${DEFAULT-VALUE}.")
     int meters = 2000;
 
     @Option(names = "--rate", description = "Events a second. Default: ${DEFAULT-VALUE}.")
@@ -75,6 +84,14 @@ final class Options {
     @Option(names = "--check", paramLabel = "DIR", description = "Only checks the record that a run left in DIR.")
     @Nullable
     Path recorded;
+
+    boolean isShop() {
+        return job.equals("shop");
+    }
+
+    boolean terminates() {
+        return sigterm || isShop();
+    }
 
     static final class Span implements ITypeConverter<Duration> {
         @Override

@@ -5,32 +5,34 @@ import static dev.tidewater.verify.chaos.record.Entry.Goal.Kind.TIDINESS;
 
 import dev.tidewater.verify.chaos.check.AutonomyCheck;
 import dev.tidewater.verify.chaos.clients.Autoscaler;
-import dev.tidewater.verify.chaos.clients.Consumer;
 import dev.tidewater.verify.chaos.clients.JobApi;
 import dev.tidewater.verify.chaos.clients.LogBounds;
-import dev.tidewater.verify.chaos.clients.Readers;
 import dev.tidewater.verify.chaos.clients.Routine;
-import dev.tidewater.verify.chaos.clients.Sender;
 import dev.tidewater.verify.chaos.clients.Status;
-import dev.tidewater.verify.chaos.clients.Traffic;
 import dev.tidewater.verify.chaos.cluster.Cluster;
 import dev.tidewater.verify.chaos.cluster.Nemesis;
 import dev.tidewater.verify.chaos.record.Recorder;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
  * One run, from the first record to the last. Storms of faults and rescales alternate with calms, in which the job must
- * recover under load, and then do without controllers. At the end every meter is billed and read.
+ * recover under load, and then do without controllers. The shop job is also upgraded in the last storm, and at the
+ * end gives way to a job that starts from one of its savepoints.
  */
 final class Trial implements AutoCloseable {
     private static final Duration LONGEST_STORM = Duration.ofMinutes(4);
+    private static final Duration HEIRS_STORM = Duration.ofSeconds(45);
+
+    /** A worker's default, after which it exits even if faults have kept it from draining. */
+    private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(3);
 
     private final Options options;
     private final Optional<Cluster> cluster;
@@ -38,9 +40,7 @@ final class Trial implements AutoCloseable {
     private final Goals goals;
     private final JobApi api;
     private final SplittableRandom random;
-    private final Sender sender;
-    private final Consumer consumer;
-    private final Readers readers;
+    private final Workload workload;
     private final LogBounds bounds;
     private final Footprint footprint;
     private final Autoscaler autoscaler;
@@ -48,20 +48,18 @@ final class Trial implements AutoCloseable {
 
     private Trial(Options options, String bootstrap, JobApi api, Optional<Cluster> cluster, Recorder recorder) {
         Status first = api.latest().orElseThrow();
-        Traffic traffic = new Traffic(options.meters, first.partitions());
         this.options = options;
         this.cluster = cluster;
         this.recorder = recorder;
         this.api = api;
         goals = new Goals(options.patience, recorder);
         random = new SplittableRandom(options.seed);
-        sender = new Sender(bootstrap, traffic, random.split(), recorder);
-        consumer = new Consumer(bootstrap, first.partitions(), recorder);
-        readers = new Readers(api, traffic, random.split(), recorder);
+        var setting = new Workload.Setting(options, bootstrap, api, goals, random, recorder);
+        workload = options.isShop() ? new ShopWorkload(setting) : new MeteringWorkload(setting);
         bounds = new LogBounds(bootstrap, first.job());
-        footprint = new Footprint(bounds, cluster, traffic.stateBytes());
+        footprint = new Footprint(bounds, cluster, workload.stateBytes());
         autoscaler = new Autoscaler(api, options.minWorkers, options.maxWorkers);
-        nemesis = cluster.map(own -> new Nemesis(own, autoscaler, recorder, random.split()));
+        nemesis = cluster.map(own -> new Nemesis(own, autoscaler, recorder, random.split(), options.terminates()));
     }
 
     static void run(Options options, String bootstrap, List<String> urls, Optional<Cluster> cluster, Recorder recorder)
@@ -79,9 +77,7 @@ final class Trial implements AutoCloseable {
 
     @Override
     public void close() {
-        try (sender;
-                consumer;
-                readers;
+        try (workload;
                 bounds) {
             recorder.note("the clients stop");
         }
@@ -99,28 +95,37 @@ final class Trial implements AutoCloseable {
     }
 
     private void loadAndDisturb() throws IOException {
-        sender.sendHistory();
+        List<Routine> load = workload.startLoad();
         int readsPerTurn = Math.ceilDiv(options.reads, 50);
-        try (var _ = new Routine("sender", () -> sender.sendDue(options.rate));
-                var _ = every(20, "readers", () -> repeat(readsPerTurn, readers::startOne));
-                var _ = every(250, "watcher", api::status);
-                var _ = every(1000, "sampler", () -> recorder.add(footprint.sample(recorder.nanos())))) {
+        try (var _ = Routine.every(20, "readers", () -> repeat(readsPerTurn, workload::startRead));
+                var _ = Routine.every(250, "watcher", api::status);
+                var _ = Routine.every(1000, "sampler", () -> recorder.add(footprint.sample(recorder.nanos())))) {
             // Someone else's faults keep to no timetable of ours, so their cluster gets one long storm.
             long storms = cluster.isEmpty() ? 1 : Math.ceilDiv(options.duration.toMillis(), LONGEST_STORM.toMillis());
             for (long storm = 1; storm <= storms; storm++) {
-                storm(options.duration.dividedBy(storms));
+                storm(options.duration.dividedBy(storms), options.isShop() && storm == storms);
                 if (!recover("after storm " + storm)) {
                     return;
                 }
                 if (nemesis.isPresent()) {
-                    nemesis.get().withoutControllers(this::awaitFreshResults);
-                    goals.require(CONVERGENCE, "controllers are back", () -> unrest(api));
+                    calm(nemesis.get());
                 }
             }
+        } finally {
+            load.forEach(Routine::close);
         }
     }
 
-    private void storm(Duration duration) {
+    private void calm(Nemesis own) throws IOException {
+        own.withoutControllers(this::awaitFreshResults);
+        goals.require(CONVERGENCE, "controllers are back", () -> unrest(api));
+        if (options.terminates()) {
+            goals.require(CONVERGENCE, "workers have drained on SIGTERM", own.terminateOwners(random.split()));
+            recover("after the drain");
+        }
+    }
+
+    private void storm(Duration duration, boolean upgrades) {
         List<Routine> routines = new ArrayList<>();
         SplittableRandom scaling = random.split();
         routines.add(new Routine("autoscaler", () -> {
@@ -134,9 +139,20 @@ final class Trial implements AutoCloseable {
                 Routine.sleep(striking.nextInt(5000));
             }));
         }));
-        Routine.sleep(duration.toMillis());
+        Routine.sleep(duration.toMillis() / 2);
+        CompletableFuture<?> upgrade =
+                upgrades ? CompletableFuture.runAsync(this::upgrade) : CompletableFuture.completedFuture(true);
+        Routine.sleep(duration.toMillis() / 2);
         routines.forEach(Routine::stop);
         routines.forEach(Routine::close);
+        upgrade.join();
+    }
+
+    private void upgrade() {
+        long startNanos = recorder.nanos();
+        Optional<String> stuck =
+                nemesis.orElseThrow().upgrade(ShopWorkload.job(2), DRAIN_TIMEOUT.plus(options.patience));
+        goals.record(CONVERGENCE, "every node has the new code", startNanos, stuck);
     }
 
     private boolean recover(String when) {
@@ -157,20 +173,20 @@ final class Trial implements AutoCloseable {
     /** A condition that holds once results cover all that is in the input now. */
     private Supplier<Optional<String>> backlog() {
         Optional<String> unread = goals.await(this::readToTheEnd);
-        Map<String, Long> due = consumer.events();
-        return () -> unread.or(() -> consumer.uncovered(due));
+        Supplier<Optional<String>> uncovered = workload.backlog();
+        return () -> unread.or(uncovered);
     }
 
     private Optional<String> readToTheEnd() {
-        return bounds.ends(consumer.assignment())
-                .map(ends -> goals.await(() -> consumer.shortOf(ends)))
+        return bounds.ends(workload.follower().assignment())
+                .map(ends -> goals.await(() -> workload.follower().shortOf(ends)))
                 .orElse(Optional.of("Kafka does not answer"));
     }
 
-    private void finish() {
-        sender.billEveryMeter();
-        boolean converged = goals.require(CONVERGENCE, "every meter is billed", backlog())
-                && goals.require(CONVERGENCE, "every meter is read", readers::readEveryMeter)
+    private void finish() throws IOException {
+        String last = workload.sendLast();
+        boolean converged = goals.require(CONVERGENCE, last, backlog())
+                && workload.readEverything()
                 && goals.require(CONVERGENCE, "the job is at rest", () -> unrest(api));
         if (converged) {
             int ranges = api.latest().orElseThrow().ranges().size();
@@ -178,13 +194,24 @@ final class Trial implements AutoCloseable {
             cluster.ifPresent(_ -> goals.require(TIDINESS, "garbage runs are gone", () -> footprint.excess(ranges)));
         }
         goals.require(CONVERGENCE, "every output is consumed", this::readToTheEnd);
+        if (converged && workload instanceof ShopWorkload shop) {
+            shop.bequeath(cluster.orElseThrow());
+            disturbHeir();
+        }
     }
 
-    private static Routine every(int millis, String name, Runnable step) {
-        return new Routine(name, () -> {
-            step.run();
-            Routine.sleep(millis);
-        });
+    /** The faults begin as soon as it has been given workers, while it still reads from the savepoint. */
+    private void disturbHeir() {
+        Supplier<Optional<String>> started = () -> api.status().isPresent() && api.rescale(options.maxWorkers)
+                ? Optional.empty()
+                : Optional.of("it takes no order");
+        if (goals.require(CONVERGENCE, "the heir has started", started)) {
+            try (var _ = Routine.every(250, "watcher", api::status)) {
+                storm(Collections.min(List.of(HEIRS_STORM, options.duration.dividedBy(4))), false);
+            }
+            recover("in the heir");
+            goals.require(CONVERGENCE, "every output of the heir is consumed", this::readToTheEnd);
+        }
     }
 
     private static void repeat(int times, Runnable step) {

@@ -17,16 +17,15 @@ record ExactlyOnceCheck(History history, Oracle oracle, Findings findings) {
     private record Keyed<T>(String key, T value) {}
 
     void run() {
-        checkInput();
         checkResults();
         checkNotices();
         checkRejects();
     }
 
     /** The oracle trusts the input topic, so that is first held against what the senders were told. */
-    private void checkInput() {
-        Map<Long, List<Entry.Input>> byId = history.inputs().stream().collect(groupingBy(Entry.Input::id));
-        for (Entry.Sent sent : history.sent()) {
+    static void checkInput(List<Entry.Sent> sends, List<Entry.Input> inputs, Findings findings) {
+        Map<Long, List<Entry.Input>> byId = inputs.stream().collect(groupingBy(Entry.Input::id));
+        for (Entry.Sent sent : sends) {
             List<Entry.Input> copies = byId.getOrDefault(sent.id(), List.of());
             boolean intact = copies.stream()
                     .allMatch(copy -> Entry.Sent.fingerprintOf(copy.key(), copy.value()) == sent.fingerprint());

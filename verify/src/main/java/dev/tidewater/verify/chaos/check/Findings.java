@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** What one checker looked at, and what it found wrong. */
-final class Findings {
+public final class Findings {
     private static final int EXAMPLES = 5;
 
     private final List<String> examples = new ArrayList<>();
@@ -12,7 +12,7 @@ final class Findings {
     private long violations;
 
     /** The message is the concatenation of its parts, made only if it is needed. */
-    void require(boolean holds, Object... message) {
+    public void require(boolean holds, Object... message) {
         checks++;
         if (!holds && violations++ < EXAMPLES) {
             StringBuilder text = new StringBuilder();

@@ -1,5 +1,8 @@
 package dev.tidewater.verify.chaos.check;
 
+import static java.util.stream.Collectors.groupingBy;
+
+import dev.tidewater.verify.chaos.check.shop.ShopChecks;
 import dev.tidewater.verify.chaos.record.Entry;
 import dev.tidewater.verify.chaos.record.RecordFiles;
 import dev.tidewater.verify.chaos.record.Resource;
@@ -13,13 +16,18 @@ import java.util.Map;
 
 /** Runs every checker over a record, and says what they found. */
 public final class Verdict {
+    public static final String EXACTLY_ONCE = "P1 exactly once";
+    public static final String ORDER = "P2 order";
+    public static final String READS = "P3 reads";
+    public static final String AUTONOMY = "P6 autonomy";
+
     private final Map<String, Findings> promises = new LinkedHashMap<>();
-    private final Findings exactlyOnce = promise("P1 exactly once");
-    private final Findings order = promise("P2 order");
-    private final Findings reads = promise("P3 reads");
+    private final Findings exactlyOnce = promise(EXACTLY_ONCE);
+    private final Findings order = promise(ORDER);
+    private final Findings reads = promise(READS);
     private final Findings ownership = promise("P4 ownership");
     private final Findings convergence = promise("P5 convergence");
-    private final Findings autonomy = promise("P6 autonomy");
+    private final Findings autonomy = promise(AUTONOMY);
     private final Findings levelling = promise("P7 levelling");
     private final Findings coverage = new Findings();
     private final Map<String, Long> counts = new LinkedHashMap<>();
@@ -29,9 +37,13 @@ public final class Verdict {
 
     public static Verdict of(RecordFiles files) throws IOException {
         Verdict verdict = new Verdict();
-        List<Entry.Interregnum> interregna = files.read(Entry.Interregnum.class);
-        for (int partition = 0; partition < files.partitions(); partition++) {
-            verdict.checkPartition(History.read(files, partition), interregna);
+        if (files.read(Entry.Subject.class).contains(new Entry.Subject("shop"))) {
+            new ShopChecks(files, verdict).run();
+        } else {
+            List<Entry.Interregnum> interregna = files.read(Entry.Interregnum.class);
+            for (int partition = 0; partition < files.partitions(); partition++) {
+                verdict.checkPartition(History.read(files, partition), interregna);
+            }
         }
         verdict.summary.add(String.join(
                 ", ",
@@ -59,25 +71,37 @@ public final class Verdict {
         coverage.examples().forEach(example -> out.println("This run proves too little: " + example));
     }
 
-    private Findings promise(String name) {
+    public Findings promise(String name) {
         return promises.computeIfAbsent(name, _ -> new Findings());
+    }
+
+    /** What a run must have done for its passing to mean anything. */
+    public Findings coverage() {
+        return coverage;
+    }
+
+    /** For one partition of an input. */
+    public void checkSends(List<Entry.Sent> sends, List<Entry.Input> inputs) {
+        ExactlyOnceCheck.checkInput(sends, inputs, exactlyOnce);
+        for (Entry.Outcome outcome : Entry.Outcome.values()) {
+            count(
+                    "sends " + outcome.name().toLowerCase(Locale.ROOT),
+                    sends.stream().filter(sent -> sent.outcome() == outcome).count());
+        }
+    }
+
+    public void count(String name, long more) {
+        counts.merge(name, more, Long::sum);
     }
 
     private void checkPartition(History history, List<Entry.Interregnum> interregna) {
         Oracle oracle = Oracle.replay(history);
+        checkSends(history.sent(), history.inputs());
         new ExactlyOnceCheck(history, oracle, exactlyOnce).run();
         new OrderCheck(history, oracle, order).run();
         new ReadCheck(history, oracle, reads).run();
         new OwnershipCheck(ownership).checkReads(history.reads());
         AutonomyCheck.run(history, oracle, interregna, autonomy);
-
-        for (Entry.Outcome outcome : Entry.Outcome.values()) {
-            count(
-                    "sends " + outcome.name().toLowerCase(Locale.ROOT),
-                    history.sent().stream()
-                            .filter(sent -> sent.outcome() == outcome)
-                            .count());
-        }
         long answered = history.reads().stream().filter(Entry.Read::answered).count();
         count("results", history.results().size());
         count("notices", history.notices().size());
@@ -87,14 +111,15 @@ public final class Verdict {
         coverage.require(answered > 0, "no read of partition ", history.partition(), " was answered");
     }
 
-    private void count(String name, long more) {
-        counts.merge(name, more, Long::sum);
-    }
-
     private void checkJob(RecordFiles files) throws IOException {
         coverage.require(files.partitions() > 0, "nothing was sent");
         List<Entry.Goal> goals = files.read(Entry.Goal.class);
-        new OwnershipCheck(ownership).checkStatuses(files.read(Entry.Owners.class));
+        // A job that starts from a savepoint counts its own epochs.
+        List<Entry.Heir> heirs = files.read(Entry.Heir.class);
+        files.read(Entry.Owners.class).stream()
+                .collect(groupingBy(owners -> heirs.stream().anyMatch(heir -> heir.nanos() < owners.nanos())))
+                .values()
+                .forEach(new OwnershipCheck(ownership)::checkStatuses);
         new ConvergenceCheck(goals, files.read(Entry.Crash.class), convergence).run();
         LevellingCheck check = new LevellingCheck(files.read(Entry.Sample.class), goals, levelling);
         check.run();

@@ -2,7 +2,9 @@ package dev.tidewater.verify.chaos.clients;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import dev.tidewater.verify.chaos.record.Entry;
@@ -19,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /** The job's HTTP API, on whichever nodes answer. It records what it hears. Thread-safe. */
@@ -32,6 +35,18 @@ public final class JobApi implements AutoCloseable {
     private static final Duration READ_PATIENCE = Duration.ofSeconds(15);
 
     private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+    /** The code is 0 if no answer came. */
+    record Reply(int code, String body) {
+        /** Has no fields unless the request succeeded. */
+        JsonNode json() {
+            try {
+                return JSON.readTree(code == 200 ? body : "{}");
+            } catch (JsonProcessingException e) {
+                throw new UncheckedIOException("cannot make sense of the answer " + body, e);
+            }
+        }
+    }
 
     private final HttpClient http = HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
@@ -51,9 +66,10 @@ public final class JobApi implements AutoCloseable {
         this.recorder = recorder;
     }
 
-    /** Those that were given, and those of the workers in the latest status. */
-    List<String> urls() {
-        return urls;
+    /** One of those that were given, or of the workers in the latest status. */
+    String anyNode(RandomGenerator random) {
+        List<String> known = urls;
+        return known.get(random.nextInt(known.size()));
     }
 
     /** The last status that any node gave. */
@@ -103,20 +119,32 @@ public final class JobApi implements AutoCloseable {
                 answer.map(HttpResponse::body).orElse(""));
     }
 
+    Reply get(String url) {
+        return replyTo(request(url, READ_PATIENCE));
+    }
+
+    Reply post(String url, String body) {
+        return replyTo(request(url, PATIENCE)
+                .header("Content-Type", "application/json")
+                .POST(HttpRequest.BodyPublishers.ofString(body)));
+    }
+
     @Override
     public void close() {
         http.shutdownNow();
     }
 
     private boolean order(String path, String body) {
-        Optional<HttpResponse<String>> answer = send(request(lastToAnswer + path, PATIENCE)
-                .header("Content-Type", "application/json")
-                .POST(HttpRequest.BodyPublishers.ofString(body)));
-        int code = answer.map(HttpResponse::statusCode).orElse(0);
-        recorder.add(new Entry.Order(recorder.nanos(), body, code));
-        recorder.note("order " + body + ": " + code + " "
-                + answer.map(HttpResponse::body).orElse("").strip());
-        return code == 200;
+        Reply reply = post(lastToAnswer + path, body);
+        recorder.add(new Entry.Order(recorder.nanos(), body, reply.code()));
+        recorder.note("order " + body + ": " + reply.code() + " " + reply.body().strip());
+        return reply.code() == 200;
+    }
+
+    private Reply replyTo(HttpRequest.Builder request) {
+        return send(request)
+                .map(answer -> new Reply(answer.statusCode(), answer.body()))
+                .orElse(new Reply(0, ""));
     }
 
     private synchronized Status remember(Status status) {

@@ -3,27 +3,19 @@ package dev.tidewater.verify.chaos.clients;
 import dev.tidewater.verify.chaos.check.InputRules;
 import dev.tidewater.verify.chaos.record.Entry;
 import dev.tidewater.verify.chaos.record.Recorder;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
 /** Concurrent reads against every node, paused and cut-off ones too. They favour hot meters, where going back shows. */
 public final class Readers implements AutoCloseable {
-    private static final int IN_FLIGHT_PER_NODE = 32;
-
     private final JobApi api;
     private final Traffic traffic;
     private final RandomGenerator random;
     private final Recorder recorder;
-    private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
-    private final Map<String, Semaphore> room = new ConcurrentHashMap<>();
+    private final Requests requests = new Requests();
     private final Set<String> readAtTheEnd = ConcurrentHashMap.newKeySet();
 
     public Readers(JobApi api, Traffic traffic, RandomGenerator random, Recorder recorder) {
@@ -35,12 +27,12 @@ public final class Readers implements AutoCloseable {
 
     /** Starts one read without waiting for it. Now and then it is of a meter that never sends, or of the status. */
     public void startOne() {
-        String url = anyNode();
+        String url = api.anyNode(random);
         int kind = random.nextInt(100);
         int meter = traffic.drawMeter(random, TimeUnit.NANOSECONDS.toMillis(recorder.nanos()));
         String key = traffic.key(kind < 2 ? traffic.meters() + meter : meter);
         boolean stale = random.nextInt(4) == 0;
-        start(url, kind >= 95 ? () -> api.statusFrom(url) : () -> read(url, key, stale));
+        requests.start(url, kind >= 95 ? () -> api.statusFrom(url) : () -> read(url, key, stale));
     }
 
     /** Starts reads of meters that have not answered one of these calls yet, and says how many those are. */
@@ -48,8 +40,8 @@ public final class Readers implements AutoCloseable {
         for (int meter = 0; meter < traffic.meters(); meter++) {
             String key = traffic.key(meter);
             if (!readAtTheEnd.contains(key)) {
-                String url = anyNode();
-                start(url, () -> {
+                String url = api.anyNode(random);
+                requests.start(url, () -> {
                     if (read(url, key, false).answered()) {
                         readAtTheEnd.add(key);
                     }
@@ -62,25 +54,7 @@ public final class Readers implements AutoCloseable {
 
     @Override
     public void close() {
-        threads.close();
-    }
-
-    private String anyNode() {
-        List<String> urls = api.urls();
-        return urls.get(random.nextInt(urls.size()));
-    }
-
-    private void start(String url, Runnable request) {
-        Semaphore places = room.computeIfAbsent(url, _ -> new Semaphore(IN_FLIGHT_PER_NODE));
-        if (places.tryAcquire()) {
-            threads.execute(() -> {
-                try {
-                    request.run();
-                } finally {
-                    places.release();
-                }
-            });
-        }
+        requests.close();
     }
 
     private Entry.Read read(String url, String key, boolean stale) {

@@ -27,6 +27,14 @@ public final class Routine implements AutoCloseable {
         });
     }
 
+    /** Rests this long after each step. */
+    public static Routine every(int millis, String name, Runnable step) {
+        return new Routine(name, () -> {
+            step.run();
+            sleep(millis);
+        });
+    }
+
     public static void sleep(long millis) {
         long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(millis);
         for (long left = deadline - System.nanoTime(); left > 0; left = deadline - System.nanoTime()) {

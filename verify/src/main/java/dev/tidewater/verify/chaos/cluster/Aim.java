@@ -18,9 +18,7 @@ record Aim(Cluster cluster, Autoscaler autoscaler, RandomGenerator random) {
     List<Node> at(Fault.Target target) {
         Optional<Move> move = target.inMove ? startMove() : Optional.empty();
         Optional<Status> status = autoscaler.api().latest();
-        List<String> owners = status.map(Status::workers).orElse(List.of()).stream()
-                .map(Status.Worker::id)
-                .toList();
+        List<String> owners = owners();
         return switch (target) {
             case A_WORKER -> some(1, named(owners));
             case A_THIRD_OF_THE_WORKERS -> some(Math.max(2, Math.ceilDiv(owners.size(), 3)), named(owners));
@@ -37,6 +35,18 @@ record Aim(Cluster cluster, Autoscaler autoscaler, RandomGenerator random) {
             case A_BROKER -> some(1, cluster.brokers);
             case STORE -> List.of();
         };
+    }
+
+    /** From one of the workers that have ranges to all of them. */
+    List<Node> someOwners() {
+        List<Node> owners = named(owners());
+        return some(1 + random.nextInt(Math.max(1, owners.size())), owners);
+    }
+
+    private List<String> owners() {
+        return autoscaler.api().latest().map(Status::workers).orElse(List.of()).stream()
+                .map(Status.Worker::id)
+                .toList();
     }
 
     /** Returns a moment into the move: mostly at the release or the first fetches, sometimes in the background copy. */

@@ -42,9 +42,10 @@ public final class Cluster implements AutoCloseable {
     /**
      * What to run.
      *
+     * @param job the options that name it
      * @param settings {@code name=value}, each overriding one of the small settings above
      */
-    public record Shape(int controllers, int workers, int partitions, List<String> settings) {}
+    public record Shape(List<String> job, int controllers, int workers, int partitions, List<String> settings) {}
 
     private record Place(String name, Endpoint endpoint, Endpoint second) {}
 
@@ -71,6 +72,7 @@ public final class Cluster implements AutoCloseable {
         store = new StoreServer(directory.resolve("store"), sandbox.isPresent() ? Sandbox.STORE_HOST : "127.0.0.1");
         layOutBrokers();
         layOutJob(shape);
+        assign(shape.job());
         Runtime.getRuntime().addShutdownHook(new Thread(this::killAll));
         for (Node node : nodes()) {
             node.start();
@@ -92,7 +94,10 @@ public final class Cluster implements AutoCloseable {
     }
 
     public Map<Resource, Long> resourceUse() {
-        List<File> stored = LiveFiles.under(store.objects().toFile()).toList();
+        // Savepoints are the user's to delete.
+        List<File> stored = LiveFiles.under(store.objects().toFile())
+                .filter(file -> !file.getName().startsWith("savepoint"))
+                .toList();
         List<File> local = workers.stream()
                 .flatMap(worker -> LiveFiles.under(worker.directory().toFile()))
                 .toList();
@@ -112,6 +117,23 @@ public final class Cluster implements AutoCloseable {
                 memory);
     }
 
+    /** Kills the job's nodes, and empties their disks. */
+    public void stopJob() throws IOException {
+        for (Node node : jobNodes()) {
+            node.kill();
+        }
+        for (Node worker : workers) {
+            Shell.run("find \"$1\" -mindepth 1 -delete; rm -rf \"$1.older\"", worker.directory());
+        }
+    }
+
+    public void startJob(List<String> job) throws IOException {
+        assign(job);
+        for (Node node : jobNodes()) {
+            node.start();
+        }
+    }
+
     @Override
     public void close() throws IOException {
         try (store) {
@@ -123,6 +145,15 @@ public final class Cluster implements AutoCloseable {
                 }
             }
         }
+    }
+
+    /** Says which job the nodes run from their next start on. */
+    void assign(List<String> job) {
+        jobNodes().forEach(node -> node.assign(job));
+    }
+
+    List<Node> jobNodes() {
+        return Stream.concat(workers.stream(), controllers.stream()).toList();
     }
 
     List<Node> nodes() {
@@ -163,7 +194,6 @@ public final class Cluster implements AutoCloseable {
     private void layOutJob(Shape shape) throws IOException {
         List<Place> controllerPlaces = places("control", shape.controllers());
         List<String> shared = new ArrayList<>(List.of(
-                "--job=metering",
                 "--bootstrap=" + bootstrap(),
                 "--store=" + store.location(),
                 "--controllers="

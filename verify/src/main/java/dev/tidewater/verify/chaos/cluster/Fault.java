@@ -2,6 +2,7 @@ package dev.tidewater.verify.chaos.cluster;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** A harm, and whom it is aimed at. */
 record Fault(Harm harm, Target target) {
@@ -10,6 +11,8 @@ record Fault(Harm harm, Target target) {
         KILL,
         /** For longer than the failure timeout, so that it returns as a zombie. */
         PAUSE,
+        /** SIGTERM, after which a worker drains and exits, unless other faults stop it. */
+        TERMINATE,
         FLIP_BITS,
         FILL_DISK,
         CUT_FROM_WORKERS,
@@ -51,6 +54,14 @@ record Fault(Harm harm, Target target) {
             harmsTo(target).forEach(harm -> deck.add(new Fault(harm, target)));
         }
         return deck;
+    }
+
+    /** These are apart from the deck, so that a seed deals the same faults as ever unless they are asked for. */
+    static List<Fault> terminations() {
+        return Stream.of(Target.values())
+                .filter(target -> target != Target.A_BROKER && target != Target.STORE)
+                .map(target -> new Fault(Harm.TERMINATE, target))
+                .toList();
     }
 
     private static List<Harm> harmsTo(Target target) {

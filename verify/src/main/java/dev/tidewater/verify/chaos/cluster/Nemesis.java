@@ -5,13 +5,18 @@ import dev.tidewater.verify.chaos.clients.Routine;
 import dev.tidewater.verify.chaos.record.Entry;
 import dev.tidewater.verify.chaos.record.Recorder;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -25,6 +30,7 @@ public final class Nemesis {
     private final Autoscaler autoscaler;
     private final Recorder recorder;
     private final SplittableRandom shuffler;
+    private final boolean terminates;
     private final Deque<Fault> deck = new ArrayDeque<>();
 
     /** Kafka promises nothing with two of three brokers gone. */
@@ -32,11 +38,13 @@ public final class Nemesis {
 
     private final Semaphore storeTurn = new Semaphore(1);
 
-    public Nemesis(Cluster cluster, Autoscaler autoscaler, Recorder recorder, SplittableRandom shuffler) {
+    public Nemesis(
+            Cluster cluster, Autoscaler autoscaler, Recorder recorder, SplittableRandom shuffler, boolean terminates) {
         this.cluster = cluster;
         this.autoscaler = autoscaler;
         this.recorder = recorder;
         this.shuffler = shuffler;
+        this.terminates = terminates;
     }
 
     /** Makes the next fault, holds it for some seconds, and undoes it. One that finds no victim is dropped in the end. */
@@ -73,9 +81,51 @@ public final class Nemesis {
         recorder.note("mended: the controllers start again");
     }
 
+    /**
+     * Sends SIGTERM to some or all of the workers that have ranges, and returns a condition that holds once each has exited
+     * as a drained worker does. Nothing else may be going on.
+     */
+    public Supplier<Optional<String>> terminateOwners(RandomGenerator random) throws IOException {
+        List<Node> victims = new Aim(cluster, autoscaler, random).someOwners();
+        recorder.note("fault: TERMINATE " + victims + ", and nothing else");
+        recorder.add(new Entry.Fault(recorder.nanos(), recorder.nanos(), "TERMINATE " + victims, false));
+        Map<Node, Process> processes = new HashMap<>();
+        for (Node victim : victims) {
+            victim.terminate().ifPresent(process -> processes.put(victim, process));
+        }
+        return () -> processes.entrySet().stream()
+                .filter(each -> each.getValue().isAlive() || each.getValue().exitValue() != 0)
+                .map(each -> each.getKey() + " is " + each.getValue())
+                .findFirst();
+    }
+
+    /**
+     * Gives every node new code as an orchestrator would: SIGTERM to each in turn, and the new code to any that starts
+     * meanwhile. Faults may go on. Names the node that did not exit in time, if there was one.
+     */
+    public Optional<String> upgrade(List<String> job, Duration patience) {
+        cluster.assign(job);
+        try {
+            for (Node node : cluster.jobNodes()) {
+                recorder.note("upgrade: " + node);
+                Optional<Process> old = node.terminate();
+                if (old.isPresent() && !old.get().waitFor(patience)) {
+                    return Optional.of(node + " still runs " + patience.toSeconds() + " s after SIGTERM");
+                }
+                Routine.sleep(1000);
+            }
+        } catch (IOException | InterruptedException e) {
+            throw new IllegalStateException("the checker could not upgrade the job: " + e, e);
+        }
+        return Optional.empty();
+    }
+
     private synchronized Fault deal() {
         if (deck.isEmpty()) {
             List<Fault> faults = new ArrayList<>(Fault.deck());
+            if (terminates) {
+                faults.addAll(Fault.terminations());
+            }
             faults.removeIf(fault -> fault.harm().needsSandbox() && cluster.sandbox.isEmpty());
             Collections.shuffle(faults, shuffler);
             deck.addAll(faults);

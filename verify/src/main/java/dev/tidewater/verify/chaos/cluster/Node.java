@@ -6,18 +6,24 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A place for one process, which is started again when it exits, as an init system would. Thread-safe. */
 final class Node {
+    private static final int ENDED_BY_SIGTERM = 143;
+
     private final String name;
     private final Endpoint endpoint;
     private final Path directory;
     private final ProcessBuilder launch;
+    private final List<String> command;
     private final Recorder recorder;
     private final AtomicBoolean claimed = new AtomicBoolean();
     private @Nullable Process process;
+    private @Nullable Process terminated;
     private boolean retired;
 
     Node(String name, Endpoint endpoint, Path directory, ProcessBuilder launch, Recorder recorder) {
@@ -25,6 +31,7 @@ final class Node {
         this.endpoint = endpoint;
         this.directory = directory;
         this.launch = launch;
+        this.command = List.copyOf(launch.command());
         this.recorder = recorder;
     }
 
@@ -49,6 +56,11 @@ final class Node {
         claimed.set(false);
     }
 
+    /** Says which job it runs from its next start on. */
+    synchronized void assign(List<String> job) {
+        launch.command(Stream.concat(command.stream(), job.stream()).toList());
+    }
+
     synchronized void start() throws IOException {
         if (!retired) {
             process = launch.start();
@@ -60,7 +72,8 @@ final class Node {
         if (process != null && !process.isAlive()) {
             int code = process.exitValue();
             recorder.note(name + " exited with " + code);
-            if (code != 0 || !name.startsWith("worker")) {
+            boolean asked = process.equals(terminated) && (code == 0 || code == ENDED_BY_SIGTERM);
+            if (!asked && (code != 0 || !name.startsWith("worker"))) {
                 recorder.add(new Entry.Crash(recorder.nanos(), name, code));
             }
             start();
@@ -73,6 +86,13 @@ final class Node {
             process.destroyForcibly().onExit().join();
             process = null;
         }
+    }
+
+    /** Sends SIGTERM to its process, if it has one, and returns that. */
+    synchronized Optional<Process> terminate() throws IOException {
+        terminated = process;
+        signal("TERM");
+        return Optional.ofNullable(process);
     }
 
     synchronized void retire() throws IOException {

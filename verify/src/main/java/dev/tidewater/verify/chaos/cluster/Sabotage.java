@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -23,6 +24,10 @@ record Sabotage(Cluster cluster, Recorder recorder, RandomGenerator random) {
     Repair harm(Node node, Fault.Harm harm) throws IOException {
         return switch (harm) {
             case KILL -> kill(node);
+            case TERMINATE -> {
+                Optional<Process> _ = node.terminate();
+                yield () -> {};
+            }
             case PAUSE -> {
                 node.signal("STOP");
                 yield () -> node.signal("CONT");

@@ -62,6 +62,40 @@ public sealed interface Entry {
         }
     }
 
+    /** Which job the run was of. A record without this is of metering. */
+    record Subject(String job) implements Entry {}
+
+    /**
+     * A record of one of the shop's outputs, and when the consumer got it. The value of a late or bad record begins with the
+     * partition and offset that its headers name.
+     */
+    record Emitted(long nanos, String topic, String key, String value) implements Entry {}
+
+    /** A read of a named state for several keys. The code is 0 if no answer came. */
+    record StateRead(
+            long startNanos,
+            long endNanos,
+            String node,
+            String state,
+            List<String> keys,
+            boolean stale,
+            int code,
+            String error,
+            List<Answer> answers)
+            implements Entry {}
+
+    /** One key's part of a {@link StateRead}: a map's entries, or a value under the empty name. */
+    record Answer(String key, long epoch, long offset, Map<String, String> cells) {}
+
+    /** A savepoint that a node has called complete. */
+    record Savepoint(long nanos, String id) implements Entry {}
+
+    /** A whole export of a savepoint. Each is filed under a number of its own. */
+    record Export(String id, boolean atTheEnd, List<String> lines) implements Entry {}
+
+    /** The moment between the end of the first job and the start of one from its savepoint. */
+    record Heir(long nanos, String savepoint) implements Entry {}
+
     /** Who owned what, by one answer to a status request. */
     record Owners(long nanos, List<Tenure> tenures) implements Entry {}
 

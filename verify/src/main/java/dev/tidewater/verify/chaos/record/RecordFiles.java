@@ -28,10 +28,14 @@ public record RecordFiles(Path directory) {
         }
     }
 
+    public boolean has(Class<? extends Entry> kind, int partition) {
+        return Files.exists(fileOf(kind, partition));
+    }
+
     /** Every run sends to every partition, if only records that do not belong there. */
     public int partitions() {
         int count = 0;
-        while (Files.exists(fileOf(Entry.Sent.class, count))) {
+        while (has(Entry.Sent.class, count)) {
             count++;
         }
         return count;

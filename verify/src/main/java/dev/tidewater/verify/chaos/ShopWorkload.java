@@ -1,0 +1,128 @@
+package dev.tidewater.verify.chaos;
+
+import static dev.tidewater.verify.chaos.record.Entry.Goal.Kind.CONVERGENCE;
+
+import dev.tidewater.verify.chaos.check.shop.Saved;
+import dev.tidewater.verify.chaos.clients.Follower;
+import dev.tidewater.verify.chaos.clients.Routine;
+import dev.tidewater.verify.chaos.clients.Saver;
+import dev.tidewater.verify.chaos.clients.ShopConsumer;
+import dev.tidewater.verify.chaos.clients.ShopSender;
+import dev.tidewater.verify.chaos.clients.ShopTraffic;
+import dev.tidewater.verify.chaos.clients.StateReaders;
+import dev.tidewater.verify.chaos.cluster.Cluster;
+import dev.tidewater.verify.chaos.record.Entry;
+import dev.tidewater.verify.chaos.shop.ShopJob;
+import java.io.IOException;
+import java.net.URISyntaxException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** The clients of {@link ShopJob}, one of which takes savepoints. At the end the watermark leaps past every timer. */
+final class ShopWorkload implements Workload {
+    /** For a customer, and for each event of the last half minute, which may have a timer or wait in a join. */
+    private static final long BYTES_EACH = 100;
+
+    private final Setting setting;
+    private final ShopTraffic traffic;
+    private final ShopSender sender;
+    private final StateReaders readers;
+    private final Saver saver;
+    private ShopConsumer consumer;
+    private Saved start = Saved.NOTHING;
+
+    ShopWorkload(Setting setting) {
+        this.setting = setting;
+        traffic = new ShopTraffic(setting.options().meters, setting.options().partitions);
+        sender = new ShopSender(setting.bootstrap(), traffic, setting.random().split(), setting.recorder());
+        consumer = new ShopConsumer(setting.bootstrap(), traffic, 0, setting.recorder());
+        readers = new StateReaders(setting.api(), traffic, setting.random().split(), setting.recorder());
+        saver = new Saver(setting.api(), setting.random().split(), setting.recorder());
+    }
+
+    /** The options that make a node run this version of the first job. */
+    static List<String> job(int version) {
+        return job(version, 0);
+    }
+
+    @Override
+    public long stateBytes() {
+        return BYTES_EACH * (traffic.customers() + 30L * setting.options().rate);
+    }
+
+    @Override
+    public Follower follower() {
+        return consumer.follower();
+    }
+
+    @Override
+    public List<Routine> startLoad() {
+        return List.of(
+                new Routine("sender", () -> sender.sendDue(setting.options().rate)),
+                Routine.every(500, "saver", saver::act));
+    }
+
+    @Override
+    public void startRead() {
+        readers.startOne();
+    }
+
+    @Override
+    public Supplier<Optional<String>> backlog() {
+        return consumer.backlog(start);
+    }
+
+    @Override
+    public String sendLast() {
+        setting.goals().require(CONVERGENCE, "a savepoint completes without faults", saver.oneMore());
+        sender.sendClosing();
+        return "every window has closed and every timer has fired";
+    }
+
+    @Override
+    public boolean readEverything() {
+        return setting.goals().require(CONVERGENCE, "all state is read", readers::readEverything)
+                && setting.goals().require(CONVERGENCE, "every savepoint is exported", saver::exportAll);
+    }
+
+    /** Replaces the job with one that starts from a savepoint, and has other output topics. */
+    void bequeath(Cluster cluster) throws IOException {
+        Entry.Export export = saver.chooseOne();
+        follower().close();
+        cluster.stopJob();
+        setting.recorder().add(new Entry.Heir(setting.recorder().nanos(), export.id()));
+        setting.recorder().note("another job starts from savepoint " + export.id());
+        cluster.startJob(Stream.concat(job(2, 1).stream(), Stream.of("--name=heir", "--from-savepoint=" + export.id()))
+                .toList());
+        start = new Saved(export.id(), export.lines());
+        consumer = new ShopConsumer(setting.bootstrap(), traffic, 1, setting.recorder());
+    }
+
+    @Override
+    public void close() {
+        try (sender;
+                readers) {
+            follower().close();
+        }
+    }
+
+    private static List<String> job(int version, int generation) {
+        try {
+            Path jar = Path.of(ShopJob.class
+                    .getProtectionDomain()
+                    .getCodeSource()
+                    .getLocation()
+                    .toURI());
+            return List.of(
+                    "--jar=" + jar,
+                    "--job=shop",
+                    "--param=version=" + version,
+                    "--param=outputs=" + ShopConsumer.prefixOf(generation));
+        } catch (URISyntaxException e) {
+            throw new IllegalStateException("cannot find the jar that holds the shop job", e);
+        }
+    }
+}

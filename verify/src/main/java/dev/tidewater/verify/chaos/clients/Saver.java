@@ -1,0 +1,100 @@
+package dev.tidewater.verify.chaos.clients;
+
+import dev.tidewater.verify.chaos.record.Entry;
+import dev.tidewater.verify.chaos.record.Recorder;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * Takes savepoints through any node. Each that is reported complete is exported at once, if the faults allow, and again at
+ * the end, after all that has happened to the job since. For one thread at a time.
+ */
+public final class Saver {
+    private final JobApi api;
+    private final RandomGenerator random;
+    private final Recorder recorder;
+    private final Set<String> begun = new TreeSet<>();
+    private final List<String> complete = new ArrayList<>();
+    private final Map<String, List<String>> exportedAtTheEnd = new HashMap<>();
+    private int exports;
+
+    public Saver(JobApi api, RandomGenerator random, Recorder recorder) {
+        this.api = api;
+        this.random = random;
+        this.recorder = recorder;
+    }
+
+    /** Asks how the savepoints under way are doing, and now and then begins another. */
+    public void act() {
+        for (String id : List.copyOf(begun)) {
+            follow(id);
+        }
+        if (random.nextInt(8) == 0) {
+            JobApi.Reply reply = api.post(api.anyNode(random) + "/v1/savepoints", "{}");
+            recorder.note("savepoint: " + reply.code() + " " + reply.body().strip());
+            if (reply.code() == 200) {
+                begun.add(reply.json().path("id").asText());
+            }
+        }
+    }
+
+    /** A condition that holds once one more savepoint is complete. */
+    public Supplier<Optional<String>> oneMore() {
+        int before = complete.size();
+        return () -> {
+            act();
+            return complete.size() > before ? Optional.empty() : Optional.of("none has; under way are " + begun);
+        };
+    }
+
+    /** Exports those that have not answered one of these calls yet, and names one that is left. */
+    public Optional<String> exportAll() {
+        List<String> left = new ArrayList<>();
+        for (String id : complete) {
+            if (!exportedAtTheEnd.containsKey(id)) {
+                export(id, true).ifPresentOrElse(lines -> exportedAtTheEnd.put(id, lines), () -> left.add(id));
+            }
+        }
+        return left.isEmpty() ? Optional.empty() : Optional.of(left + " cannot be exported");
+    }
+
+    /** One from well before the end, so that a job which starts from it has work to do. Call {@link #exportAll} first. */
+    public Entry.Export chooseOne() {
+        String id = complete.get((complete.size() - 1) * 2 / 3);
+        return new Entry.Export(id, true, Objects.requireNonNull(exportedAtTheEnd.get(id)));
+    }
+
+    private void follow(String id) {
+        JobApi.Reply reply = api.get(api.anyNode(random) + "/v1/savepoints/" + id);
+        String status = reply.json().path("status").asText();
+        if (status.equals("complete")) {
+            complete.add(id);
+            recorder.add(new Entry.Savepoint(recorder.nanos(), id));
+            Optional<List<String>> _ = export(id, false);
+        }
+        if (reply.code() == 404 || status.matches("complete|failed|incomplete")) {
+            recorder.note("savepoint " + id + ": " + reply.body().strip());
+            begun.remove(id);
+        }
+    }
+
+    /** An export that a fault cuts short lacks its last line. */
+    private Optional<List<String>> export(String id, boolean atTheEnd) {
+        JobApi.Reply reply = api.get(api.anyNode(random) + "/v1/exports/" + id);
+        List<String> lines = reply.body().lines().toList();
+        if (reply.code() != 200 || lines.isEmpty() || !lines.getLast().matches("\\{\"type\":\"end\".*}")) {
+            recorder.note("no export of " + id + ": " + reply.code() + " " + (lines.isEmpty() ? "" : lines.getLast()));
+            return Optional.empty();
+        }
+        recorder.add(exports++, new Entry.Export(id, atTheEnd, lines));
+        return Optional.of(lines);
+    }
+}

@@ -1,0 +1,40 @@
+package dev.tidewater.verify.chaos.clients;
+
+import dev.tidewater.verify.chaos.record.Recorder;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.apache.kafka.clients.producer.ProducerRecord;
+
+/** Sends the shop's traffic. For one thread at a time. */
+public final class ShopSender implements AutoCloseable {
+    private final Producer producer;
+    private final ShopTraffic traffic;
+    private final RandomGenerator random;
+    private final Recorder recorder;
+
+    public ShopSender(String bootstrap, ShopTraffic traffic, RandomGenerator random, Recorder recorder) {
+        this.producer = new Producer(bootstrap, recorder);
+        this.traffic = traffic;
+        this.random = random;
+        this.recorder = recorder;
+        producer.flush();
+    }
+
+    public void sendDue(int eventsPerSecond) {
+        producer.forEachDue(eventsPerSecond, millis -> send(traffic.draw(random, millis)));
+    }
+
+    public void sendClosing() {
+        traffic.closing(random, TimeUnit.NANOSECONDS.toMillis(recorder.nanos())).forEach(this::send);
+        producer.flush();
+    }
+
+    @Override
+    public void close() {
+        producer.close();
+    }
+
+    private void send(ProducerRecord<String, String> record) {
+        producer.send(record, traffic.filingOf(record.topic(), record.partition()));
+    }
+}
