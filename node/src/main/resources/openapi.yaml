@@ -37,7 +37,7 @@ paths:
         - {name: stage, in: query, description: Needed only if more than one could be meant., schema: {type: string}}
         - {name: from, in: query, description: The first of a map's keys or a list's positions., schema: {type: string}}
         - {name: until, in: query, description: The first that is left out., schema: {type: string}}
-        - {name: limit, in: query, description: The most entries for each key., schema: {type: integer, default: 1000}}
+        - {name: limit, in: query, description: The most entries for each key., schema: {type: integer, default: 1000, maximum: 10000}}
         - $ref: "#/components/parameters/stale"
       responses:
         "200":

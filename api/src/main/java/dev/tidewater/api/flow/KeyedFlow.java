@@ -56,9 +56,13 @@ public final class KeyedFlow<K, V> {
         return new KeyedFlow<>(route.union(other.route), inTimeOrder || other.inTimeOrder);
     }
 
-    /** Treats each record as its key's new value. Of two with one timestamp, the one that arrives last counts. */
+    /**
+     * Treats each record as its key's new value. Changes with one timestamp apply in the order of their arrival, which for
+     * different senders is a race; after {@link #inTimeOrder} they apply in the order of their bytes, and every join with the
+     * table is as of event time.
+     */
     public Table<K, V> asTable() {
-        return new Table<>(new KeyedFlow<>(route.map(Optional::of, Packing.optional(valueCodec())), false));
+        return new Table<>(new KeyedFlow<>(route.map(Optional::of, Packing.optional(valueCodec())), inTimeOrder));
     }
 
     /**
@@ -70,7 +74,11 @@ public final class KeyedFlow<K, V> {
     public <T, R> Flow<K, R> join(String name, Table<K, T> table, BiFunction<V, Optional<T>, R> joiner) {
         KeyedFlow<K, Optional<T>> changes = table.changes();
         return connect(changes)
-                .attach(name, null, (named, next) -> new TableJoin<>(named, changes.valueCodec(), joiner, next));
+                .attach(
+                        name,
+                        null,
+                        (named, next) ->
+                                new TableJoin<>(named, changes.valueCodec(), changes.inTimeOrder, joiner, next));
     }
 
     /**

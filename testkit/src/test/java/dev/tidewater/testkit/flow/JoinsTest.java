@@ -77,6 +77,26 @@ class JoinsTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"a1, a2", "a2, a1"})
+    void aTableInTimeOrderDoesNotDependOnWhichSenderOfAnInstantComesFirst(String first, String second) {
+        Rig rig = new Rig(
+                Disruption.NONE,
+                pipeline -> byLetter(pipeline.from(topic("left")))
+                        .joinAsOf(
+                                "j",
+                                byLetter(pipeline.from(topic("right")))
+                                        .inTimeOrder()
+                                        .asTable(),
+                                JoinsTest::withRow)
+                        .to(OUT));
+
+        rig.send("right", first, first, 5).send("right", second, second, 5).send("left", "k", "a0", 5);
+        rig.watermark(Rig.END_OF_TIME);
+
+        assertThat(rig.results()).containsExactly("a a0-a2");
+    }
+
+    @ParameterizedTest
     @CsvSource({
         "NONE, -9, 14, 200",
         "NONE, 0, 0, 300",
