@@ -8,8 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -21,7 +20,9 @@ public final class Saver {
     private final JobApi api;
     private final RandomGenerator random;
     private final Recorder recorder;
-    private final Set<String> begun = new TreeSet<>();
+    /** When each that is under way was asked for. */
+    private final Map<String, Long> begun = new TreeMap<>();
+
     private final List<String> complete = new ArrayList<>();
     private final Map<String, List<String>> exportedAtTheEnd = new HashMap<>();
     private int exports;
@@ -34,14 +35,13 @@ public final class Saver {
 
     /** Asks how the savepoints under way are doing, and now and then begins another. */
     public void act() {
-        for (String id : List.copyOf(begun)) {
-            follow(id);
-        }
+        Map.copyOf(begun).forEach(this::follow);
         if (random.nextInt(8) == 0) {
+            long askedNanos = recorder.nanos();
             JobApi.Reply reply = api.post(api.anyNode(random) + "/v1/savepoints", "{}");
             recorder.note("savepoint: " + reply.code() + " " + reply.body().strip());
             if (reply.code() == 200) {
-                begun.add(reply.json().path("id").asText());
+                begun.put(reply.json().path("id").asText(), askedNanos);
             }
         }
     }
@@ -51,7 +51,9 @@ public final class Saver {
         int before = complete.size();
         return () -> {
             act();
-            return complete.size() > before ? Optional.empty() : Optional.of("none has; under way are " + begun);
+            return complete.size() > before
+                    ? Optional.empty()
+                    : Optional.of("none has; under way are " + begun.keySet());
         };
     }
 
@@ -72,12 +74,12 @@ public final class Saver {
         return new Entry.Export(id, true, Objects.requireNonNull(exportedAtTheEnd.get(id)));
     }
 
-    private void follow(String id) {
+    private void follow(String id, long askedNanos) {
         JobApi.Reply reply = api.get(api.anyNode(random) + "/v1/savepoints/" + id);
         String status = reply.json().path("status").asText();
         if (status.equals("complete")) {
             complete.add(id);
-            recorder.add(new Entry.Savepoint(recorder.nanos(), id));
+            recorder.add(new Entry.Savepoint(askedNanos, id));
             Optional<List<String>> _ = export(id, false);
         }
         if (reply.code() == 404 || status.matches("complete|failed|incomplete")) {

@@ -88,7 +88,7 @@ public sealed interface Entry {
     record Answer(String key, long epoch, long offset, Map<String, String> cells) {}
 
     /** A savepoint that a node has called complete. */
-    record Savepoint(long nanos, String id) implements Entry {}
+    record Savepoint(long askedNanos, String id) implements Entry {}
 
     /** A whole export of a savepoint. Each is filed under a number of its own. */
     record Export(String id, boolean atTheEnd, List<String> lines) implements Entry {}

@@ -227,6 +227,7 @@ class ShopVerdictTest {
                         "a record in flight",
                         "for i1",
                         t -> change(t.export, "sold\",\"value\":\"2 #2", "sold\",\"value\":\"1 1000000000")),
+                breaks("P10", "an old one", "shown before", t -> t.ofJob.add(new Entry.Savepoint(11, "s"))),
                 breaks("P10", "one that is gone", "not be exported", t -> t.ofJob.add(new Entry.Savepoint(6, "t"))),
                 breaks("P10", "an heir that loses a reminder", "OWED", t -> drop(t.ofHeir, "fired")),
                 breaks("P10", "an heir that loses a window", "OWED", t -> drop(t.ofHeir, "tumbling:i1:@999")),

@@ -21,6 +21,14 @@ record SavepointCheck(ShopOracle oracle, Outputs outputs, Saved saved, Findings 
         checkStock();
     }
 
+    /** It includes all that a read or a result had shown when it was asked for. */
+    void checkFreshness(Sightings sightings, long askedNanos) {
+        for (String name : oracle.customers()) {
+            long seen = sightings.furthestBefore(name, askedNanos);
+            findings.require(saved.step(name) >= seen, saved, " lacks step ", seen, " of ", name, ", shown before it");
+        }
+    }
+
     private void checkCustomer(String name) {
         Customer customer = oracle.customer(name);
         long step = saved.step(name);

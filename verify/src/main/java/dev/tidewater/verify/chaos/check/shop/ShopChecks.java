@@ -23,6 +23,8 @@ public final class ShopChecks {
     private final List<List<Entry.Sent>> sent = new ArrayList<>();
     private final ShopOracle oracle;
     private final Outputs outputs;
+    private final List<Entry.StateRead> reads;
+    private final Sightings sightings;
 
     public ShopChecks(RecordFiles files, Verdict verdict) throws IOException {
         this.files = files;
@@ -33,6 +35,8 @@ public final class ShopChecks {
         }
         oracle = new ShopOracle(inputs);
         outputs = new Outputs(files.read(Entry.Emitted.class, 0));
+        reads = files.read(Entry.StateRead.class);
+        sightings = new Sightings(outputs, reads);
     }
 
     public void run() throws IOException {
@@ -64,9 +68,8 @@ public final class ShopChecks {
         check.checkRekey(time);
     }
 
-    private void checkReads() throws IOException {
-        List<Entry.StateRead> reads = files.read(Entry.StateRead.class);
-        new StateReadCheck(oracle, outputs, reads, verdict.promise(Verdict.READS)).run();
+    private void checkReads() {
+        new StateReadCheck(oracle, outputs, reads, verdict.promise(Verdict.READS)).run(sightings);
         long answered = reads.stream().filter(read -> read.code() == 200).count();
         verdict.count("reads answered", answered);
         verdict.count("not answered", reads.size() - answered);
@@ -98,11 +101,16 @@ public final class ShopChecks {
 
     private void checkSavepoints(Findings findings) throws IOException {
         List<Entry.Heir> heirs = files.read(Entry.Heir.class);
+        List<Entry.Savepoint> confirmed = files.read(Entry.Savepoint.class);
         Set<String> exported = new HashSet<>();
         for (int number = 0; files.has(Entry.Export.class, number); number++) {
             Entry.Export export = files.read(Entry.Export.class, number).getFirst();
             Saved saved = new Saved(export.id(), export.lines());
-            new SavepointCheck(oracle, outputs, saved, findings).run();
+            SavepointCheck check = new SavepointCheck(oracle, outputs, saved, findings);
+            check.run();
+            confirmed.stream()
+                    .filter(each -> each.id().equals(export.id()))
+                    .forEach(each -> check.checkFreshness(sightings, each.askedNanos()));
             verdict.count("exports", 1);
             boolean inherited = heirs.stream().anyMatch(heir -> heir.savepoint().equals(export.id()));
             if (export.atTheEnd() && exported.add(export.id()) && inherited) {
@@ -111,7 +119,6 @@ public final class ShopChecks {
                 verdict.count("outputs of the heir", ofHeir.all().size());
             }
         }
-        List<Entry.Savepoint> confirmed = files.read(Entry.Savepoint.class);
         confirmed.forEach(each -> findings.require(exported.contains(each.id()), each, " could not be exported later"));
         verdict.count("savepoints", confirmed.size());
         verdict.coverage().require(!heirs.isEmpty(), "no job started from a savepoint");

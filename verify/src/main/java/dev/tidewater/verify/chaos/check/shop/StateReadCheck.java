@@ -7,8 +7,7 @@ import java.util.Map;
 
 /** P3 for reads of named state, several keys at a time. Each key is held to what a read of it alone is promised. */
 record StateReadCheck(ShopOracle oracle, Outputs outputs, List<Entry.StateRead> reads, Findings findings) {
-    void run() {
-        Sightings sightings = sightings();
+    void run(Sightings sightings) {
         for (Entry.StateRead read : reads) {
             if (read.code() != 200) {
                 findings.require(read.code() == 0 || read.code() == 503, read, " is neither an answer nor a refusal");
@@ -37,21 +36,5 @@ record StateReadCheck(ShopOracle oracle, Outputs outputs, List<Entry.StateRead> 
         // The offsets of an internal topic are the engine's own business.
         findings.require(
                 state.equals("sold") || customer.mayBeAt(step, answer.offset()), answer, " is not of its offset");
-    }
-
-    /** No customer has the name of an item. */
-    private Sightings sightings() {
-        Sightings sightings = new Sightings();
-        outputs.of("ledger")
-                .forEach(step ->
-                        sightings.add(step.key(), step.nanos(), Line.of(step).number(0)));
-        outputs.of("stock")
-                .forEach(sale -> sightings.add(
-                        sale.key(), sale.nanos(), Line.restOf(sale).number(0)));
-        for (Entry.StateRead read : reads) {
-            read.answers()
-                    .forEach(answer -> sightings.add(answer.key(), read.endNanos(), Sightings.stepOf(answer.cells())));
-        }
-        return sightings;
     }
 }
