@@ -39,3 +39,16 @@ caught up 49 and 55 s after its two storms, with 201 faults and 221 rescales.
 
 **Regression tests.** `RangeCacheTest.whatIsLoadedForALaterEventOutlastsAnyPressureUntilThatEventHasRun` and
 `loadingAheadStopsAtItsShareOfMemoryAndResumesAsEventsRun`.
+
+## A join as of event time that depended on a race
+**Found** by the first run of `chaos --job shop --duration 60s --seed 1`: 2,463 of 111,702 results of `joinAsOf` were not the oracle's.
+
+**Cause.** The guide said that this join gives the same results in every run. But changes of a row with one timestamp apply as
+they arrive, and behind a re-key they arrive from different partitions in any order. Arrival is the right order for a table's
+own topic, or for one sender, so it stays the default. The remedy that the guide gives for such races, `inTimeOrder()`, did
+nothing here, because `asTable()` dropped it.
+
+**Fix.** A table keeps its flow's `inTimeOrder()`, and then sorts an instant's changes by their bytes. The guide says when that is
+needed. The shop job now asks for it; its traffic and its oracle are as they were.
+
+**Regression test.** `JoinsTest.aTableInTimeOrderDoesNotDependOnWhichSenderOfAnInstantComesFirst`.
