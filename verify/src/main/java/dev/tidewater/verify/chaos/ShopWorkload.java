@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /** The clients of {@link ShopJob}, one of which takes savepoints. At the end the watermark leaps past every timer. */
@@ -86,6 +87,10 @@ final class ShopWorkload implements Workload {
     public boolean readEverything() {
         return setting.goals().require(CONVERGENCE, "all state is read", readers::readEverything)
                 && setting.goals().require(CONVERGENCE, "every savepoint is exported", saver::exportAll);
+    }
+
+    void beginSavepoint(RandomGenerator random) {
+        saver.begin(random);
     }
 
     /** Replaces the job with one that starts from a savepoint, and has other output topics. */

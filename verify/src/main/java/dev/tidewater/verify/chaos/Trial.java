@@ -30,6 +30,7 @@ import java.util.function.Supplier;
 final class Trial implements AutoCloseable {
     private static final Duration LONGEST_STORM = Duration.ofMinutes(4);
     private static final Duration HEIRS_STORM = Duration.ofSeconds(45);
+    private static final Duration STORM_PER_STRUCK_SAVEPOINT = Duration.ofSeconds(20);
 
     /** A worker's default, after which it exits even if faults have kept it from draining. */
     private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(3);
@@ -111,8 +112,24 @@ final class Trial implements AutoCloseable {
                     calm(nemesis.get());
                 }
             }
+            if (workload instanceof ShopWorkload shop) {
+                strikeSavepoints(shop);
+            }
         } finally {
             load.forEach(Routine::close);
+        }
+    }
+
+    /** A storm seldom lets a savepoint be cut. So these begin in peace, and a fault hits their cut or their copying. */
+    private void strikeSavepoints(ShopWorkload shop) throws IOException {
+        SplittableRandom striking = random.split();
+        for (long left = options.duration.dividedBy(STORM_PER_STRUCK_SAVEPOINT); left > 0; left--) {
+            shop.beginSavepoint(striking);
+            Routine.sleep(striking.nextInt(1200));
+            nemesis.orElseThrow().strike(striking);
+            if (!recover("after a fault in a savepoint")) {
+                return;
+            }
         }
     }
 

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -21,7 +21,7 @@ public final class Saver {
     private final RandomGenerator random;
     private final Recorder recorder;
     /** When each that is under way was asked for. */
-    private final Map<String, Long> begun = new TreeMap<>();
+    private final Map<String, Long> begun = new ConcurrentHashMap<>();
 
     private final List<String> complete = new ArrayList<>();
     private final Map<String, List<String>> exportedAtTheEnd = new HashMap<>();
@@ -37,12 +37,17 @@ public final class Saver {
     public void act() {
         Map.copyOf(begun).forEach(this::follow);
         if (random.nextInt(8) == 0) {
-            long askedNanos = recorder.nanos();
-            JobApi.Reply reply = api.post(api.anyNode(random) + "/v1/savepoints", "{}");
-            recorder.note("savepoint: " + reply.code() + " " + reply.body().strip());
-            if (reply.code() == 200) {
-                begun.put(reply.json().path("id").asText(), askedNanos);
-            }
+            begin(random);
+        }
+    }
+
+    /** Unlike the rest, this may be called from any thread. */
+    public void begin(RandomGenerator callersRandom) {
+        long askedNanos = recorder.nanos();
+        JobApi.Reply reply = api.post(api.anyNode(callersRandom) + "/v1/savepoints", "{}");
+        recorder.note("savepoint: " + reply.code() + " " + reply.body().strip());
+        if (reply.code() == 200) {
+            begun.put(reply.json().path("id").asText(), askedNanos);
         }
     }
 
