@@ -4,15 +4,18 @@ import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.placement.Graining;
 import dev.tidewater.engine.placement.Holding;
+import dev.tidewater.engine.placement.Interleaving;
 import dev.tidewater.engine.placement.Placement;
 import dev.tidewater.engine.placement.Planner;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus.Role;
+import dev.tidewater.engine.protocol.Layout;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Works out what each command would do, and changes nothing. */
@@ -62,7 +65,7 @@ final class Drafts {
 
     /** Of the candidates that are not staying anyway, only those that get ranges become active. */
     Draft.Change failover(List<Term> staying, List<Term> candidates) {
-        List<Placement> layout = Graining.of(Planner.rehome(holdings.current(), candidates), state.layout()::hasTimers);
+        List<Placement> layout = planned(current -> Planner.rehome(current, candidates));
         Set<Term> used = new HashSet<>(staying);
         layout.forEach(placement -> used.add(placement.owner()));
         List<Term> workers = candidates.stream().filter(used::contains).toList();
@@ -148,7 +151,13 @@ final class Drafts {
                 && forecast.workers().equals(workers)) {
             return forecast.layout();
         }
-        return workers.isEmpty() ? List.of() : grained(Planner.balance(holdings.current(), workers));
+        return workers.isEmpty() ? List.of() : planned(current -> Planner.balance(current, workers));
+    }
+
+    private List<Placement> planned(Function<List<Holding>, List<Placement>> planner) {
+        List<Integer> partitionCounts =
+                state.layout().inputs().stream().map(Layout.Input::partitions).toList();
+        return grained(new Interleaving(partitionCounts).plan(holdings.current(), planner));
     }
 
     private List<Placement> grained(List<Placement> layout) {
