@@ -80,3 +80,19 @@ The profile is now flat, and mostly waits for memory. With more keys, work for e
 - **JVM options.** Capping the young generation, with 8 MB regions, stopped concurrent marking in five runs, but capping it with the workers'
   present 4 MB regions did not. Restoring the compiler's default inlining made no difference that showed above the noise.
 - **A lambda for each event** was 6% of the profile, because under the workers' compiler options it is allocated by a call into the JVM.
+
+## Would state off the heap reach the target?
+The boldest design left is to keep pages in slabs that the collector never sees. G1's threads are 18% of a draining worker, and its write barriers perhaps a tenth
+more. Before building that, we tried JVM options that take much of the same cost away. One worker and 10,000 meters, alternately, on four cores of an
+overloaded machine; the two series ran at different times. Every answer was right.
+
+| | thousand events a CPU-second |
+| --- | --- |
+| as it is | 785, 751, 620 |
+| the parallel collector, whose barrier is one store, with 512 MB young | 649, 641, 607 |
+| the same, with the compiler's default inlining and speculation | 465, 753, 637 |
+| as it is, again | 557, 441, 353 |
+| G1 with 512 MB young and no concurrent refinement | 478, 598, 622 |
+
+The noise is as large as any difference, though the last row deserves a quiet machine. But even a collector that cost nothing would give a factor of 1.4, and the
+target needs more than 2. A quarter of the profile is the job's own function, which the peers pay too. **The slabs were not built.**

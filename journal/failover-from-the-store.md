@@ -23,7 +23,20 @@ The second row was a wrong guess: that what was written lately is in small runs.
 
 With the full history the same kill still cost 5.1 s, and 2.5, 2.6 and 3.3 s at 1 GB a worker. The values came quickly, but the backlog then stood
 still: the move's deadline kept the big runs coming at 40 MB/s, which is half of such a machine. They now stand aside for a few seconds while events
-are far behind (`546900c`). At 1 GB that gave 1.4, 1.9 and 2.3 s, on other machines. It has not been run again at 10 GB.
+are far behind (`546900c`). At 1 GB that gave 1.4, 1.9 and 2.3 s, on other machines. At 10 GB it gave **2.8, 2.5 and 1.2 s**.
+
+## Where the rest goes
+From the logs of kills at 10 GB a worker; the last three rows are from a rehearsal with two old owners, which was stopped before its final check.
+
+| step | s |
+| --- | --- |
+| the killed process takes its time to close its connections | 0.3 to 0.8 |
+| the controller fences its term and finishes its outputs | 0.2 |
+| the new owner reads the journal, and meanwhile the runs of values from the store | 0.4 to 0.8 |
+| it folds the spans, and works off the backlog | the rest |
+
+At 1 GB the same three clusters took 1.2, 1.1 and 1.1 s over the kill itself, so the wait doubles with ten times the state, where the target is 25%.
+No one step is most of it. The next thing to try is sharing a dead worker's ranges among all the others at first, and not giving them to one spare.
 
 ## Two families of runs
 A snapshot now writes two files, one of cells that are a whole state and one of cells with a sub-key. Each family is merged by itself.

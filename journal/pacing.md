@@ -39,6 +39,16 @@ from 47 to 100 ms to 18 to 38, for at most a tenth of the speed. The same trial 
 Much else changed between the two trials, so the gain is not the limit's alone. The unpaced runs show what the link can do, and pacing gets
 about two thirds of that when growing and 75 to 100% when shrinking. The target is 70%.
 
+## Tolerating a piece
+At 200 Mbit/s one piece takes 10 ms, and the pacer tolerates 8. A source's log showed it cutting its rate to 8 to 14 MB/s for commits that had only a piece or two
+ahead of them. So `186d313` added a piece's time to the tolerance, and cut from the best recent window and not from the last.
+
+It gained nothing. Three grows of 5 → 8 took 28, 26 and 30 s, against 27 to 32 before, and added 520, 912 and 669 ms. Their network lost packets even
+without a cap, so the latency is not all the change's doing, but nothing spoke for it, and `e2a5fdf` took it out.
+
+With two sources and one receiver, the old pacer moved 430 MB in 21 s, the new in 20, and none in 18 (single grows, in a run that was stopped before its
+final check). That is 85% of the link. What is lost at 5 → 8 is therefore likely to be in how five sources and three receivers wait for each other, which we have not shown.
+
 ## Wrong guesses
 - **"Usual" can be learnt between moves.** A new worker's usual commit was an idle one, so under load every window looked
   delayed, and 1.8 GB crawled at the floor for 93 s. The pacer now pauses when backing off has not helped, and relearns.

@@ -22,8 +22,10 @@ second. No tuning closes that gap; there have to be fewer reads.
 We chose the last: `Outlook`, 100 lines. It is the job's doing and not the engine's, and we say so: **a job whose keys all touch cold
 cells at one moment is limited by its disks**, on any engine. The peers run the same job and have the same benefit.
 
-The storm has not gone altogether. It happens once, at a meter's first reading after its history has been loaded. At 10 GB a worker that put
-results up to 25 s behind for a minute, in the benchmark's warm-up, whose longest latency every report gives.
+That left one storm, at a meter's first reading after its history had been loaded, when it had no outlook yet. At 10 GB a worker results fell
+16 to 25 s behind for a minute. The profile that fills a meter's month now reads the outlook too (`e78f800`), and the longest wait in the first 15 s of
+live traffic was 0.3, 0.5 and 2.0 s. The reads have moved into the load, where nobody waits for them; they have not gone. A load of less than a full month
+does not do this, since the job cannot tell which profile is the last, and reading ahead after each would multiply the load's reads.
 
 ## What was under it
 Single runs, each with the changes above it; 1 million meters on 2-core, 4 GiB workers. [The benchmarks](../docs/benchmarks.md) have the repeated ones.
