@@ -1,5 +1,9 @@
 package dev.tidewater.engine.fuzz;
 
+import dev.tidewater.engine.cell.CellNames;
+import dev.tidewater.engine.protocol.Selection;
+import dev.tidewater.engine.savepoint.SavepointId;
+import dev.tidewater.engine.schema.JobSchema;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.ParameterizedType;
@@ -14,6 +18,8 @@ import java.util.stream.Stream;
 final class Specimens {
     private static final int MOST_REFUSALS = 1000;
 
+    private static final byte[] STATE = CellNames.startOf("state");
+
     private final Random random = new Random(1);
 
     Object of(Type type) {
@@ -26,6 +32,10 @@ final class Specimens {
             case ParameterizedType maybe ->
                 random.nextBoolean() ? Optional.of(of(maybe.getActualTypeArguments()[0])) : Optional.empty();
             case Class<?> plain when plain.isEnum() -> pick(plain.getEnumConstants());
+            case Class<?> plain when plain == SavepointId.class -> new SavepointId("job-1");
+            case Class<?> plain
+            when plain == Selection.class ->
+                new Selection(STATE, CellNames.endOfState(STATE), 10, (JobSchema.Formats) of(JobSchema.Formats.class));
             case Class<?> plain when plain.isRecord() -> recordOf(plain);
             case Class<?> plain when plain.isInterface() -> of(pick(plain.getPermittedSubclasses()));
             case Class<?> plain when plain == String.class -> "host:1";
