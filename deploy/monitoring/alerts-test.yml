@@ -178,3 +178,22 @@ tests:
             exp_annotations:
               summary: "The status of metering has listed a problem for 15 minutes."
               runbook: docs/monitoring.md#tidewaterproblem
+
+  - name: "TidewaterWatermarkStuck: only where events come and time does not move, or has never begun"
+    interval: 1m
+    input_series:
+      - { series: 'tidewater_stage_watermark_seconds{job="shop", stage="moving"}', values: 0+60x9 }
+      - { series: 'tidewater_stage_events_per_second{job="shop", stage="moving"}', values: 9x9 }
+      - { series: 'tidewater_stage_watermark_seconds{job="shop", stage="quiet"}', values: 5x9 }
+      - { series: 'tidewater_stage_events_per_second{job="shop", stage="quiet"}', values: 0x9 }
+      - { series: 'tidewater_stage_watermark_seconds{job="shop", stage="join"}', values: -Inf -Inf -Inf -Inf -Inf -Inf -Inf }
+      - { series: 'tidewater_stage_events_per_second{job="shop", stage="join"}', values: 9x9 }
+    alert_rule_test:
+      - { alertname: TidewaterWatermarkStuck, eval_time: 4m }
+      - alertname: TidewaterWatermarkStuck
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: { job: shop, stage: join, severity: warning }
+            exp_annotations:
+              summary: "Stage join of shop takes events, but its event time stands still."
+              runbook: docs/monitoring.md#tidewaterwatermarkstuck

@@ -89,6 +89,16 @@ groups:
           summary: "{{ $labels.job }} rejects over 1% of its input."
           runbook: docs/monitoring.md#tidewaterrejects
 
+      - alert: TidewaterWatermarkStuck
+        expr: |
+          max by (job, stage) (changes(tidewater_stage_watermark_seconds[10m])) == 0
+          and max by (job, stage) (tidewater_stage_events_per_second) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Stage {{ $labels.stage }} of {{ $labels.job }} takes events, but its event time stands still."
+          runbook: docs/monitoring.md#tidewaterwatermarkstuck
+
       - alert: TidewaterProblem
         expr: max by (job) (tidewater_job_problems) > 0
         for: 15m

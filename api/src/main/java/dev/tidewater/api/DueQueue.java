@@ -11,6 +11,8 @@ import java.util.function.BiConsumer;
  * @param ends the tickets of the first item and of the next to come; present exactly while the timer is set
  */
 record DueQueue<T>(ValueState<Ends> ends, MapState<Long, Stamped<T>> items, Lease lease) {
+    static final String ENDS = "-ends";
+
     private static final int MOST_PER_SWEEP = 256;
     private static final int SWEEPS_PER_LIFETIME = 8;
 
@@ -19,9 +21,7 @@ record DueQueue<T>(ValueState<Ends> ends, MapState<Long, Stamped<T>> items, Leas
     /** Where a queue is stored. */
     record Spec<T>(ValueSpec<Ends> ends, MapSpec<Long, Stamped<T>> items) {
         Spec(String name, Codec<T> codec) {
-            this(
-                    new ValueSpec<>(name + "-ends", new EndsCodec()),
-                    new MapSpec<>(name, Codecs.LONG, Stamped.codec(codec)));
+            this(new ValueSpec<>(name + ENDS, new EndsCodec()), new MapSpec<>(name, Codecs.LONG, Stamped.codec(codec)));
         }
 
         DueQueue<T> open(KeyState state, Lease lease) {

@@ -20,15 +20,17 @@ public record EventTime<V>(
         @Nullable Duration idleTimeout,
         @Nullable String lateTopic) {
 
+    private static final long MOST_MILLIS = 1L << 62;
+
     public EventTime {
         if (lateness.isNegative() || (idleTimeout != null && idleTimeout.isNegative())) {
             throw new IllegalArgumentException("lateness and the idle timeout must not be negative");
         }
     }
 
-    /** By a field of the event. */
+    /** By a field of the event. One that is beyond ±2<sup>62</sup> makes a bad record, and moves no watermark. */
     public static <V> EventTime<V> of(ToLongFunction<V> timestamp, Duration lateness) {
-        return new EventTime<>(timestamp, lateness, null, null);
+        return new EventTime<>(value -> inRange(timestamp.applyAsLong(value)), lateness, null, null);
     }
 
     /** By the timestamps of the Kafka records. */
@@ -48,5 +50,12 @@ public record EventTime<V>(
     /** Sends late events to a topic unchanged, with the headers of a dead letter, and not to the function. */
     public EventTime<V> lateTo(String topic) {
         return new EventTime<>(timestamp, lateness, idleTimeout, topic);
+    }
+
+    private static long inRange(long millis) {
+        if (millis <= -MOST_MILLIS || millis >= MOST_MILLIS) {
+            throw new BadRecordException("the timestamp " + millis + " is out of range");
+        }
+        return millis;
     }
 }

@@ -18,8 +18,8 @@ final class Expiry {
     /** No tag that a person would choose starts with this. */
     private static final String TAG_START = "\u0001";
 
-    private static final String STAMPED = ".ttl";
-    private static final String QUEUE = ".ttl-queue";
+    static final String STAMPED = ".ttl";
+    static final String QUEUE = ".ttl-queue";
 
     /** A state in the hands of one call. */
     interface Handle {
@@ -68,8 +68,13 @@ final class Expiry {
                 : (key, value, context) -> function.process(key, value, new Call(this, context));
     }
 
+    /** For reading only, and with no clock. */
+    KeyState over(KeyState stored) {
+        return new States(this, stored, null);
+    }
+
     <K> @Nullable View<K> aroundReads(@Nullable View<K> view) {
-        return rules.isEmpty() || view == null ? view : (key, state) -> view.read(key, new States(this, state, null));
+        return rules.isEmpty() || view == null ? view : (key, state) -> view.read(key, over(state));
     }
 
     <K> @Nullable TimerFunction<K> aroundTimers(@Nullable TimerFunction<K> function) {

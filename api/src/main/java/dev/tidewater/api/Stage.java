@@ -145,7 +145,8 @@ public record Stage<K, V>(
 
         /**
          * Gives made-up events, numbered 0, 1, 2 and on, that a worker runs against scratch state before it joins. The more
-         * they are like real ones, rare kinds included, the less a rescale is felt.
+         * they are like real ones, rare kinds included, the less a rescale is felt. In a job with several
+         * topics, give each its samples, with those of one number at about the same event time.
          */
         public Builder<K, V> warmingUpOn(LongFunction<Map.Entry<K, V>> samples) {
             this.samples = samples;

@@ -7,12 +7,13 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Something stored with the time at which it expires.
+ * Something stored with the time at which it expires. Only tools that read {@link StoredState} see one; a job never does.
  *
  * @param ticket for a map's entry, its place in the queue of entries to look at
  * @param value null for a value that was cleared while its timer is still set
  */
-record Stamped<T>(long endMillis, long ticket, @Nullable T value) {
+public record Stamped<T>(
+        long endMillis, long ticket, @Nullable T value) {
     private static final int STAMP_BYTES = 2 * Long.BYTES;
     private static final String LAYOUT = "stamped/1 of ";
     private static final long CLEARED = -1;

@@ -16,7 +16,11 @@ import dev.tidewater.examples.nexmark.Event;
 import dev.tidewater.examples.nexmark.Generator;
 import dev.tidewater.examples.nexmark.Nexmark;
 import dev.tidewater.examples.nexmark.Timing;
+import dev.tidewater.node.document.StageProgress;
+import dev.tidewater.node.document.Status;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -101,6 +105,36 @@ class NexmarkIT {
         assertThat(differences(answers(log), readResults())).isEmpty();
         assertThat(results).hasSize(5).allSatisfy((_, rows) -> assertThat(rows).isNotEmpty());
         assertThat(kafka.read(Nexmark.REJECTS)).isEmpty();
+    }
+
+    @Test
+    void theStatusSaysHowFarEachStageHasComeAndWhichInputItWaitsFor() {
+        Status status = cluster.awaitStatus(
+                it -> it.stages().stream().allMatch(stage -> stage.watermark().orElse(0L) > END / 2));
+
+        assertThat(status.stages())
+                .extracting(StageProgress::name)
+                .startsWith("auctions", "bids", "persons")
+                .endsWith("q5-leaders");
+        assertThat(status.workers())
+                .flatExtracting(Status.Worker::ranges)
+                .filteredOn(range -> range.partition() == PARTITIONS + 1)
+                .extracting(range -> range.stage() + "-" + range.topicPartition())
+                .containsOnly("bids-1");
+        await().atMost(Run.PATIENCE)
+                .untilAsserted(
+                        () -> assertThat(cluster.run("status", "--ranges").succeeds())
+                                .containsPattern(
+                                        "q5-leaders +tidewater.nexmark.\\S+ +p\\d+-p\\d+ +1970-01-12T\\S+ +p[23]\\S* \\(partition [01] of bids\\)"));
+    }
+
+    @Test
+    void theMetricsHaveEachStagesWatermark() throws IOException {
+        try (InputStream metrics =
+                URI.create(cluster.status().http() + "/metrics").toURL().openStream()) {
+            assertThat(new String(metrics.readAllBytes(), UTF_8))
+                    .containsPattern("tidewater_stage_watermark_seconds.stage=.q5-leaders.*} \\d+");
+        }
     }
 
     @Test

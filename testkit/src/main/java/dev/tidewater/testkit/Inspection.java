@@ -4,6 +4,7 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.KeyState;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
+import dev.tidewater.api.StoredState;
 import dev.tidewater.api.TimerFunction;
 import dev.tidewater.api.View;
 import java.util.ArrayList;
@@ -43,7 +44,7 @@ final class Inspection {
         }
         View<K> view = (key, state) -> {
             if (looking != null) {
-                looking.accept(state);
+                looking.accept(StoredState.asDeclared(stage, state));
                 return null;
             }
             View<K> own = stage.view();

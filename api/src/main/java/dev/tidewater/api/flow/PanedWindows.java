@@ -60,6 +60,10 @@ final class PanedWindows<K, V, A> implements Operator<K, V> {
         MapState<Long, A> panes = context.state(byStart);
         long end = timer.atMillis() + 1;
         long start = end - grid.size();
+        if (grid.floor(start, grid.slide()) != start) {
+            // It was set for other windows, whose state an upgrade has abandoned.
+            return;
+        }
         long nextStart = start + grid.slide();
         A result = null;
         boolean shared = false;

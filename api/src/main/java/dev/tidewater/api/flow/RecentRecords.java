@@ -16,6 +16,9 @@ import java.util.stream.Stream;
 final class RecentRecords<V> {
     private static final int SWEEPS_PER_STAY = 4;
 
+    /** A busy key has a cell for each millisecond, and one call can delete only so many. */
+    private static final long MOST_SWEEP_MILLIS = 20_000;
+
     private final MapSpec<Long, List<V>> byTime;
     private final ValueSpec<Long> lastSweep;
     private final String tag;
@@ -28,7 +31,7 @@ final class RecentRecords<V> {
         this.lastSweep = new ValueSpec<>(name.state(side + "-sweep"), Codecs.LONG);
         this.tag = name.tag(side);
         this.stayMillis = stayMillis;
-        this.sweepMillis = Math.max(1, stayMillis / SWEEPS_PER_STAY);
+        this.sweepMillis = Math.max(1, Math.min(MOST_SWEEP_MILLIS, stayMillis / SWEEPS_PER_STAY));
     }
 
     Stream<StateSpec> states() {

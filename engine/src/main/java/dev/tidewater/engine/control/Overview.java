@@ -1,6 +1,8 @@
 package dev.tidewater.engine.control;
 
+import dev.tidewater.api.Job;
 import dev.tidewater.api.Partitioner;
+import dev.tidewater.api.Stage;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.Result;
@@ -17,7 +19,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** What the leader tells operators and readers. */
 final class Overview {
@@ -102,7 +106,9 @@ final class Overview {
         return new JobStatus(
                 council.topics().job(),
                 council.exchange().address(),
-                state.layout().inputPartitions(),
+                IntStream.range(0, state.layout().inputs().size())
+                        .mapToObj(this::stageOf)
+                        .toList(),
                 plan.wantedWorkers(),
                 autopilot.capacity(),
                 running,
@@ -118,6 +124,38 @@ final class Overview {
                 workers,
                 problems(workers, active),
                 List.copyOf(state.history()));
+    }
+
+    private JobStatus.Stage stageOf(int number) {
+        Layout.Input input = state.layout().inputs().get(number);
+        Job job = council.job();
+        // A controller's own code is not vetted, so it may lack a stage of the running job.
+        Optional<Stage<?, ?>> stage = job.stages().stream()
+                .filter(it -> it.name().equals(input.stage()))
+                .findFirst();
+        return new JobStatus.Stage(
+                input.stage(),
+                input.topic(),
+                state.layout().firstPartitionOf(number),
+                input.partitions(),
+                stage.filter(job::hasEventTime).isPresent(),
+                stage.stream()
+                        .flatMap(it -> job.sendersTo(it).stream())
+                        .map(Stage::name)
+                        .toList());
+    }
+
+    /** With several stages, a range's number does not say where to look in Kafka. */
+    private String placeOf(Range range) {
+        Layout layout = state.layout();
+        return layout.inputs().size() == 1
+                ? ""
+                : " (stage %s, %s)"
+                        .formatted(
+                                layout.inputs()
+                                        .get(layout.stageOf(range.partition()))
+                                        .stage(),
+                                layout.locate(range.partition()));
     }
 
     private JobStatus.Worker workerOf(Member member) {
@@ -160,7 +198,8 @@ final class Overview {
                     .ifPresent(report -> report.problems().forEach(problem -> problems.add(id + " " + problem)));
             worker.ranges()
                     .forEach(range -> range.problem()
-                            .ifPresent(problem -> problems.add(range.range() + " on " + id + ": " + problem)));
+                            .ifPresent(problem -> problems.add(
+                                    range.range() + " on " + id + placeOf(range.range()) + ": " + problem)));
         }
         return problems;
     }

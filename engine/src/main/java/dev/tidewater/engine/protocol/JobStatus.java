@@ -1,5 +1,6 @@
 package dev.tidewater.engine.protocol;
 
+import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Address;
 import java.util.List;
@@ -15,7 +16,7 @@ import java.util.Optional;
 public record JobStatus(
         String job,
         Address controller,
-        int partitions,
+        List<Stage> stages,
         int wantedWorkers,
         Capacity capacity,
         boolean running,
@@ -23,6 +24,23 @@ public record JobStatus(
         List<Worker> workers,
         List<String> problems,
         List<PastPlan> history) {
+
+    /** Of all stages together. */
+    public int partitions() {
+        return stages.stream().mapToInt(Stage::partitions).sum();
+    }
+
+    /**
+     * @param firstPartition the number that the job gives to partition 0 of the topic
+     * @param senders the stages that write the topic, if it is internal
+     */
+    public record Stage(
+            String name, String topic, int firstPartition, int partitions, boolean eventTime, List<String> senders) {
+
+        public boolean has(Range range) {
+            return range.partition() >= firstPartition && range.partition() < firstPartition + partitions;
+        }
+    }
 
     /**
      * The latest plan.

@@ -10,6 +10,7 @@ import java.util.Optional;
  *
  * @param offset the next input offset after its last commit
  * @param lag how far its partition goes on beyond that
+ * @param watermark the event time through which it has finished, timers included; empty until it has one
  * @param load see {@link dev.tidewater.engine.placement.Holding#load}
  * @param bytesLeft state that has yet to land
  * @param problem why it makes no progress, if it does not
@@ -20,6 +21,7 @@ public record RangeStatus(
         Phase phase,
         long offset,
         long lag,
+        Optional<Long> watermark,
         List<Long> load,
         long bytes,
         long bytesLeft,
@@ -35,7 +37,7 @@ public record RangeStatus(
     }
 
     public static RangeStatus waiting(Range range, Epoch epoch) {
-        return new RangeStatus(range, epoch, Phase.WAITING, -1, 0, List.of(), 0, 0, Optional.empty());
+        return new RangeStatus(range, epoch, Phase.WAITING, -1, 0, Optional.empty(), List.of(), 0, 0, Optional.empty());
     }
 
     public long eventsPerSecond() {

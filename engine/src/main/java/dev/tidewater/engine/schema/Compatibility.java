@@ -59,7 +59,8 @@ public final class Compatibility {
         if (found.isEmpty()) {
             return abandoned.contains(written.name())
                     ? Optional.empty()
-                    : Optional.of("does not declare " + state + "; list it in keeping(...), or give --abandon-state "
+                    : Optional.of("does not declare " + state
+                            + "; list it in keeping(...), or leave its operator's name and windows as they were, or drop it with --abandon-state "
                             + written.name());
         }
         StateSchema read = found.get();

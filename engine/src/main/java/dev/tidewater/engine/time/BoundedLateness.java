@@ -13,11 +13,13 @@ public final class BoundedLateness<V> implements WatermarkRule {
 
     private final EventTime<V> time;
     private final Codec<V> codec;
+    private final boolean takesTombstones;
     private final long latenessMillis;
     private boolean quiet;
     private long quietSinceNanos;
 
-    public BoundedLateness(EventTime<V> time, Codec<V> codec) {
+    public BoundedLateness(EventTime<V> time, Codec<V> codec, boolean takesTombstones) {
+        this.takesTombstones = takesTombstones;
         this.time = time;
         this.codec = codec;
         this.latenessMillis = time.lateness().toMillis();
@@ -28,6 +30,10 @@ public final class BoundedLateness<V> implements WatermarkRule {
         quiet = false;
         ToLongFunction<V> timestamp = time.timestamp();
         int length = records.valueLengths()[index];
+        if (timestamp != null && length < 0 && !takesTombstones) {
+            // It is a bad record, and its Kafka timestamp may be years ahead of the events that are being replayed.
+            return NONE;
+        }
         if (timestamp == null || length < 0) {
             return behind(records.timestamps()[index]);
         }

@@ -18,6 +18,7 @@ import dev.tidewater.engine.protocol.Tally;
 import dev.tidewater.engine.state.CachedKey;
 import dev.tidewater.engine.state.RangeCache;
 import dev.tidewater.engine.time.KeyedTimer;
+import dev.tidewater.engine.time.WatermarkRule;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
@@ -181,6 +182,7 @@ final class Processor {
                 state.hasLanded() ? RangeStatus.Phase.SETTLED : RangeStatus.Phase.LANDING,
                 counted.offset(),
                 input.lag(),
+                Optional.of(firedThrough()).filter(millis -> millis != WatermarkRule.NONE),
                 load.rates(),
                 state.lineage().bytes(),
                 state.bytesLeft(),

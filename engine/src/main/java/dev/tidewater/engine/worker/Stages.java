@@ -57,6 +57,7 @@ final class Stages {
     }
 
     private static <V> Optional<WatermarkRule> boundedLateness(Stage<?, V> stage) {
-        return Optional.ofNullable(stage.eventTime()).map(time -> new BoundedLateness<>(time, stage.valueCodec()));
+        return Optional.ofNullable(stage.eventTime())
+                .map(time -> new BoundedLateness<>(time, stage.valueCodec(), stage.takesTombstones()));
     }
 }

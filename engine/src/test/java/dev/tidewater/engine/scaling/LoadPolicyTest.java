@@ -104,6 +104,7 @@ class LoadPolicyTest {
                 RangeStatus.Phase.SETTLED,
                 offset,
                 lag,
+                Optional.empty(),
                 List.of(),
                 0,
                 0,

@@ -28,7 +28,7 @@ class FormatVersionsTest {
 
     @Test
     void theMessagesFormatHasNotChangedUnderItsVersion() {
-        requireUnchanged(Message.FORMAT, Message.class, "version 5, shape 24398d9a");
+        requireUnchanged(Message.FORMAT, Message.class, "version 6, shape 968cc08e");
     }
 
     @Test

@@ -5,7 +5,10 @@ import dev.tidewater.engine.protocol.RangeStatus.Phase;
 import dev.tidewater.engine.protocol.Stance;
 import dev.tidewater.engine.scaling.Scaling;
 import dev.tidewater.node.document.Capacity;
+import dev.tidewater.node.document.StageProgress;
 import dev.tidewater.node.document.Status;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 
 /** A job's status for people: the verdict first, then the reasons, then the figures. */
@@ -31,6 +34,9 @@ final class StatusReport {
         text.append("Kafka %s, HTTP %s, controller %s\n\n"
                 .formatted(status.bootstrap(), status.http(), status.controller()));
         text.append(workers(status));
+        if (hasStagesToShow(status)) {
+            text.append('\n').append(stages(status));
+        }
         return withRanges ? text.append('\n').append(ranges(status)).toString() : text.toString();
     }
 
@@ -70,12 +76,46 @@ final class StatusReport {
         return table;
     }
 
+    private static boolean hasStagesToShow(Status status) {
+        return status.stages().size() > 1
+                || status.stages().getFirst().waitsFor().isPresent();
+    }
+
+    private static Table stages(Status status) {
+        Table table = new Table(5, "STAGE", "TOPIC", "RANGES", "WATERMARK", "WAITS FOR", "EVENTS/S", "LAG");
+        for (StageProgress stage : status.stages()) {
+            int last = stage.firstPartition() + stage.partitions() - 1;
+            table.add(
+                    stage.name(),
+                    stage.topic(),
+                    "p" + stage.firstPartition() + (stage.partitions() == 1 ? "" : "-p" + last),
+                    stage.waitsFor().isEmpty()
+                            ? "-"
+                            : stage.watermark().map(StatusReport::time).orElse("none yet"),
+                    stage.waitsFor()
+                            .map(it -> "%s (partition %d of %s)".formatted(it.range(), it.partition(), it.topic()))
+                            .orElse("-"),
+                    stage.eventsPerSecond(),
+                    stage.lag());
+        }
+        return table;
+    }
+
+    private static String time(long millis) {
+        return Instant.ofEpochMilli(millis).toString();
+    }
+
     private static Table ranges(Status status) {
-        Table table =
-                new Table(3, "RANGE", "WORKER", "PHASE", "EPOCH", "OFFSET", "EVENTS/S", "LAG", "STATE", "TO LAND");
+        List<Object> headings = new ArrayList<>(
+                List.of("RANGE", "WORKER", "PHASE", "EPOCH", "OFFSET", "EVENTS/S", "LAG", "STATE", "TO LAND"));
+        boolean withStages = hasStagesToShow(status);
+        if (withStages) {
+            headings.addAll(List.of("STAGE", "PARTITION", "WATERMARK"));
+        }
+        Table table = new Table(3, headings.toArray());
         for (Status.Worker worker : status.workers()) {
             for (Status.Range range : worker.ranges()) {
-                table.add(
+                List<Object> cells = new ArrayList<>(List.of(
                         range.range(),
                         worker.id(),
                         range.phase(),
@@ -84,7 +124,14 @@ final class StatusReport {
                         range.eventsPerSecond(),
                         range.lag(),
                         Words.bytes(range.bytes()),
-                        Words.bytes(range.bytesLeft()));
+                        Words.bytes(range.bytesLeft())));
+                if (withStages) {
+                    cells.addAll(List.of(
+                            range.stage(),
+                            range.topicPartition(),
+                            range.watermark().map(StatusReport::time).orElse("-")));
+                }
+                table.add(cells.toArray());
             }
         }
         return table;

@@ -29,6 +29,7 @@ public record Status(
         int wantedWorkers,
         Capacity capacity,
         int partitions,
+        List<StageProgress> stages,
         List<String> problems,
         JobStatus.Plan plan,
         List<PastPlan> history,
@@ -39,8 +40,10 @@ public record Status(
             Comparator.comparingInt((Worker worker) -> worker.id().length()).thenComparing(Worker::id);
 
     public static Status of(JobStatus status, String bootstrap, String http) {
-        List<Worker> all =
-                status.workers().stream().map(Worker::of).sorted(W2_BEFORE_W10).toList();
+        List<Worker> all = status.workers().stream()
+                .map(worker -> Worker.of(worker, status.stages()))
+                .sorted(W2_BEFORE_W10)
+                .toList();
         return new Status(
                 status.job(),
                 Health.of(status),
@@ -51,6 +54,7 @@ public record Status(
                 status.wantedWorkers(),
                 Capacity.of(status),
                 status.partitions(),
+                StageProgress.of(status),
                 status.problems(),
                 status.plan(),
                 status.history(),
@@ -80,6 +84,7 @@ public record Status(
                 wantedWorkers,
                 capacity,
                 partitions,
+                stages,
                 all,
                 plan,
                 history,
@@ -104,7 +109,7 @@ public record Status(
             Counters counters,
             List<Range> ranges) {
 
-        static Worker of(JobStatus.Worker worker) {
+        static Worker of(JobStatus.Worker worker, List<JobStatus.Stage> stages) {
             WorkerInfo info = worker.info();
             return new Worker(
                     info.id(),
@@ -116,7 +121,9 @@ public record Status(
                     lowerCase(worker.role()),
                     lowerCase(worker.stance()),
                     worker.counters(),
-                    worker.ranges().stream().map(Range::of).toList());
+                    worker.ranges().stream()
+                            .map(range -> Range.of(range, stages))
+                            .toList());
         }
 
         public boolean is(Stance wanted) {
@@ -128,31 +135,46 @@ public record Status(
         }
     }
 
-    /** A range, which holds the key hashes {@code from} up to but not including {@code until}. */
+    /**
+     * A range, which holds the key hashes {@code from} up to but not including {@code until}.
+     *
+     * @param partition as the job numbers those of all its stages
+     * @param topicPartition as Kafka numbers it, in the stage's topic
+     */
     public record Range(
             String range,
             int partition,
+            String stage,
+            int topicPartition,
             int from,
             int until,
             long epoch,
             String phase,
             long offset,
             long lag,
+            Optional<Long> watermark,
             long eventsPerSecond,
             long bytes,
             long bytesLeft,
             Optional<String> problem) {
 
-        static Range of(RangeStatus status) {
+        static Range of(RangeStatus status, List<JobStatus.Stage> stages) {
+            JobStatus.Stage stage = stages.stream()
+                    .filter(it -> it.has(status.range()))
+                    .findFirst()
+                    .orElseThrow();
             return new Range(
                     status.range().toString(),
                     status.range().partition(),
+                    stage.name(),
+                    status.range().partition() - stage.firstPartition(),
                     status.range().slice().from(),
                     status.range().slice().until(),
                     status.epoch().number(),
                     lowerCase(status.phase()),
                     status.offset(),
                     status.lag(),
+                    status.watermark(),
                     status.eventsPerSecond(),
                     status.bytes(),
                     status.bytesLeft(),

@@ -17,11 +17,13 @@ import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Topics;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 
 /** Puts a job's samples in its input a few at a time, as traffic comes, and no faster than they are processed. */
 final class SampleFeed {
@@ -37,6 +39,7 @@ final class SampleFeed {
     private final Loop loop;
     private final int partitions;
     private final SplittableRandom random = new SplittableRandom(0);
+    private final List<Stage<?, ?>> fed;
     private long next;
     private long added;
     private long limit;
@@ -47,11 +50,12 @@ final class SampleFeed {
         this.log = log;
         this.loop = loop;
         this.partitions = partitions;
+        this.fed = withSamples(job);
     }
 
     /** The job itself, or one that at least exercises the engine if the job has no samples. */
     static Job drillable(Job job) {
-        if (job.stages().getFirst().samples() != null) {
+        if (!withSamples(job).isEmpty()) {
             return job;
         }
         ValueSpec<Long> count = new ValueSpec<>("count", Codecs.LONG);
@@ -86,7 +90,11 @@ final class SampleFeed {
             String topic = new Topics(Drill.NAME).inputOf(job.stages().get(partition / partitions));
             log.trim(new Partition(topic, partition % partitions), processed[partition], done -> {});
         }
-        limit = Arrays.stream(processed, 0, partitions).sum() + MOST_UNPROCESSED;
+        limit = MOST_UNPROCESSED
+                + IntStream.range(0, processed.length)
+                        .filter(partition -> fed.contains(job.stages().get(partition / partitions)))
+                        .mapToLong(partition -> processed[partition])
+                        .sum();
         if (!started) {
             feed();
         }
@@ -96,9 +104,17 @@ final class SampleFeed {
         return lastKey;
     }
 
+    /** They are fed in step, or the event time of one would hold back what the others send. */
+    private static List<Stage<?, ?>> withSamples(Job job) {
+        return job.stages().stream()
+                .filter(stage -> !stage.isInternal() && stage.samples() != null)
+                .toList();
+    }
+
     private void feed() {
         for (int i = 0; i < SAMPLES_PER_INTERVAL && added < limit; i++) {
-            add(job.stages().getFirst(), next++);
+            add(fed.get((int) (next % fed.size())), next / fed.size());
+            next++;
         }
         loop.schedule(INTERVAL, this::feed);
     }
@@ -108,15 +124,14 @@ final class SampleFeed {
         Map.Entry<K, V> sample = samples.apply(number);
         lastKey = typed.keyCodec().encode(sample.getKey());
         byte[] value = typed.valueCodec().encode(sample.getValue());
-        add(lastKey, value);
+        add(typed, lastKey, value);
         if (number % SAMPLES_PER_SPOILT_ONE == 0) {
-            spoil(lastKey, typed.keyCodec()).ifPresent(badKey -> add(badKey, value));
-            spoil(value, typed.valueCodec()).ifPresent(badValue -> add(lastKey, badValue));
+            spoil(lastKey, typed.keyCodec()).ifPresent(badKey -> add(typed, badKey, value));
+            spoil(value, typed.valueCodec()).ifPresent(badValue -> add(typed, lastKey, badValue));
         }
     }
 
-    private void add(byte[] key, byte[] value) {
-        Stage<?, ?> stage = job.stages().getFirst();
+    private void add(Stage<?, ?> stage, byte[] key, byte[] value) {
         Partitioner partitioner = stage.partitioner() == Partitioner.NONE ? Partitioner.MURMUR2 : stage.partitioner();
         int partition = Keys.partition(partitioner, key, 0, key.length, partitions);
         log.add(new Partition(stage.input(), partition), key, value);

@@ -4,10 +4,12 @@ import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Observation;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Vitals;
+import dev.tidewater.node.document.StageProgress;
 import io.prometheus.metrics.model.snapshots.Labels;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** What a controller exports. Only the leader speaks for the job, in a number of series that does not grow with it. */
 final class ControllerMetrics {
@@ -19,6 +21,7 @@ final class ControllerMetrics {
             writeShape(seen.status(), sheet);
             writePlan(seen.status(), seen.wallMillis(), sheet);
             writeLoad(seen, sheet);
+            writeStages(StageProgress.of(seen.status()), sheet);
         });
     }
 
@@ -87,6 +90,24 @@ final class ControllerMetrics {
             sheet.gauge("job_lag_records", "Records from each partition's slowest range to its end.", last.lag());
             sheet.seconds("job_behind", "The age of the oldest record that is not processed.", last.behindMillis());
         }
+    }
+
+    private static void writeStages(List<StageProgress> stages, Sheet sheet) {
+        Function<StageProgress, Labels> labels = stage -> Labels.of("stage", stage.name(), "topic", stage.topic());
+        sheet.gauges(
+                "stage_events_per_second", "A stage's recent rate.", stages, labels, StageProgress::eventsPerSecond);
+        sheet.gauges(
+                "stage_lag_records",
+                "Records from the slowest range of each of a stage's partitions to its end.",
+                stages,
+                labels,
+                StageProgress::lag);
+        sheet.gauges(
+                "stage_watermark_seconds",
+                "The event time that all of a stage has come to, since 1970; -Inf until it has one.",
+                stages.stream().filter(stage -> stage.waitsFor().isPresent()).toList(),
+                labels,
+                stage -> stage.watermark().map(millis -> millis / 1000.0).orElse(Double.NEGATIVE_INFINITY));
     }
 
     private static Labels labelled(String name, Enum<?> value) {

@@ -12,7 +12,7 @@ import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.util.Collection;
 import java.util.function.Function;
-import java.util.function.ToLongFunction;
+import java.util.function.ToDoubleFunction;
 
 /** One scrape's metrics, as they are written down. Every name gets the prefix {@code tidewater_}. */
 final class Sheet {
@@ -47,9 +47,9 @@ final class Sheet {
     }
 
     <T> void gauges(
-            String name, String help, Collection<T> items, Function<T, Labels> labels, ToLongFunction<T> value) {
+            String name, String help, Collection<T> items, Function<T, Labels> labels, ToDoubleFunction<T> value) {
         GaugeSnapshot.Builder gauge = gaugeNamed(name, help);
-        items.forEach(item -> gauge.dataPoint(point(labels.apply(item), (double) value.applyAsLong(item))));
+        items.forEach(item -> gauge.dataPoint(point(labels.apply(item), value.applyAsDouble(item))));
         metrics.metricSnapshot(gauge.build());
     }
 

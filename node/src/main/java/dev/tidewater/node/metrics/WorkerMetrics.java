@@ -6,7 +6,7 @@ import dev.tidewater.engine.protocol.TermFigures;
 import io.prometheus.metrics.model.snapshots.Labels;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.ToLongFunction;
+import java.util.function.ToDoubleFunction;
 
 /** What one worker exports. Its counters start again with each term, which Prometheus takes for a restart. */
 final class WorkerMetrics {
@@ -78,7 +78,7 @@ final class WorkerMetrics {
     }
 
     private static void each(
-            List<RangeStatus> ranges, Sheet sheet, String name, String help, ToLongFunction<RangeStatus> value) {
+            List<RangeStatus> ranges, Sheet sheet, String name, String help, ToDoubleFunction<RangeStatus> value) {
         sheet.gauges(
                 name, help, ranges, status -> Labels.of("range", status.range().toString()), value);
     }

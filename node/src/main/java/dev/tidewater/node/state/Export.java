@@ -18,8 +18,10 @@ import dev.tidewater.engine.time.WatermarkRule;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -32,6 +34,7 @@ final class Export {
     private final Savepoint savepoint;
     private final Optional<Job> job;
     private final JsonGenerator out;
+    private final Map<String, Optional<NamedState>> statesOfPart = new HashMap<>();
     private long cells;
 
     private Export(Savepoint savepoint, Optional<Job> job, JsonGenerator out) {
@@ -79,6 +82,7 @@ final class Export {
                     .filter(it -> it.name().equals(stageName))
                     .findFirst();
             writeRange(part, place);
+            statesOfPart.clear();
             saved.forEach(part, (key, cell) -> writeCell(part, stageName, stage, key, cell));
         }
         begin("end");
@@ -102,8 +106,14 @@ final class Export {
     private void writeCell(
             Checkpoint part, String stageName, Optional<Stage<?, ?>> stage, byte[] holder, CellReader cell)
             throws IOException {
-        NamedState state = NamedState.of(stage, CellNames.stateOf(cell.name(), cell.nameLength()));
-        if (state.isBookkeeping(cell)) {
+        NamedState state = statesOfPart
+                .computeIfAbsent(
+                        CellNames.stateOf(cell.name(), cell.nameLength()),
+                        stored -> stage.isPresent()
+                                ? NamedState.storedAs(stage.get(), stored)
+                                : Optional.of(new NamedState(stored, null)))
+                .orElse(null);
+        if (state == null || state.isBookkeeping(cell)) {
             return;
         }
         cells++;

@@ -49,6 +49,10 @@ final class JsonValues {
         }
     }
 
+    static void write(JsonGenerator out, @Nullable Object value) throws IOException {
+        write(out, value, 0);
+    }
+
     /** Returns false, having written nothing, unless the bytes are one object or array. */
     static boolean copyIfJson(JsonGenerator out, byte[] bytes, int offset, int length) throws IOException {
         if (length < 2 || (bytes[offset] != '{' && bytes[offset] != '[')) {

@@ -6,7 +6,9 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.ListSpec;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.Stage;
+import dev.tidewater.api.Stamped;
 import dev.tidewater.api.StateSpec;
+import dev.tidewater.api.StoredState;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.engine.cell.CellNames;
 import dev.tidewater.engine.cell.CellReader;
@@ -20,22 +22,28 @@ import org.jspecify.annotations.Nullable;
 /**
  * One state of a stage, as far as this node's code knows it.
  *
- * @param spec null if the stage does not declare it, so that its cells are only bytes
+ * @param name as its author gave it
+ * @param spec how it is stored; null if the stage does not declare it, so that its cells are only bytes
  */
 record NamedState(String name, @Nullable StateSpec spec) {
-    static NamedState of(Optional<Stage<?, ?>> stage, String name) {
-        return new NamedState(
-                name,
-                stage.stream()
-                        .flatMap(it -> it.states().stream())
-                        .filter(it -> it.name().equals(name))
-                        .findFirst()
-                        .orElse(null));
+    static NamedState of(Stage<?, ?> stage, String name) {
+        return new NamedState(name, StoredState.of(stage).get(name));
+    }
+
+    /** The state that cells of this name hold; empty if they only keep the books of a time to live. */
+    static Optional<NamedState> storedAs(Stage<?, ?> stage, String storedName) {
+        if (stage.states().stream().noneMatch(spec -> spec.name().equals(storedName))) {
+            return Optional.of(new NamedState(storedName, null));
+        }
+        return StoredState.of(stage).entrySet().stream()
+                .filter(entry -> entry.getValue().name().equals(storedName))
+                .map(entry -> new NamedState(entry.getKey(), entry.getValue()))
+                .findFirst();
     }
 
     /** Bounds are a map's keys or a list's positions, as typed. */
     Selection select(Optional<byte[]> from, Optional<byte[]> until, int limit) {
-        byte[] start = CellNames.startOf(name);
+        byte[] start = CellNames.startOf(storedName());
         JobSchema.Formats formats = spec == null
                 ? JobSchema.Formats.of(Codecs.BYTES)
                 : JobSchema.describe(spec).values();
@@ -69,6 +77,7 @@ record NamedState(String name, @Nullable StateSpec spec) {
         JsonValues.write(out, subKeyCodec(), cell.name(), start, cell.nameLength() - start);
     }
 
+    /** State with a time to live is followed by a field that says when it ends. */
     void writeValue(JsonGenerator out, CellReader cell) throws IOException {
         Codec<?> codec = switch (spec) {
             case null -> null;
@@ -76,7 +85,26 @@ record NamedState(String name, @Nullable StateSpec spec) {
             case MapSpec<?, ?> map -> map.valueCodec();
             case ListSpec<?> list -> list.codec();
         };
-        JsonValues.write(out, codec, cell.array(), cell.valueStart(), cell.valueLength());
+        if (codec != null && !storedName().equals(name) && decode(codec, cell) instanceof Stamped<?> stamped) {
+            JsonValues.write(out, stamped.value());
+            if (stamped.value() != null) {
+                out.writeNumberField("expires", stamped.endMillis());
+            }
+        } else {
+            JsonValues.write(out, codec, cell.array(), cell.valueStart(), cell.valueLength());
+        }
+    }
+
+    private static @Nullable Object decode(Codec<?> codec, CellReader cell) {
+        try {
+            return codec.decode(cell.array(), cell.valueStart(), cell.valueLength());
+        } catch (RuntimeException shownWithTheBytes) {
+            return null;
+        }
+    }
+
+    private String storedName() {
+        return spec == null ? name : spec.name();
     }
 
     private Codec<?> subKeyCodec() {
@@ -89,7 +117,7 @@ record NamedState(String name, @Nullable StateSpec spec) {
 
     private byte[] cellName(byte[] typed) {
         return new ByteWriter(32)
-                .write(CellNames.startOf(name))
+                .write(CellNames.startOf(storedName()))
                 .write(KeyText.toBytes(subKeyCodec(), typed))
                 .toArray();
     }

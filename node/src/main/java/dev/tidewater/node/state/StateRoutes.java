@@ -8,7 +8,7 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
-import dev.tidewater.api.StateSpec;
+import dev.tidewater.api.StoredState;
 import dev.tidewater.engine.cell.CellReader;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.ReadAnswer;
@@ -49,7 +49,7 @@ public final class StateRoutes {
     private Response read(Request request) {
         Optional<String> name = request.parameter("name");
         Stage<?, ?> stage = stageFor(request.parameter("stage"), name);
-        Optional<NamedState> state = name.map(it -> NamedState.of(Optional.of(stage), it));
+        Optional<NamedState> state = name.map(it -> NamedState.of(stage, it));
         Optional<Selection> cells = state.map(it -> it.select(
                 bytesOf(request, "from").findFirst(),
                 bytesOf(request, "until").findFirst(),
@@ -149,7 +149,7 @@ public final class StateRoutes {
                 .toList();
         List<Stage<?, ?>> fitting = named.stream()
                 .filter(stage -> stateName
-                        .map(name -> NamedState.of(Optional.of(stage), name).spec() != null)
+                        .map(name -> NamedState.of(stage, name).spec() != null)
                         .orElse(stage.view() != null))
                 .toList();
         if (fitting.size() == 1) {
@@ -166,8 +166,7 @@ public final class StateRoutes {
         throw new IllegalArgumentException((fitting.isEmpty() ? "no keyed stage" : "more than one stage") + where
                 + " has " + what + "; the stages and their states are "
                 + job.stages().stream()
-                        .map(stage -> stage.name() + " "
-                                + stage.states().stream().map(StateSpec::name).toList())
+                        .map(stage -> stage.name() + " " + StoredState.of(stage).keySet())
                         .collect(Collectors.joining(", ")));
     }
 

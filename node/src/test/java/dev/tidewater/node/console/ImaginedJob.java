@@ -76,6 +76,7 @@ record ImaginedJob(int workers, int rangesEach, double landed, Optional<String> 
                 bytesLeft > 0 ? RangeStatus.Phase.LANDING : RangeStatus.Phase.SETTLED,
                 0,
                 0,
+                Optional.empty(),
                 List.of(rate),
                 RANGE_BYTES,
                 bytesLeft,
@@ -98,7 +99,7 @@ record ImaginedJob(int workers, int rangesEach, double landed, Optional<String> 
         return new JobStatus(
                 "imagined",
                 new Address("host:0"),
-                workers * rangesEach,
+                List.of(new JobStatus.Stage("in", "in", 0, workers * rangesEach, false, List.of())),
                 workers,
                 new JobStatus.Capacity("by hand", workers, Optional.empty()),
                 true,

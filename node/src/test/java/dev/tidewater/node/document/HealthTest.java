@@ -29,7 +29,16 @@ class HealthTest {
     private static Health withLag(long lag) {
         Range quarter = new Range(0, new Slice(0, Keys.HASH_LIMIT / 4));
         RangeStatus range = new RangeStatus(
-                quarter, new Epoch(1), RangeStatus.Phase.LANDING, 0, lag, List.of(100L), 0, 0, Optional.empty());
+                quarter,
+                new Epoch(1),
+                RangeStatus.Phase.LANDING,
+                0,
+                lag,
+                Optional.empty(),
+                List.of(100L),
+                0,
+                0,
+                Optional.empty());
         Address address = new Address("host:1");
         JobStatus.Worker worker = new JobStatus.Worker(
                 new WorkerInfo("w1", address, "", 1, ""),
@@ -41,7 +50,7 @@ class HealthTest {
         return Health.of(new JobStatus(
                 "job",
                 address,
-                1,
+                List.of(new JobStatus.Stage("in", "in", 0, 1, false, List.of())),
                 1,
                 new JobStatus.Capacity("manual", 1, Optional.empty()),
                 true,

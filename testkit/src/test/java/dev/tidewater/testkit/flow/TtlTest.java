@@ -68,6 +68,17 @@ class TtlTest {
     }
 
     @Test
+    void theHarnessShowsExpiringStateAsItWasDeclared() {
+        Rig rig = new Rig(Disruption.NONE, pipeline -> describe(pipeline, Ttl.inEventTime(ofMillis(LIFETIME))));
+
+        rig.send("left", "k", "p1", 20);
+
+        assertThat(rig.harness.state("left", "k", VALUE)).isNotNull();
+        assertThat(rig.harness.state("left", "k", MAP)).hasSize(1);
+        assertThat(rig.harness.state("left", "k", LIST)).hasSize(1);
+    }
+
+    @Test
     void aWriteThatIsOutOfOrderDoesNotShortenALife() {
         Rig rig = new Rig(Disruption.NONE, pipeline -> describe(pipeline, Ttl.inEventTime(ofMillis(LIFETIME))));
 

@@ -1,0 +1,67 @@
+package dev.tidewater.api;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** For tools, not for jobs: finds state by the name that its author gave it, though a {@link Ttl} stores it under others. */
+public final class StoredState {
+    /** A reader has no clock, so the lifetime is never looked at. */
+    private static final Ttl ANY_TTL = Ttl.inProcessingTime(Duration.ofDays(1));
+
+    private StoredState() {}
+
+    /**
+     * Where each of a stage's states is stored, by its author's name for it. One that expires has {@link Stamped} values,
+     * and if it is a list it is stored as a map by position. The rest of {@link Stage#states} is bookkeeping.
+     */
+    public static Map<String, StateSpec> of(Stage<?, ?> stage) {
+        Map<String, StateSpec> found = new LinkedHashMap<>();
+        for (StateSpec spec : stage.states()) {
+            String name = spec.name();
+            if (name.endsWith(Expiry.STAMPED)) {
+                found.put(without(Expiry.STAMPED, name), spec);
+            } else if (name.endsWith(Expiry.QUEUE)) {
+                found.putIfAbsent(without(Expiry.QUEUE, name), spec);
+            } else if (!name.endsWith(Expiry.QUEUE + DueQueue.ENDS)) {
+                found.put(name, spec);
+            }
+        }
+        return found;
+    }
+
+    /** A key's state as the stage's own {@link View} would be shown it. */
+    public static KeyState asDeclared(Stage<?, ?> stage, KeyState stored) {
+        Map<String, StateSpec> places = of(stage);
+        return new KeyState() {
+            @Override
+            public <T> ValueState<T> state(ValueSpec<T> spec) {
+                return holderOf(spec, expiry -> expiry.add(spec, ANY_TTL)).state(spec);
+            }
+
+            @Override
+            public <K, V> MapState<K, V> state(MapSpec<K, V> spec) {
+                return holderOf(spec, expiry -> expiry.add(spec, ANY_TTL)).state(spec);
+            }
+
+            @Override
+            public <T> ListState<T> state(ListSpec<T> spec) {
+                return holderOf(spec, expiry -> expiry.add(spec, ANY_TTL)).state(spec);
+            }
+
+            private KeyState holderOf(StateSpec spec, Consumer<Expiry> declare) {
+                if (places.getOrDefault(spec.name(), spec).name().equals(spec.name())) {
+                    return stored;
+                }
+                Expiry expiry = new Expiry();
+                declare.accept(expiry);
+                return expiry.over(stored);
+            }
+        };
+    }
+
+    private static String without(String suffix, String name) {
+        return name.substring(0, name.length() - suffix.length());
+    }
+}

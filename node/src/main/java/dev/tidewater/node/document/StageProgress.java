@@ -1,0 +1,91 @@
+package dev.tidewater.node.document;
+
+import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.engine.protocol.RangeStatus;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/**
+ * How far one stage has come, worked out from its ranges.
+ *
+ * @param firstPartition the number that the job's ranges give to partition 0 of the topic
+ * @param lag the records from each partition's slowest range to its end
+ * @param watermark the lowest of its ranges'; empty without event time, and until every range has one
+ * @param waitsFor empty without event time
+ */
+public record StageProgress(
+        String name,
+        String topic,
+        int firstPartition,
+        int partitions,
+        long eventsPerSecond,
+        long lag,
+        Optional<Long> watermark,
+        Optional<Laggard> waitsFor) {
+
+    private static final Comparator<RangeStatus> EARLIEST_FIRST =
+            Comparator.comparingLong(StageProgress::timeOf).thenComparing(RangeStatus::range);
+
+    /**
+     * The range that must move on before a watermark can, which may be of an earlier stage.
+     *
+     * @param partition as Kafka numbers it
+     */
+    public record Laggard(String range, String stage, String topic, int partition) {}
+
+    public static List<StageProgress> of(JobStatus status) {
+        Map<String, StageProgress> stages = new LinkedHashMap<>();
+        for (JobStatus.Stage stage : status.stages()) {
+            List<RangeStatus> ranges = status.workers().stream()
+                    .flatMap(worker -> worker.ranges().stream())
+                    .filter(range -> stage.has(range.range()))
+                    .toList();
+            List<StageProgress> senders = stage.senders().stream()
+                    .map(stages::get)
+                    .filter(Objects::nonNull)
+                    .toList();
+            stages.put(stage.name(), of(stage, ranges, senders));
+        }
+        return List.copyOf(stages.values());
+    }
+
+    private static StageProgress of(JobStatus.Stage stage, List<RangeStatus> ranges, List<StageProgress> senders) {
+        Optional<RangeStatus> earliest =
+                ranges.stream().filter(_ -> stage.eventTime()).min(EARLIEST_FIRST);
+        Map<Integer, Long> lags = ranges.stream()
+                .collect(Collectors.toMap(range -> range.range().partition(), RangeStatus::lag, Math::max));
+        return new StageProgress(
+                stage.name(),
+                stage.topic(),
+                stage.firstPartition(),
+                stage.partitions(),
+                ranges.stream().mapToLong(RangeStatus::eventsPerSecond).sum(),
+                lags.values().stream().mapToLong(Long::longValue).sum(),
+                earliest.flatMap(RangeStatus::watermark),
+                earliest.flatMap(range -> laggard(stage, range, senders)));
+    }
+
+    /** A range is to blame only if its senders are ahead of it and it has not done all that they gave it. */
+    private static Optional<Laggard> laggard(JobStatus.Stage stage, RangeStatus range, List<StageProgress> senders) {
+        boolean isBusy = range.lag() > 0 || range.problem().isPresent() || range.phase() == RangeStatus.Phase.WAITING;
+        int partition = range.range().partition() - stage.firstPartition();
+        return senders.stream()
+                .min(Comparator.comparingLong(StageProgress::time))
+                .filter(slowest -> !isBusy || slowest.time() <= timeOf(range))
+                .flatMap(StageProgress::waitsFor)
+                .or(() -> Optional.of(new Laggard(range.range().toString(), stage.name(), stage.topic(), partition)));
+    }
+
+    private long time() {
+        return watermark.orElse(Long.MIN_VALUE);
+    }
+
+    private static long timeOf(RangeStatus range) {
+        return range.watermark().orElse(Long.MIN_VALUE);
+    }
+}
