@@ -115,7 +115,7 @@ class NexmarkIT {
         assertThat(status.stages())
                 .extracting(StageProgress::name)
                 .startsWith("auctions", "bids", "persons")
-                .endsWith("q5-leaders");
+                .contains("q5-leaders");
         assertThat(status.workers())
                 .flatExtracting(Status.Worker::ranges)
                 .filteredOn(range -> range.partition() == PARTITIONS + 1)

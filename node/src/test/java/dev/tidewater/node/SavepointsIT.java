@@ -190,7 +190,7 @@ class SavepointsIT {
         try (TestCluster second = new TestCluster(directory.resolve("second"))) {
             second.upCold(
                             "--jar",
-                            jarOf(Shop.Second.class),
+                            jarOf(Shop.Third.class),
                             "--name=heir",
                             "--param=sales=later-sales",
                             "--from-savepoint",
@@ -204,6 +204,8 @@ class SavepointsIT {
                             "--set=collection-interval=200ms")
                     .succeeds();
             awaitSales("later-sales", soldAtSavepoint);
+            assertThat(second.run("get", "--state=last", "c0").succeeds())
+                    .containsPattern("\"value\":\"i\\d\",\"expires\":\\d+");
 
             RemoteSavepoints savepoints = new RemoteSavepoints(new LocalCluster(second.directory()).job());
             await().atMost(Run.PATIENCE)

@@ -5,6 +5,8 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.checkpoint.Lead;
 import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Grains;
+import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Ports;
@@ -14,9 +16,11 @@ import dev.tidewater.engine.savepoint.Catalog;
 import dev.tidewater.engine.savepoint.Savepoint;
 import dev.tidewater.engine.savepoint.SavepointId;
 import dev.tidewater.engine.schema.Compatibility;
+import dev.tidewater.engine.schema.JobSchema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -76,7 +80,7 @@ final class Restoration {
     private static void decide(
             Council council, Origin origin, Savepoint savepoint, Layout layout, List<Log.Extent> extents) {
         List<Checkpoint> starts = new ArrayList<>();
-        for (Checkpoint part : savepoint.parts()) {
+        for (Checkpoint part : cutBetweenGrains(savepoint.parts(), layout)) {
             Checkpoint start = Checkpoint.inherit(new Epoch(starts.size() + 1L), part.range(), List.of(part));
             Log.Extent extent = extents.get(part.range().partition());
             if (savepoint.placeOf(part).input().isInternal()) {
@@ -92,7 +96,31 @@ final class Restoration {
                 .decide(new ControlEvent.Restored(
                         layout,
                         starts,
-                        new Pedigree(Optional.of(savepoint.id()), savepoint.writers(), Optional.empty())));
+                        new Pedigree(Optional.of(savepoint.id()), writersOf(savepoint, origin), Optional.empty())));
+    }
+
+    /** A stage that had no timers may have been cut anywhere. If it now has them, such a partition starts as one range. */
+    static List<Checkpoint> cutBetweenGrains(List<Checkpoint> parts, Layout layout) {
+        List<Checkpoint> cut = new ArrayList<>();
+        parts.stream()
+                .collect(Collectors.groupingBy(part -> part.range().partition(), TreeMap::new, Collectors.toList()))
+                .forEach((partition, own) -> {
+                    boolean cutsAGrain = own.stream()
+                            .map(part -> part.range().slice().from())
+                            .anyMatch(bound -> Grains.nearestBound(bound) != bound);
+                    if (cutsAGrain && layout.hasTimers(partition)) {
+                        cut.add(Checkpoint.inherit(own.getFirst().epoch(), Range.whole(partition), own));
+                    } else {
+                        cut.addAll(own);
+                    }
+                });
+        return cut;
+    }
+
+    private static List<JobSchema> writersOf(Savepoint savepoint, Origin origin) {
+        return savepoint.writers().stream()
+                .map(writer -> writer.inheritedBy(origin.schema()))
+                .toList();
     }
 
     /** Makes sure, before the job's first plan, that its savepoint cannot be deleted from under it. */
@@ -138,7 +166,7 @@ final class Restoration {
     private static Optional<String> obstacle(
             Job job, Origin origin, Savepoint savepoint, Layout layout, List<Log.Extent> extents) {
         List<Savepoint.Input> inputs = inputsOf(job, layout);
-        Optional<String> unreadable = Compatibility.ofState(origin.schema(), savepoint.writers());
+        Optional<String> unreadable = Compatibility.ofState(origin.schema(), writersOf(savepoint, origin));
         if (unreadable.isPresent()) {
             return unreadable;
         }

@@ -40,7 +40,10 @@ public final class Compatibility {
 
     private static Optional<String> ofStage(StageSchema reader, StageSchema writer, List<String> abandoned) {
         if (!reader.wiring().equals(writer.wiring())) {
-            return Optional.of(reader.wiring() + ", but the state is that of one which " + writer.wiring());
+            return Optional.of(
+                    reader.wiring().equals(writer.withTimers().wiring())
+                            ? "would be the first with onTimer(...), a time to live, a window or a process(...) there, and a running stage cannot gain timers; start a new job from a savepoint"
+                            : reader.wiring() + ", but the state is that of one which " + writer.wiring());
         }
         if (!JobSchema.areAlike(reader.keyFormat(), writer.keyFormat())) {
             return Optional.of("has keys of format '%s', but those in the state are '%s'"

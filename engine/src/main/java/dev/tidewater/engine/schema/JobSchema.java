@@ -17,12 +17,20 @@ import java.util.Optional;
  * @param abandoned the names of state that it may leave unread
  */
 public record JobSchema(List<StageSchema> stages, List<String> abandoned) {
+    private static final String WITH_TIMERS = " and with onTimer(...)";
+    private static final String WITHOUT_TIMERS = " and without onTimer(...)";
     /**
      * @param wiring everything that decides which records reach which key, when, and where ranges may be cut, in words for an error message
      * @param records the values in its input, if that is an internal topic
      */
     public record StageSchema(
-            String name, String wiring, String keyFormat, Optional<Formats> records, List<StateSchema> states) {}
+            String name, String wiring, String keyFormat, Optional<Formats> records, List<StateSchema> states) {
+
+        /** What it would have been with an onTimer(...) that it never used. */
+        StageSchema withTimers() {
+            return new StageSchema(name, wiring.replace(WITHOUT_TIMERS, WITH_TIMERS), keyFormat, records, states);
+        }
+    }
 
     /** @param keyFormat that of a map's keys */
     public record StateSchema(String name, Kind kind, String keyFormat, Formats values) {}
@@ -52,6 +60,20 @@ public record JobSchema(List<StageSchema> stages, List<String> abandoned) {
                 abandoned.stream().sorted().toList());
     }
 
+    /** This as the past of a new job, which is laid out afresh and so may have timers where this had none. */
+    public JobSchema inheritedBy(JobSchema heir) {
+        return new JobSchema(
+                stages.stream()
+                        .map(stage -> heir.hasTimersIn(stage.name()) ? stage.withTimers() : stage)
+                        .toList(),
+                abandoned);
+    }
+
+    private boolean hasTimersIn(String name) {
+        return stages.stream()
+                .anyMatch(stage -> stage.name().equals(name) && stage.wiring().endsWith(WITH_TIMERS));
+    }
+
     static boolean areAlike(String oneFormat, String other) {
         return oneFormat.isEmpty() || other.isEmpty() || oneFormat.equals(other);
     }
@@ -66,7 +88,7 @@ public record JobSchema(List<StageSchema> stages, List<String> abandoned) {
         return new StageSchema(
                 stage.name(),
                 source + (job.hasEventTime(stage) ? ", with" : ", without") + " event time"
-                        + (stage.onTimer() == null ? " and without" : " and with") + " onTimer(...)",
+                        + (stage.onTimer() == null ? WITHOUT_TIMERS : WITH_TIMERS),
                 stage.keyCodec().format(),
                 stage.isInternal() ? Optional.of(Formats.of(stage.valueCodec())) : Optional.empty(),
                 stage.states().stream()

@@ -83,7 +83,7 @@ final class JobCall<K, V> implements Context {
         int number = job.stages().indexOf(stage);
         if (stage.onTimer() != null && !layout.inputs().get(number).timers()) {
             throw new IllegalStateException("stage " + stage.name()
-                    + " had no timers when the job began, and cannot gain them; start a new job");
+                    + " had no timers when the job began, and cannot gain them; start a new job from a savepoint");
         }
         this.stage = stage;
         this.outputs = stage.outputs();

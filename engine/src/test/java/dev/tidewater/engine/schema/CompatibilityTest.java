@@ -81,6 +81,15 @@ class CompatibilityTest {
     }
 
     @Test
+    void aStageMayGainTimersInANewJobButNeverLoseThem() {
+        JobSchema timed = schemaOf(stage().onTimer((_, _, _) -> {}));
+
+        assertThat(obstacle(timed, keeping())).contains("from a savepoint");
+        assertThat(obstacle(timed, keeping().inheritedBy(timed))).isEmpty();
+        assertThat(obstacle(keeping(), timed.inheritedBy(keeping()))).contains("without onTimer");
+    }
+
+    @Test
     void recordsBetweenStagesChangeFormatInTwoUpgradesSinceOldCodeStillReceivesThem() {
         assertThat(obstacle(sending(V2), sending(V1))).isEmpty();
         assertThat(Compatibility.ofRecords(sending(V1), sending(V2))).isPresent();

@@ -61,7 +61,12 @@ final class Export {
                 .flatMap(stage -> stage.states().stream())
                 .map(JobSchema.StateSchema::name)
                 .toList();
-        return Compatibility.ofState(JobSchema.of(job, names), savepoint.writers())
+        JobSchema reader = JobSchema.of(job, names);
+        return Compatibility.ofState(
+                        reader,
+                        savepoint.writers().stream()
+                                .map(writer -> writer.inheritedBy(reader))
+                                .toList())
                 .isEmpty();
     }
 
