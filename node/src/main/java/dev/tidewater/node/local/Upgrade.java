@@ -102,7 +102,8 @@ final class Upgrade {
             status().problems().stream().filter(shown::add).forEach(problem -> progress.accept("  ! " + problem));
         }
         Stopper.stop(List.of(worker));
-        await("the job to run", PATIENCE, () -> status().running());
+        // A controller that is restarted before the term has ended would list the worker again, until it gave up on it.
+        await("the job to run without " + worker.id(), PATIENCE, () -> !isListed(worker) && status().running());
         progress.accept("Drained " + worker.id() + ".");
     }
 
