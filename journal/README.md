@@ -21,6 +21,7 @@ one won. Figures here are as they were measured then; [docs/benchmarks.md](../do
 - [Timers that move with their range](timers.md)
 - [Watermarks, and stages](watermarks.md)
 - [Windows, joins and time to live](windows-and-joins.md)
+- [Savepoints](savepoints.md), and [upgrades](upgrades.md)
 - [A test kit on the real engine](test-kit.md), and [a job in a jar](job-jars.md)
 
 ## Speed

@@ -54,6 +54,15 @@ final class Callers {
         world.timeline().after(dice.nanos(0, dice.chance(0.01) ? 2 * Timeline.SECONDS : 2 * meanGap), this::start);
     }
 
+    /** Sends an event every few milliseconds for a while. */
+    void rush(long nanos) {
+        if (!stopped && nanos > 0) {
+            sendOne();
+            long gapNanos = dice.nanos(0, 6 * Timeline.MILLIS);
+            world.timeline().after(gapNanos, () -> rush(nanos - gapNanos));
+        }
+    }
+
     void stop() {
         stopped = true;
     }

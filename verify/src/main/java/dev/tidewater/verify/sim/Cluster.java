@@ -66,7 +66,7 @@ final class Cluster {
         this.network = new SimNetwork(world);
         this.job = jobWhen.apply(() -> breakages > 0);
         this.builds = () -> new Build(job, "", why -> {
-            throw new Violation("P9", why);
+            throw new Violation("P11", why);
         });
         job.stages().stream()
                 .filter(stage -> !stage.isInternal())

@@ -4,6 +4,7 @@ package dev.tidewater.verify.sim;
 enum SaveSituation {
     COMPLETE,
     FAILED,
+    CUT_DRAWN_OUT,
     MOVE_WHILE_CUTTING,
     MOVE_WHILE_COPYING,
     TERM_ENDED_WHILE_COPYING,

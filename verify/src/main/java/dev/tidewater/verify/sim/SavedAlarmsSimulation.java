@@ -17,7 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One seed's {@link Succession} of {@link Alarms} jobs. P8 across stages: what the first had published by the cut and what
+ * One seed's {@link Succession} of {@link Alarms} jobs. P10 across stages: what the first had published by the cut and what
  * the second publishes are together the results of one pass over the log. A record that was in flight between stages, or a
  * timer or a watermark that was not saved, would change a sum or leave a gap.
  */
@@ -57,8 +57,12 @@ final class SavedAlarmsSimulation implements Plot.Run, Saver.Observer {
         return world.timeline();
     }
 
+    /** A cut takes a few commits, and is hard to get wrong unless records are on their way all the while. */
     @Override
-    public void onBegun(SavepointId id) {}
+    public void onBegun(SavepointId id) {
+        callers.rush(
+                world.dice().nanos(0, 8 * scenario.settings().commitInterval().toNanos()));
+    }
 
     @Override
     public void onCut(SavepointId id) {
@@ -79,7 +83,12 @@ final class SavedAlarmsSimulation implements Plot.Run, Saver.Observer {
             callers.start();
             succession.firstStorm();
             callers.stop();
-            restore(succession.destroyAllButOneOf(succession.savepoints()));
+            Savepoint savepoint = succession.destroyAllButOneOf(succession.savepoints());
+            try {
+                restore(savepoint);
+            } catch (Violation e) {
+                throw new Violation("P10", "after " + savepoint.id() + ", " + e.getMessage());
+            }
         } catch (RuntimeException | AssertionError | StackOverflowError e) {
             failure = e;
         }
@@ -98,11 +107,7 @@ final class SavedAlarmsSimulation implements Plot.Run, Saver.Observer {
             timeline().runFor(Timeline.SECONDS);
         }
         timeline().runFor(2 * scenario.settings().failureTimeout().toNanos());
-        try {
-            together(first).audit(callers.sent());
-        } catch (Violation e) {
-            throw new Violation("P8", "after " + savepoint.id() + ", " + e.getMessage());
-        }
+        together(first).audit(callers.sent());
     }
 
     /** The first job went on for a moment after the cut, and the second repeats just that. */

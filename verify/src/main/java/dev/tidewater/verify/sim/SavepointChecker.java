@@ -30,7 +30,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * P8, for the {@link Ledger}: a savepoint holds each key exactly as it was at the offset that it gives for that key, which
+ * P10, for the {@link Ledger}: a savepoint holds each key exactly as it was at the offset that it gives for that key, which
  * is no earlier than anybody had been shown when it was begun, and the results before that offset had been published.
  */
 final class SavepointChecker implements Saver.Observer {
@@ -74,7 +74,7 @@ final class SavepointChecker implements Saver.Observer {
                                 (key, cell) -> take(
                                         cell, saved.computeIfAbsent(new String(key, UTF_8), _ -> new PlainState())));
             } catch (IOException e) {
-                throw new Violation("P8", savepoint.id() + " cannot be read: " + e);
+                throw new Violation("P10", savepoint.id() + " cannot be read: " + e);
             }
         }
         saved.keySet().forEach(oracle::history);
@@ -86,7 +86,7 @@ final class SavepointChecker implements Saver.Observer {
                                 .get(key.key()))
                         .accept(new ReadAnswer(Optional.ofNullable(view), new Epoch(0), offset));
             } catch (Violation e) {
-                throw new Violation("P8", "in " + savepoint.id() + ", " + e.getMessage());
+                throw new Violation("P10", "in " + savepoint.id() + ", " + e.getMessage());
             }
         }
     }
@@ -119,7 +119,7 @@ final class SavepointChecker implements Saver.Observer {
                 .filter(part -> part.range().contains(partition, hash))
                 .toList();
         if (parts.size() != 1) {
-            throw new Violation("P8", "a key is in " + parts.size() + " parts of " + savepoint);
+            throw new Violation("P10", "a key is in " + parts.size() + " parts of " + savepoint);
         }
         return parts.getFirst().offsetOf(hash);
     }

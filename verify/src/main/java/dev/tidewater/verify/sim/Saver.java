@@ -3,6 +3,7 @@ package dev.tidewater.verify.sim;
 import dev.tidewater.engine.client.Client;
 import dev.tidewater.engine.control.ControlEvent;
 import dev.tidewater.engine.port.Store;
+import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.run.Run;
 import dev.tidewater.engine.savepoint.Catalog;
@@ -33,6 +34,7 @@ final class Saver {
 
     private final World world;
     private final Dice dice;
+    private final Scenario scenario;
     private final Cluster cluster;
     private final Observer observer;
     private final SimLoop loop;
@@ -43,7 +45,8 @@ final class Saver {
     private boolean copying;
     private boolean stopped;
 
-    Saver(World world, Cluster cluster, Observer observer) {
+    Saver(World world, Scenario scenario, Cluster cluster, Observer observer) {
+        this.scenario = scenario;
         this.world = world;
         this.dice = world.dice().fork();
         this.cluster = cluster;
@@ -82,6 +85,12 @@ final class Saver {
             case ControlEvent.SaveBegun begun -> {
                 underWay = begun.id();
                 observer.onBegun(begun.id());
+                if (cluster.job().stages().size() > 1 && dice.chance(0.4)) {
+                    loop.schedule(
+                            dice.nanos(
+                                    0, 12 * scenario.settings().commitInterval().toNanos()),
+                            this::drawOutTheCut);
+                }
             }
             case ControlEvent.SaveCut _ -> {
                 copying = true;
@@ -142,12 +151,38 @@ final class Saver {
         try {
             Optional<String> refusal = catalog.delete(catalog.find(id).orElseThrow(), false);
             if (refusal.isEmpty() && catalog.find(id).isPresent()) {
-                throw new Violation("P8", "something is left of " + id + " after its deletion");
+                throw new Violation("P10", "something is left of " + id + " after its deletion");
             }
             return refusal;
         } catch (IOException e) {
             return Optional.of(e.toString());
         }
+    }
+
+    /**
+     * Makes each step of a cut slow, though not so slow that it times out. Pauses then run out, or their ranges move, while
+     * the later stages are still to be cut.
+     */
+    private void drawOutTheCut() {
+        if (stopped || underWay == null || copying) {
+            return;
+        }
+        world.coverage().reached(SaveSituation.CUT_DRAWN_OUT);
+        if (dice.chance(0.5)) {
+            client.command(
+                    dice.chance(0.5) ? new Command.Split(Optional.empty()) : new Command.Rescale(dice.between(1, 6)),
+                    _ -> {});
+        }
+        long timeoutNanos = scenario.settings().failureTimeout().toNanos();
+        List<Runnable> resumptions = cluster.controllers().stream()
+                .map(machine -> machine.loop().pause())
+                .toList();
+        world.timeline().after(dice.nanos(timeoutNanos / 10, 8 * timeoutNanos / 10), () -> {
+            resumptions.forEach(Runnable::run);
+            if (dice.chance(0.7)) {
+                loop.schedule(dice.nanos(0, 20 * Timeline.MILLIS), this::drawOutTheCut);
+            }
+        });
     }
 
     private void save() {
@@ -159,7 +194,7 @@ final class Saver {
             Optional<Catalog.Entry> entry = catalog.find(id);
             return entry.filter(it -> it.condition() == Catalog.Condition.COMPLETE)
                     .flatMap(Catalog.Entry::manifest)
-                    .orElseThrow(() -> new Violation("P8", id + " was called complete, but the store has " + entry));
+                    .orElseThrow(() -> new Violation("P10", id + " was called complete, but the store has " + entry));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -61,7 +61,7 @@ final class Succession {
         this.scenario = scenario;
         this.cluster = cluster;
         this.patience = new Patience(world, cluster);
-        this.saver = new Saver(world, cluster, observer);
+        this.saver = new Saver(world, scenario, cluster, observer);
         this.life = new Life("operator");
         listeners.add(saver::onDecision);
         life.chronicle.listen(event -> listeners.forEach(listener -> listener.accept(event)));
@@ -122,7 +122,7 @@ final class Succession {
         for (Savepoint other : complete) {
             if (!other.equals(kept)) {
                 saver.delete(other.id()).ifPresent(why -> {
-                    throw new Violation("P8", "an unused savepoint cannot be deleted: " + why);
+                    throw new Violation("P10", "an unused savepoint cannot be deleted: " + why);
                 });
             }
         }
@@ -152,7 +152,7 @@ final class Succession {
     /** While the store serves a damaged manifest, the controller must stop. An operator starts it again. */
     private void onRefused(String why) {
         if (!why.contains("cannot be read") || !cluster.store().hasServedDamaged(".manifest")) {
-            throw new Violation("P8", why);
+            throw new Violation("P10", why);
         }
         world.timeline()
                 .after(

@@ -23,7 +23,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
- * Replaces the {@link Ledger}'s code in the middle of a storm with a version that marks every key that it touches. P9: the
+ * Replaces the {@link Ledger}'s code in the middle of a storm with a version that marks every key that it touches. P11: the
  * old code never meets a marked key, and code that cannot read the state is never admitted.
  */
 final class Upgrader {
@@ -50,7 +50,7 @@ final class Upgrader {
             if (state.state(MARK).get() != null) {
                 // Thrown from the timeline, since the engine would only hold the range.
                 world.timeline().after(0, () -> {
-                    throw new Violation("P9", "the old code was given a key that the new has written");
+                    throw new Violation("P11", "the old code was given a key that the new has written");
                 });
             }
         });
@@ -77,7 +77,7 @@ final class Upgrader {
     void onDecision(ControlEvent event) {
         if (event instanceof ControlEvent.Admitted admitted) {
             if (!List.of(OLD, NEW).contains(admitted.code().build())) {
-                throw new Violation("P9", "code that cannot read the state was admitted: " + admitted);
+                throw new Violation("P11", "code that cannot read the state was admitted: " + admitted);
             }
             members.put(admitted.admission().term(), admitted);
         } else if (event instanceof ControlEvent.TermEnded ended) {
@@ -152,7 +152,7 @@ final class Upgrader {
     private Cluster.Build build(String name, Job job) {
         return new Cluster.Build(job, name, why -> {
             if (name.equals(NEW)) {
-                throw new Violation("P9", "code that can read the state was refused: " + why);
+                throw new Violation("P11", "code that can read the state was refused: " + why);
             }
             if (name.equals(OLD)) {
                 world.coverage().reached(SaveSituation.OLD_CODE_REFUSED);
