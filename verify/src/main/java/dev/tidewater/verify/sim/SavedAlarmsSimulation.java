@@ -102,7 +102,7 @@ final class SavedAlarmsSimulation implements Plot.Run, Saver.Observer {
         succession.secondStorm(savepoint, cluster.job());
         succession.awaitIndependence(savepoint);
         long deadline = timeline().now() + 60 * Timeline.SECONDS;
-        while (together(first).missing(callers.sent()).isPresent() && timeline().now() < deadline) {
+        while (isUnfinished(first) && timeline().now() < deadline) {
             cluster.ensureWorkers(1);
             timeline().runFor(Timeline.SECONDS);
         }
@@ -110,12 +110,25 @@ final class SavedAlarmsSimulation implements Plot.Run, Saver.Observer {
         together(first).audit(callers.sent());
     }
 
+    /** Until the second job has repeated all that it will, the two jobs' results do not join up. */
+    private boolean isUnfinished(List<Result> first) {
+        Set<String> known = first.stream().map(Result::text).collect(Collectors.toSet());
+        return checkerOf(Stream.concat(
+                        first.stream(), results.stream().filter(result -> !known.contains(result.text()))))
+                .missing(callers.sent())
+                .isPresent();
+    }
+
     /** The first job went on for a moment after the cut, and the second repeats just that. */
     private AlarmChecker together(List<Result> first) {
         Set<String> repeated = results.stream().map(Result::text).collect(Collectors.toSet());
+        return checkerOf(
+                Stream.concat(first.stream().filter(result -> !repeated.contains(result.text())), results.stream()));
+    }
+
+    private AlarmChecker checkerOf(Stream<Result> published) {
         AlarmChecker checker = new AlarmChecker(terms);
-        Stream.concat(first.stream().filter(result -> !repeated.contains(result.text())), results.stream())
-                .forEach(result -> checker.onReplicated(result.partition(), 0, result.entry()));
+        published.forEach(result -> checker.onReplicated(result.partition(), 0, result.entry()));
         return checker;
     }
 }

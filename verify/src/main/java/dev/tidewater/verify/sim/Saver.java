@@ -40,9 +40,11 @@ final class Saver {
     private final SimLoop loop;
     private final Client client;
     private final Catalog catalog;
+    private final double drawOutChance;
     private final List<SavepointId> done = new ArrayList<>();
     private @Nullable SavepointId underWay;
     private boolean copying;
+    private boolean drawingOut;
     private boolean stopped;
 
     Saver(World world, Scenario scenario, Cluster cluster, Observer observer) {
@@ -54,6 +56,9 @@ final class Saver {
         this.loop = new SimLoop(world, "saver");
         this.client = cluster.connect(loop);
         this.catalog = new Catalog(store());
+        this.drawOutChance = dice.pick(List.of(0.0, 0.2, 0.8));
+        cluster.tap((machine, ports) ->
+                machine.workerId() == null ? PauseWatch.around(ports, () -> drawOutTheCut(machine)) : ports);
     }
 
     Store store() {
@@ -85,12 +90,6 @@ final class Saver {
             case ControlEvent.SaveBegun begun -> {
                 underWay = begun.id();
                 observer.onBegun(begun.id());
-                if (cluster.job().stages().size() > 1 && dice.chance(0.4)) {
-                    loop.schedule(
-                            dice.nanos(
-                                    0, 12 * scenario.settings().commitInterval().toNanos()),
-                            this::drawOutTheCut);
-                }
             }
             case ControlEvent.SaveCut _ -> {
                 copying = true;
@@ -160,28 +159,23 @@ final class Saver {
     }
 
     /**
-     * Makes each step of a cut slow, though not so slow that it times out. Pauses then run out, or their ranges move, while
-     * the later stages are still to be cut.
+     * Makes a step of a cut slow, though not so slow that it times out. Pauses then run out, or their ranges move, while the
+     * later stages are still to be cut.
      */
-    private void drawOutTheCut() {
-        if (stopped || underWay == null || copying) {
+    private void drawOutTheCut(Machine controller) {
+        if (stopped || drawingOut || !dice.chance(drawOutChance)) {
             return;
         }
         world.coverage().reached(SaveSituation.CUT_DRAWN_OUT);
-        if (dice.chance(0.5)) {
-            client.command(
-                    dice.chance(0.5) ? new Command.Split(Optional.empty()) : new Command.Rescale(dice.between(1, 6)),
-                    _ -> {});
+        drawingOut = true;
+        if (dice.chance(0.2)) {
+            loop.run(() -> client.command(new Command.Rescale(dice.between(1, 6)), _ -> {}));
         }
         long timeoutNanos = scenario.settings().failureTimeout().toNanos();
-        List<Runnable> resumptions = cluster.controllers().stream()
-                .map(machine -> machine.loop().pause())
-                .toList();
-        world.timeline().after(dice.nanos(timeoutNanos / 10, 8 * timeoutNanos / 10), () -> {
-            resumptions.forEach(Runnable::run);
-            if (dice.chance(0.7)) {
-                loop.schedule(dice.nanos(0, 20 * Timeline.MILLIS), this::drawOutTheCut);
-            }
+        Runnable resume = controller.loop().pause();
+        world.timeline().after(dice.nanos(timeoutNanos / 10, 9 * timeoutNanos / 10), () -> {
+            drawingOut = false;
+            resume.run();
         });
     }
 
