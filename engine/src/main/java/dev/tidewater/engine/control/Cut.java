@@ -20,6 +20,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One attempt to collect a checkpoint of every range, such that together they are a state that the job could be in.
@@ -30,12 +32,15 @@ import java.util.function.Consumer;
  * afterwards to have held, so no timeout can make a cut inconsistent.
  */
 final class Cut {
+    private static final Logger LOG = LoggerFactory.getLogger(Cut.class);
+
     private final Council council;
     private final ControlState state;
     private final Roster roster;
     private final boolean mayPause;
     private final Consumer<Result<List<Checkpoint>>> then;
     private final long attempt;
+    private final long startedNanos;
     private final List<Checkpoint> parts = new ArrayList<>();
     private final List<Epoch> paused = new ArrayList<>();
     private final Set<Address> pausedWorkers = new LinkedHashSet<>();
@@ -47,6 +52,7 @@ final class Cut {
         this.roster = roster;
         this.mayPause = mayPause;
         this.then = then;
+        this.startedNanos = council.nanos();
         this.attempt = council.ports().random().nextLong();
     }
 
@@ -126,6 +132,12 @@ final class Cut {
         if (paused.stream()
                 .allMatch(epoch ->
                         state.findTenure(epoch).filter(Tenure::isCurrent).isPresent())) {
+            if (!paused.isEmpty()) {
+                LOG.info(
+                        "Paused {} ranges for {} ms, to cut between stages",
+                        paused.size(),
+                        (council.nanos() - startedNanos) / 1_000_000);
+            }
             over = true;
             then.accept(Result.ok(parts.stream()
                     .sorted(Comparator.comparing(Checkpoint::range))

@@ -7,6 +7,7 @@ import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.lang.management.ManagementFactory;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -105,7 +106,8 @@ final class Starter {
     }
 
     private void startNode(String id, String kind, String... own) {
-        Endpoint http = FreePorts.next();
+        Endpoint http =
+                formerHttp(id).filter(_ -> kind.equals(Member.CONTROLLER)).orElseGet(FreePorts::next);
         List<String> arguments = new ArrayList<>(List.of(own));
         arguments.addAll(record.blueprint().job().toArguments());
         arguments.add("--bootstrap=" + record.bootstrap());
@@ -122,6 +124,16 @@ final class Starter {
         arguments.addAll(
                 security.nodeArguments(directory, record.blueprint().bootstrap().isEmpty()));
         start(id, kind, arguments, Optional.of(security.urlOf(http)));
+    }
+
+    /** Clients have been told a controller's address, so it keeps that through an upgrade. */
+    private Optional<Endpoint> formerHttp(String id) {
+        return record.processes().stream()
+                .filter(member -> member.id().equals(id))
+                .flatMap(member -> member.http().stream())
+                .map(url -> Endpoint.parse(URI.create(url).getAuthority()))
+                .filter(FreePorts::isFree)
+                .findFirst();
     }
 
     private synchronized void start(String id, String kind, List<String> arguments, Optional<String> http) {
