@@ -47,3 +47,22 @@ for 3,200 ranges and 625 → 1,000 workers, took 138 to 163 ms in six runs on a 
 **A worker that comes back alone.** After a failover everybody is a little over their share, and asking each for just that gave one
 newcomer up to 13 sources (`FleetSimulation`, 192 workers, six seeds), each a hand-over. Gifts are now at least a seventh of what a starved
 worker lacks, if the giver stays above 92%: at most 9 sources in the same runs. An ordinary grow's gifts are larger than that anyway.
+
+## A plan is measured in keys
+600 → 960 → 600 reported 7.9 and 8.7 GB where 200 → 320 had reported 7.5, and we took that for plans that moved 5 to 15% too much. We could not make the planner do so:
+with 400,000 separate keys and noise the model moves 37.5 to 37.7%, and a real controller with 960 idle workers 37.5%. A range's bytes include its changes since the last snapshot, and that
+shrink came 30 s after every range had begun anew, just as all snapshots fell due. The log now gives the share of keys too. With 40 million keys, plans of exactly 37.5% were 8.5 and 8.8 GB.
+
+## Where the input is read too often
+Every number of partitions from 201 to 700, on 200 → 320 → 200 workers, counting the layouts in which partitions outnumber workers:
+
+| | over 1.5 | worst | most partitions that miss |
+| --- | --- | --- | --- |
+| fresh on 200 | 30 of 500 | 1.56 | 277 |
+| grown to 320 | 86 of 380 | 1.65 | 459 |
+| shrunk, the newest leaving | 46 of 500 | 1.62 | 370 |
+| shrunk, any leaving | 163 of 500 | 2.47 | 431 |
+
+So 1.5 partitions for each worker at the peak is enough here, and a test holds it to that. Below it the limits pull against each other. With 1.35 partitions a worker, one that keeps a whole partition
+has room for 0.46 of another, so the rest are cut in three, and read 1.52 times in all; halves would put it 11% over its share, where a rebalance starts. A further attempt that allows 10% halved the
+fresh misses and removed a fifth of the grown ones. Even 12.6% left 15 of 43, and uses up the room that chance needs when keys are few. We kept neither.

@@ -42,3 +42,33 @@ epochs on each tick, which is part of its quarter of a core.
 We expected bytes to be the limit. It is batches: 20,000 events/s on 16 partitions cost the brokers 1.6 to 2.5 cores, and 400,000 on 48 cost 2.9.
 So the large runs commit every 50 to 100 ms and have as few partitions as the peak has workers, or fewer. Having brokers recompress with zstd at level 1
 took a broker's intake from 9.2 to 6.3 MB/s and its output from 8.1 to 3.9, for a third more processor time, which pays where the network is tunnelled.
+
+## The sender that could not keep up
+With 40 million keys, 3 million events/s was not held, and at 2 million the steady p99 was 4.1 s. We blamed starved brokers, and looked for something that many keys cost.
+One worker's share on one core took a fifth of it, so there was no such thing. The waits of each partition told the rest:
+
+- Half the partitions were well. The worst came in groups that lagged alike, to a tenth of a second (32, 152, 192 and 232 at 13 s), on different workers whose machines were 12 to 30% busy.
+  Each group was one sender's: its numbers are 40 apart, and there were 40 lanes.
+- A stock producer puts one batch for each partition in a request, and ours kept one request in flight with batches of 64 KB. That is 1,150 events a round trip, and a partition needed 9,375
+  a second. Any broker that took over 120 ms built a queue in the sender, which "sender lag" does not see.
+- The 4.1 s was that queue draining. `--settle` judges and drains only the first shard, so the others carried their backlog into the steady stretch. That is still so.
+
+Behind a proxy that made the round trip 150 ms, two partitions took 14,900 of 18,750 events/s, as the sum predicts, and waits grew to 16 s. With batches of 512 KB they took all, and
+waits stayed level. The round trips on the old cluster were not recorded, so that they were this long is inferred. The next cluster held the rate, but its hosts were also quiet.
+
+The first ladder had the same fault. Its shards would not merge, not for the pauses between sizes as we thought, but because a shard with a full backlog sends nothing for a second.
+
+## Moves that read from the store
+They were nearly all in shrinks, and ten times as many at 960 workers, where every partition is cut. A join makes one layer again of a run that a split had parted. Each old owner has only
+its own part, so each declined the whole, and the store was next in line. `RunCopy` now copies such a layer in parts, cut at its predecessors' bounds. Four partitions on
+2 → 7 → 2 workers read 571 pieces from the store before, and none after. That does not explain the 258 of one grow on starved machines. A source that timed out would, and is now logged.
+
+## The controller in a shrink
+A profile with 960 workers as threads: a third of its time is the network thread, a quarter was the optimizing compiler, and the engine's share is flat. It now compiles as a worker does, once
+and with less inlining, which took the compiler to 8%; and it no longer walks the fleet for each dismissed worker. One run each, on four crowded cores, is too little to show a gain in all:
+
+| cores | steady on 600 | grow | shrink |
+| --- | --- | --- | --- |
+| the usual compiler settings (99 starved workers were fenced) | 0.19 | 0.14 | 0.24 |
+| compiling once | 0.22 | 0.19 | 0.20 |
+| no optimizing compiler | 0.25 | 0.20 | 0.22 |
