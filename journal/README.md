@@ -43,6 +43,7 @@ one won. Figures here are as they were measured then; [docs/benchmarks.md](../do
 ## Evidence, and the bugs that it found
 - [Model checking](model-checking.md)
 - [Bugs found by the simulator](bugs-found-by-the-simulator.md), [by chaos](bugs-found-by-chaos.md) and [by fuzzing](fuzzing.md)
+- [What the first job from outside ran into](first-outside-job.md)
 - [Planted bugs](planted-bugs.md)
 - [Faults on separate machines](faults-on-separate-machines.md)
 - [The long runs](long-runs.md)

@@ -39,11 +39,15 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The four queries run through rescales and kills, and are compared with a batch computation over what Kafka holds. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class NexmarkIT {
     private static final int PARTITIONS = 2;
     private static final long END = 1_000_000_000;
@@ -128,13 +132,20 @@ class NexmarkIT {
                                         "q5-leaders +tidewater.nexmark.\\S+ +p\\d+-p\\d+ +1970-01-12T\\S+ +p[23]\\S* \\(partition [01] of bids\\)"));
     }
 
+    /** Last, since it adds to the log. */
     @Test
-    void theMetricsHaveEachStagesWatermark() throws IOException {
-        try (InputStream metrics =
-                URI.create(cluster.status().http() + "/metrics").toURL().openStream()) {
-            assertThat(new String(metrics.readAllBytes(), UTF_8))
-                    .containsPattern("tidewater_stage_watermark_seconds.stage=.q5-leaders.*} \\d+");
+    @Order(Integer.MAX_VALUE)
+    void theMetricsHaveEachStagesWatermarkAndCountALateEvent() throws IOException {
+        Status status = cluster.awaitStatus(it -> it.plan().finished());
+        assertThat(metricsOf(status.http()))
+                .containsPattern("tidewater_stage_watermark_seconds.stage=.q5-leaders.*} \\d+");
+        double before = lateEvents(status);
+
+        try (KafkaProducer<byte[], byte[]> producer = kafka.producer()) {
+            send(producer, GENERATOR.event(10));
         }
+
+        await().atMost(Run.PATIENCE).until(() -> lateEvents(status) == before + 1);
     }
 
     @Test
@@ -153,6 +164,24 @@ class NexmarkIT {
         List<List<Event>> doubled = new ArrayList<>(log);
         doubled.add(List.of(GENERATOR.event(10)));
         assertThat(differences(answers(doubled), results)).containsKey("nexmark-q11");
+    }
+
+    private static double lateEvents(Status status) throws IOException {
+        double sum = 0;
+        for (Status.Worker worker : status.workers()) {
+            sum += metricsOf(worker.http())
+                    .lines()
+                    .filter(line -> line.startsWith("tidewater_late_events_total "))
+                    .mapToDouble(line -> Double.parseDouble(line.substring(line.indexOf(' '))))
+                    .sum();
+        }
+        return sum;
+    }
+
+    private static String metricsOf(String node) throws IOException {
+        try (InputStream metrics = URI.create(node + "/metrics").toURL().openStream()) {
+            return new String(metrics.readAllBytes(), UTF_8);
+        }
     }
 
     private static void disturb() throws IOException {

@@ -14,6 +14,9 @@ public final class Tally {
     public long movedBytes;
     public long twinReads;
 
+    /** Only for the worker's own metrics, so that heartbeats need not carry it. */
+    public long lateEvents;
+
     public Counters toCounters(long cacheBytes) {
         return new Counters(
                 events,

@@ -42,7 +42,9 @@ final class Rejects {
     }
 
     boolean addLate(Records records, int index, long watermark) {
-        return add(stage.lateTopic(), records, index, "late: the watermark was " + watermark);
+        boolean added = add(stage.lateTopic(), records, index, "late: the watermark was " + watermark);
+        tally.lateEvents += added ? 1 : 0;
+        return added;
     }
 
     private boolean add(@Nullable String topic, Records records, int index, String reason) {

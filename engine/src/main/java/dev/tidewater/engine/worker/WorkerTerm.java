@@ -187,7 +187,8 @@ final class WorkerTerm implements Exchange.Handler {
                 report(Optional.empty()),
                 behindMillis(),
                 sampler.latency(),
-                sampler.commitLatency());
+                sampler.commitLatency(),
+                workshop.facilities().tally().lateEvents);
     }
 
     boolean holdsRanges() {

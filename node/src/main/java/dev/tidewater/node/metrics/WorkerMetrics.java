@@ -17,6 +17,7 @@ final class WorkerMetrics {
         figures.ifPresent(term -> {
             writeWaits(term, sheet);
             writeCounters(term.report().counters(), sheet);
+            sheet.counter("late_events", "Records sent to a topic for late events.", term.lateEvents());
             writeRanges(term.report().ranges(), sheet);
         });
     }
