@@ -48,6 +48,11 @@ for 3,200 ranges and 625 → 1,000 workers, took 138 to 163 ms in six runs on a 
 newcomer up to 13 sources (`FleetSimulation`, 192 workers, six seeds), each a hand-over. Gifts are now at least a seventh of what a starved
 worker lacks, if the giver stays above 92%: at most 9 sources in the same runs. An ordinary grow's gifts are larger than that anyway.
 
+That was a bound on the mean, and the fleet's test later met a worker with ten sources: one giver's gift can be several fragments that go to
+different takers. Letting givers go deeper changed nothing (11 to 13 peers in eight seeds, controllers and readers included), and neither did
+making them give in full (11 to 14). What worked was to look at the finished plan and call off a taker's smallest gifts beyond seven, where
+both sides stay within their limits: 9 to 12.
+
 ## A plan is measured in keys
 600 → 960 → 600 reported 7.9 and 8.7 GB where 200 → 320 had reported 7.5, and we took that for plans that moved 5 to 15% too much. We could not make the planner do so:
 with 400,000 separate keys and noise the model moves 37.5 to 37.7%, and a real controller with 960 idle workers 37.5%. A range's bytes include its changes since the last snapshot, and that

@@ -66,7 +66,9 @@ final class Balancing {
             }
             best = next;
         }
-        return best;
+        double share = load.total() / workers.size();
+        return FewerSources.of(
+                current, best, workers, load, new Band(Band.ofLoad(share).floor(), share, OVERLOADED * share));
     }
 
     /** A worker that is busy with a giant key can hold next to no state, so the others must hold more. */
