@@ -178,12 +178,14 @@ public final class LocalCluster {
     }
 
     private Status awaitRunning(Starter starter, Blueprint blueprint, boolean resize) {
-        RemoteJob job =
-                new RemoteJob(urlsOf(starter.record()), blueprint.security().caller());
         Poll poll = new Poll(START_PATIENCE);
         String obstacle;
         do {
             starter.checkChildren();
+            // Afresh, so that the controller is asked first: the address that answers is shown, and a worker may be
+            // released.
+            RemoteJob job =
+                    new RemoteJob(urlsOf(starter.record()), blueprint.security().caller());
             try {
                 Status status = job.status();
                 int workers = resize || status.wantedWorkers() == 0 ? blueprint.workers() : status.wantedWorkers();
