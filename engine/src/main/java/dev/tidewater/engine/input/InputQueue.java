@@ -51,6 +51,12 @@ public final class InputQueue {
     String problem = "";
     long retryAtNanos = Long.MIN_VALUE;
 
+    /** Whether a read of its partition has been answered since {@link Inputs#watchEnds} last looked. */
+    boolean offered = true;
+
+    /** Where its partition ended when last asked, while no read could tell. */
+    long watchedEnd = UNSEEN;
+
     /** Reading begins at a guess, or not at all if that is negative, until {@link #start} gives the true offset. */
     InputQueue(Range range, long offsetHint) {
         this.range = range;
@@ -114,6 +120,11 @@ public final class InputQueue {
         return Math.max(0, endOffset - position());
     }
 
+    /** For operators. Unlike {@link #lag}, it goes on growing while nothing is read. */
+    public long reportedLag() {
+        return Math.max(lag(), watchedEnd - position());
+    }
+
     public Optional<String> problem() {
         return problem.isEmpty() ? Optional.empty() : Optional.of(problem);
     }
@@ -159,6 +170,8 @@ public final class InputQueue {
     void offer(InputBatch batch) {
         Records records = batch.records();
         endOffset = Math.max(endOffset, records.endOffset());
+        offered = true;
+        watchedEnd = UNSEEN;
         if (readOffset < batch.fromOffset() || readOffset > records.nextOffset()) {
             return;
         }

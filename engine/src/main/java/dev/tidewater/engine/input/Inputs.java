@@ -9,6 +9,7 @@ import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.Settings;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -27,6 +28,7 @@ public final class Inputs {
     private static final int PARTITIONS_THAT_COVER_A_READ = 4;
     private static final int SAMPLE_READS = 8;
     private static final int SAMPLE_BYTES = 16 << 10;
+    private static final long WATCH_NANOS = Duration.ofSeconds(1).toNanos();
 
     private final Ports ports;
     private final Layout layout;
@@ -40,6 +42,8 @@ public final class Inputs {
     private final List<PartitionCheck> partitionChecks;
     private long serial;
     private long lastRoundNanos;
+    private long lastWatchNanos;
+    private int watchesInFlight;
     private int roundReadsLeft;
     private boolean roundScheduled;
     private boolean sampling;
@@ -67,6 +71,7 @@ public final class Inputs {
                 .map(input -> new PartitionCheck(ports, input.topic(), input.partitions(), () -> serial, onInput))
                 .toList();
         this.lastRoundNanos = ports.loop().nanos();
+        this.lastWatchNanos = lastRoundNanos;
     }
 
     public InputQueue open(Range range, long offsetHint) {
@@ -128,6 +133,33 @@ public final class Inputs {
                 }
             }
         }
+    }
+
+    /** A range that is held stops reading once its queue is full, and only this tells it how far behind it falls. */
+    public void watchEnds() {
+        long now = ports.loop().nanos();
+        if (now - lastWatchNanos < WATCH_NANOS || watchesInFlight > 0) {
+            return;
+        }
+        lastWatchNanos = now;
+        for (List<InputQueue> open : queues.values()) {
+            for (InputQueue queue : open) {
+                if (!queue.offered && queue.readOffset() >= 0) {
+                    watchEnd(queue);
+                }
+                queue.offered = false;
+            }
+        }
+    }
+
+    private void watchEnd(InputQueue queue) {
+        watchesInFlight++;
+        ports.log().extent(layout.locate(queue.partition()), result -> {
+            watchesInFlight--;
+            if (result instanceof Result.Ok<Log.Extent>(Log.Extent extent)) {
+                queue.watchedEnd = extent.end();
+            }
+        });
     }
 
     /** Follows the end of some partition for a few reads, for no range, unless it is doing so already. */

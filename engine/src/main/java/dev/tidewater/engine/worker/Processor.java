@@ -181,7 +181,7 @@ final class Processor {
                 sealed.epoch(),
                 state.hasLanded() ? RangeStatus.Phase.SETTLED : RangeStatus.Phase.LANDING,
                 counted.offset(),
-                input.lag(),
+                input.reportedLag(),
                 Optional.of(firedThrough()).filter(millis -> millis != WatermarkRule.NONE),
                 load.rates(),
                 state.lineage().bytes(),

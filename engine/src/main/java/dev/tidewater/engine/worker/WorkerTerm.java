@@ -270,6 +270,7 @@ final class WorkerTerm implements Exchange.Handler {
         facilities.pacer().tick(bytesToMove, workshop.committer().stalledNanos());
         snapshots.startDue(workshop.committer().counted());
         wake();
+        workshop.inputs().watchEnds();
         workshop.pulse().tick();
         partCopies.tick();
         Duration interval = facilities.settings().tickInterval();

@@ -4,7 +4,7 @@ import dev.tidewater.engine.port.Loop;
 import java.util.TreeMap;
 
 /** A loop whose time passes only when a test runs it. */
-final class ManualLoop implements Loop {
+public final class ManualLoop implements Loop {
     private final TreeMap<Long, Runnable> due = new TreeMap<>();
     private long now;
 
@@ -18,7 +18,7 @@ final class ManualLoop implements Loop {
         return true;
     }
 
-    void runFor(long nanos) {
+    public void runFor(long nanos) {
         long end = now + nanos;
         while (!due.isEmpty() && due.firstKey() < end) {
             runNext();
