@@ -27,7 +27,10 @@ class RequestsFuzzIT extends FuzzTarget {
     protected boolean decode(byte[] input) {
         return succeeds(() -> KeyPath.keyIn(KeyPath.PREFIX + new String(input, ISO_8859_1)))
                 & (succeeds(() -> Json.read(input, Rescale.class).toCommand())
-                        | succeeds(() -> Json.read(input, Repartition.class).toCommand()));
+                        | succeeds(() -> Json.read(input, Repartition.class).toCommand())
+                        | succeeds(() -> Json.readCommand(input, Rescale.class).toCommand())
+                        | succeeds(
+                                () -> Json.readCommand(input, Repartition.class).toCommand()));
     }
 
     private static boolean succeeds(Runnable decoding) {

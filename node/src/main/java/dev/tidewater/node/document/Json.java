@@ -47,8 +47,27 @@ public final class Json {
 
     /** Ignores fields that the record lacks, and throws {@link IllegalArgumentException} for any other mismatch. */
     public static <T extends Record> T read(byte[] text, Class<T> type) {
+        return type.cast(fromTree(parse(text), type, "the document"));
+    }
+
+    /** Also refuses a field that the record lacks: with a misspelt {@code dry_run}, a command would be carried out. */
+    public static <T extends Record> T readCommand(byte[] text, Class<T> type) {
+        Object tree = parse(text);
+        List<String> known = FIELDS.get(type).stream().map(Field::name).toList();
+        if (tree instanceof Map<?, ?> fields) {
+            for (Object name : fields.keySet()) {
+                if (!known.contains(name)) {
+                    throw new IllegalArgumentException(
+                            "there is no field '" + name + "'; use " + String.join(", ", known));
+                }
+            }
+        }
+        return type.cast(fromTree(tree, type, "the document"));
+    }
+
+    private static @Nullable Object parse(byte[] text) {
         try {
-            return type.cast(fromTree(JSON.std.anyFrom(text), type, "the document"));
+            return JSON.std.anyFrom(text);
         } catch (IOException e) {
             throw new IllegalArgumentException("the document is not JSON", e);
         }

@@ -31,6 +31,6 @@ public record Request(String method, URI uri, Headers headers, byte[] body) {
 
     /** Throws {@link IllegalArgumentException} if the body is not such a document. */
     public <T extends Record> T bodyAs(Class<T> type) {
-        return Json.read(body, type);
+        return Json.readCommand(body, type);
     }
 }

@@ -137,6 +137,7 @@ class ApiServerTest {
             POST | /v1/rescale     | {"workers":0}          | 400 | at least 1
             POST | /v1/rescale     | {"workers":"8"}        | 400 | 'workers'
             POST | /v1/rescale     | {"workers":4294967297} | 400 | 'workers'
+            POST | /v1/rescale     | {"workers":2,"dryRun":true} | 400 | no field 'dryRun'; use workers, dry_run
             POST | /v1/rescale     | {}                     | 400 | missing
             POST | /v1/rescale     | {                      | 400 | not JSON
             POST | /v1/rescale     | ''                     | 400 | the document
