@@ -30,6 +30,7 @@ class CommandLineIT {
             repartition shuffle --dir D                                  | use split, merge, rebalance or drain
             down --dir D                                                 | there is no cluster in
             status --url http://127.0.0.1:1                              | no node answers at http://127.0.0.1:1
+            status --url 127.0.0.1:1                                     | is not like http://HOST:PORT
             worker --id w --dir D --job metering --store D --bootstrap kafka --controllers c:1 | is not HOST:PORT
             """)
     void aMistakeGetsOneLineAndChangesNothing(String command, String explanation) {

@@ -13,6 +13,9 @@ import java.util.List;
 
 /** A job's status for people: the verdict first, then the reasons, then the figures. */
 final class StatusReport {
+    /** With Kafka away, every range has one. */
+    private static final int MOST_PROBLEMS = 20;
+
     private StatusReport() {}
 
     static String of(Status status, boolean withRanges) {
@@ -24,7 +27,10 @@ final class StatusReport {
                         Words.count(status.activeWorkers(), "worker"),
                         Words.count(status.spares().size(), "spare"),
                         Words.count(status.partitions(), "partition")));
-        problems.forEach(problem -> text.append("  ! ").append(problem).append('\n'));
+        problems.stream().limit(MOST_PROBLEMS).forEach(problem -> text.append("  ! " + problem + "\n"));
+        if (problems.size() > MOST_PROBLEMS) {
+            text.append("  ! and %d more, which --json lists\n".formatted(problems.size() - MOST_PROBLEMS));
+        }
         if (status.plan().number() > 0) {
             text.append(progress(status.plan())).append('\n');
         }

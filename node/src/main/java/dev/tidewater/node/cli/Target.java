@@ -1,11 +1,11 @@
 package dev.tidewater.node.cli;
 
 import dev.tidewater.node.local.LocalCluster;
-import dev.tidewater.node.problem.ProblemException;
 import dev.tidewater.node.remote.RemoteJob;
 import dev.tidewater.node.security.Caller;
 import dev.tidewater.node.security.Secrets;
 import java.net.URI;
+import java.net.URISyntaxException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -29,7 +29,7 @@ final class Target {
                 split = ",",
                 paramLabel = "URL",
                 description = "The HTTP address of any node, or of several.")
-        private List<URI> urls = List.of();
+        private List<String> urls = List.of();
 
         @Option(
                 names = "--secrets",
@@ -51,10 +51,18 @@ final class Target {
         return local().map(LocalCluster::job).orElseGet(() -> remote.job());
     }
 
-    private static String baseUrl(URI url) {
-        if (url.getHost() == null || !("http".equals(url.getScheme()) || "https".equals(url.getScheme()))) {
-            throw new ProblemException("--url " + url + " is not like http://HOST:PORT");
+    private static String baseUrl(String url) {
+        if (!url.matches("https?://.*") || !hasHost(url)) {
+            throw Exit.MISUSED.because("--url " + url + " is not like http://HOST:PORT or https://HOST:PORT");
         }
-        return url.toString().replaceFirst("/+$", "");
+        return url.replaceFirst("/+$", "");
+    }
+
+    private static boolean hasHost(String url) {
+        try {
+            return new URI(url).getHost() != null;
+        } catch (URISyntaxException _) {
+            return false;
+        }
     }
 }

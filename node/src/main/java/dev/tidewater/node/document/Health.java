@@ -5,14 +5,16 @@ import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.RangeStatus;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Whether anybody needs to do anything about the job, and if so why. A move is no reason. */
 public record Health(boolean healthy, List<String> reasons) {
     private static final int MOST_SECONDS_OF_LAG = 30;
+    private static final Pattern CONTROL_CHARACTER = Pattern.compile("\\p{Cc}");
 
     static Health of(JobStatus status) {
-        List<String> reasons = new ArrayList<>(status.problems());
+        List<String> reasons = new ArrayList<>(problemsOf(status));
         if (reasons.isEmpty() && status.wantedWorkers() == 0) {
             reasons.add("the job has not been started; 'tidewater rescale N' starts it on N workers");
         } else if (reasons.isEmpty() && !status.running()) {
@@ -30,6 +32,13 @@ public record Health(boolean healthy, List<String> reasons) {
                             behind.size() == 1 ? "" : ", and " + (behind.size() - 1) + " more are behind"));
         }
         return new Health(reasons.isEmpty(), reasons);
+    }
+
+    /** A job's exception may quote a stranger's record, which must not forge a line or steer the operator's terminal. */
+    static List<String> problemsOf(JobStatus status) {
+        return status.problems().stream()
+                .map(problem -> CONTROL_CHARACTER.matcher(problem).replaceAll(" "))
+                .toList();
     }
 
     Health with(List<String> more) {

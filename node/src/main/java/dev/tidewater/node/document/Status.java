@@ -55,7 +55,7 @@ public record Status(
                 Capacity.of(status),
                 status.partitions(),
                 StageProgress.of(status),
-                status.problems(),
+                Health.problemsOf(status),
                 status.plan(),
                 status.history(),
                 all.stream().filter(worker -> !worker.is(JobStatus.Role.SPARE)).toList(),

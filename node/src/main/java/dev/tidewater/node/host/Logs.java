@@ -17,9 +17,12 @@ import org.slf4j.LoggerFactory;
  * which would impose itself on every module that depends on this one.
  */
 final class Logs {
-    /** Nodes may be in different time zones. A reject's reason may quote its record, which must not forge a line. */
-    private static final String PATTERN =
-            "%d{yyyy-MM-dd HH:mm:ss.SSSXXX} %-5level %logger{0}: %replace(%msg){'\\p{Cntrl}', ' '}%n";
+    /**
+     * Nodes may be in different time zones. A reject's reason or an exception may quote its record, which must not forge a
+     * line, so every line of a stack trace is indented.
+     */
+    static final String PATTERN = "%d{yyyy-MM-dd HH:mm:ss.SSSXXX} %-5level %logger{0}: %replace(%msg){'\\p{Cc}', ' '}%n"
+            + "%replace(%replace(%ex){'[\\p{Cc}&&[^\\n\\t]]', ' '}){'(?md)^(?=.)', '    '}%nopex";
 
     private static final String KAFKA = "org.apache.kafka";
     private static final int QUEUED_LINES = 8192;

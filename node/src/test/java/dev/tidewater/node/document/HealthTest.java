@@ -25,8 +25,13 @@ class HealthTest {
                 .isEqualTo(new Health(false, List.of("w1 has about 50 s of input waiting, at its present rate")));
     }
 
+    @Test
+    void aRecordThatAProblemQuotesCannotSteerATerminal() {
+        assertThat(withLag(0, "bad \033[2J\nforged").reasons()).containsExactly("bad  [2J forged");
+    }
+
     /** A quarter of a partition, at 100 events a second. */
-    private static Health withLag(long lag) {
+    private static Health withLag(long lag, String... problems) {
         Range quarter = new Range(0, new Slice(0, Keys.HASH_LIMIT / 4));
         RangeStatus range = new RangeStatus(
                 quarter,
@@ -56,7 +61,7 @@ class HealthTest {
                 true,
                 new JobStatus.Plan(1, "", 0, false, 1, 0, 1, 0),
                 List.of(worker),
-                List.of(),
+                List.of(problems),
                 List.of()));
     }
 }
