@@ -28,6 +28,9 @@ import java.util.stream.Stream;
 
 /** Finds the leading controller or a key's owner, and tries again while either is changing. Used on the loop. */
 public final class Client {
+    /** How a standby's answer ends. */
+    public static final String NOT_LEADING = " is not leading";
+
     private static final Duration PATIENCE = Duration.ofSeconds(4);
     private static final Duration PAUSE = Duration.ofMillis(20);
 
@@ -188,11 +191,23 @@ public final class Client {
     }
 
     private <T> void persist(Consumer<Consumer<Result<T>>> attempt, long deadlineNanos, Consumer<Result<T>> then) {
-        attempt.accept(result -> {
+        persist(attempt, deadlineNanos, Optional.empty(), then);
+    }
+
+    /** Of the failures, the last is passed on, unless that is only a standby's: the leader's says more. */
+    private <T> void persist(
+            Consumer<Consumer<Result<T>>> attempt,
+            long deadlineNanos,
+            Optional<Result<T>> earlier,
+            Consumer<Result<T>> then) {
+        attempt.accept(latest -> {
+            boolean ofStandby =
+                    latest instanceof Result.Failed<T> failed && failed.detail().endsWith(NOT_LEADING);
+            Result<T> result = ofStandby ? earlier.orElse(latest) : latest;
             if (result instanceof Result.Ok || loop.nanos() >= deadlineNanos) {
                 then.accept(result);
             } else {
-                loop.schedule(PAUSE, () -> persist(attempt, deadlineNanos, then));
+                loop.schedule(PAUSE, () -> persist(attempt, deadlineNanos, Optional.of(result), then));
             }
         });
     }

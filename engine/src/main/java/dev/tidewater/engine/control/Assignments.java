@@ -59,6 +59,7 @@ final class Assignments {
             resend(member.term());
         } else {
             presence.behindSinceNanos = Long.MAX_VALUE;
+            presence.hasCaughtUp = true;
             council.exchange()
                     .send(
                             member.address(),

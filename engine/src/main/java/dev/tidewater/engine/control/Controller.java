@@ -85,7 +85,7 @@ public final class Controller {
         exchange.handleWith(new Exchange.Handler() {
             @Override
             public void onRequest(Request request, Consumer<Response> reply) {
-                reply.accept(new Response.Declined("the controller at " + exchange.address() + " is not leading"));
+                reply.accept(new Response.Declined("the controller at " + exchange.address() + Client.NOT_LEADING));
             }
         });
         Standby.start(ports, settings, new Partition(topics.control(), 0), this::lead);

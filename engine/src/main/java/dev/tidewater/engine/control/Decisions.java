@@ -79,6 +79,11 @@ final class Decisions {
         return appender.problem();
     }
 
+    /** The problem, if it keeps a decision from being durable. */
+    Optional<String> obstacle() {
+        return unsent.isEmpty() && !eventsInFlight ? Optional.empty() : problem();
+    }
+
     private void showSignOfLife() {
         if (afterUnsent.isEmpty()) {
             whenConfirmed(() -> {});

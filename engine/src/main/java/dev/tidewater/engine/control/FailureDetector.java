@@ -15,6 +15,7 @@ final class FailureDetector {
     private final Admissions admissions;
     private final BiConsumer<Member, String> fence;
     private final Forbearance forbearance;
+    private final Takeover takeover;
     private long lastTickNanos;
     private long nextStallFenceNanos;
 
@@ -24,6 +25,7 @@ final class FailureDetector {
         this.admissions = admissions;
         this.fence = fence;
         this.forbearance = new Forbearance(council.failureTimeoutNanos());
+        this.takeover = new Takeover(council, roster);
         this.lastTickNanos = council.nanos();
         this.nextStallFenceNanos = council.nanos();
     }
@@ -51,6 +53,7 @@ final class FailureDetector {
         long pausedNanos = Math.max(
                 0, now - lastTickNanos - 2 * council.settings().tickInterval().toNanos());
         lastTickNanos = now;
+        takeover.tick(now);
         List<Member> alive = council.state().members().stream()
                 .filter(member -> roster.isAlive(member.term()))
                 .toList();
@@ -64,14 +67,15 @@ final class FailureDetector {
     private void check(Member member, Roster.Presence presence, long now) {
         long patienceNanos = 2 * council.failureTimeoutNanos();
         long extraNanos = forbearance.extraNanos(council.state().members().size(), now);
+        boolean maySuspect = !takeover.isUnderWay(now);
         if (now >= presence.deadlineNanos && council.state().isDismissed(member)) {
             fence.accept(member, "it has left");
         } else if (now >= presence.deadlineNanos && presence.disconnects > 0) {
             fence.accept(member, "its connection closed");
-        } else if (now >= presence.deadlineNanos + extraNanos) {
+        } else if (maySuspect && now >= presence.deadlineNanos + extraNanos) {
             forbearance.noteFence(now);
             fence.accept(member, "it has gone silent");
-        } else if (presence.behindSinceNanos < now - 2 * patienceNanos - extraNanos) {
+        } else if (maySuspect && presence.behindSinceNanos < now - 2 * patienceNanos - extraNanos) {
             forbearance.noteFence(now);
             fence.accept(member, "it does not hear the controller");
         } else if (presence.report().map(Report::stalledMillis).orElse(0L)

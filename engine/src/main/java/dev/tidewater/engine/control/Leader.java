@@ -107,17 +107,12 @@ final class Leader implements Exchange.Handler {
                 Response saves = savepoints.serve(ofSavepoints);
                 decisions.whenConfirmed(() -> reply.accept(saves));
             }
-            case Request.Describe _ -> {
-                Response status = new Response.Status(overview.status());
-                decisions.whenDurable(() -> reply.accept(status));
-            }
+            case Request.Describe _ -> replyWhenDurable(new Response.Status(overview.status()), reply);
             case Request.Preview(Command command) -> reply.accept(new Response.Decided(plans.preview(command)));
-            case Request.Observe(long lastMillis) -> {
-                Response observed = new Response.Observed(observe(lastMillis));
-                decisions.whenDurable(() -> reply.accept(observed));
-            }
+            case Request.Observe(long lastMillis) ->
+                replyWhenDurable(new Response.Observed(observe(lastMillis)), reply);
             case Request.Order order ->
-                orders.take(order, verdict -> decisions.whenDurable(() -> reply.accept(new Response.Decided(verdict))));
+                orders.take(order, verdict -> replyWhenDurable(new Response.Decided(verdict), reply));
             case Request.OfSource _,
                     Request.BeforeMove _,
                     Request.Read _,
@@ -130,6 +125,15 @@ final class Leader implements Exchange.Handler {
     @Override
     public void onDisconnect(Address peer) {
         detector.onDisconnect(peer);
+    }
+
+    /** An answer may not show a decision that could still be lost, but whoever asks can be told what holds that up. */
+    private void replyWhenDurable(Response response, Consumer<Response> reply) {
+        decisions
+                .obstacle()
+                .ifPresentOrElse(
+                        why -> reply.accept(new Response.Declined("the leading controller " + why)),
+                        () -> decisions.whenDurable(() -> reply.accept(response)));
     }
 
     private void onHeartbeat(Message.Heartbeat heartbeat) {

@@ -23,6 +23,9 @@ final class Roster {
 
         long behindSinceNanos = Long.MAX_VALUE;
 
+        /** Whether it has ever shown this leader the assignment that it should have. */
+        boolean hasCaughtUp;
+
         /** Since when its journal partition has been well while its commit has been stuck. */
         long wellSinceNanos = Long.MAX_VALUE;
 

@@ -17,9 +17,11 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -229,6 +231,52 @@ class OperationsTest {
                 .contains("(new 1)");
         assertThat(reasonsAfter(before)).isEmpty();
         assertThat(rescale(10).missingWorkers()).isOne();
+    }
+
+    /** As when it has a thousand TLS handshakes to make. The last worker is really out of reach. */
+    @Test
+    void aNewLeaderThatReachesItsWorkersSlowlyFencesOnlyOneThatItNeverReaches() {
+        startOn(9);
+        List<JobStatus.Worker> before = status().workers();
+        Machine leader = cluster.machineAt(status().controller()).orElseThrow();
+        Set<String> controllers =
+                cluster.controllers().stream().map(Machine::host).collect(Collectors.toSet());
+        List<Runnable> handshakes = cluster.workers().stream()
+                .map(worker -> world.weather().cut(Set.of(worker.host()), controllers))
+                .toList();
+
+        leader.kill();
+        for (Runnable handshake : handshakes.subList(0, 8)) {
+            handshake.run();
+            world.timeline().runFor(scenario.settings().failureTimeout().toNanos() * 3 / 4);
+        }
+        awaitRestOn(8);
+
+        assertThat(status().workers().stream().map(JobStatus.Worker::term))
+                .isSubsetOf(before.stream().map(JobStatus.Worker::term).toList());
+        handshakes.getLast().run();
+    }
+
+    @Test
+    void aStatusThatWaitsForKafkaSaysSo() {
+        startOn(5);
+        Set<String> controllers =
+                cluster.controllers().stream().map(Machine::host).collect(Collectors.toSet());
+        Runnable mend = world.weather().cut(controllers, Set.of(Weather.KAFKA));
+        operator.client().command(new Command.Rescale(6), _ -> {});
+        pass(10);
+
+        List<Result<JobStatus>> answers = new ArrayList<>();
+        for (int i = 0; i < 8; i++) {
+            operator.client().status(answers::add);
+            pass(5);
+        }
+        mend.run();
+
+        assertThat(answers)
+                .hasSize(8)
+                .allSatisfy(
+                        answer -> assertThat(answer).asString().contains("the leading controller cannot append to"));
     }
 
     private void startOn(int workers) {
