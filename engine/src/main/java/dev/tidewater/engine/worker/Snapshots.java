@@ -47,6 +47,16 @@ final class Snapshots {
         }
     }
 
+    /**
+     * While processing waits for snapshots, each must follow the last at once. A few for each tick would limit a worker's
+     * throughput, and the more so the more ranges it has.
+     */
+    void startIfPressed(long countedCommit) {
+        if (pressure() > 2) {
+            startDue(countedCommit);
+        }
+    }
+
     /** Ranges that began together would fall due together for ever, so each goes as its share of the journal fills. */
     private boolean turnIsDue(List<RangeState> open) {
         long changing =

@@ -244,6 +244,7 @@ final class WorkerTerm implements Exchange.Handler {
         List<HeldRange> inTurn = new ArrayList<>(ranges.values());
         Collections.rotate(inTurn, -firstToRun++);
         inTurn.sort(Comparator.comparingLong(HeldRange::placeInBacklog));
+        snapshots.startIfPressed(workshop.committer().counted());
         boolean more = false;
         for (HeldRange range : inTurn) {
             if (workshop.committer().hasRoom() && snapshots.hasRoomFor(range) && !cuts.isPaused(range)) {
