@@ -52,3 +52,19 @@ nothing here, because `asTable()` dropped it.
 needed. The shop job now asks for it; its traffic and its oracle are as they were.
 
 **Regression test.** `JoinsTest.aTableInTimeOrderDoesNotDependOnWhichSenderOfAnInstantComesFirst`.
+
+## A join that did not catch up in two minutes
+**Found** by `chaos --job shop --duration 60s --seed 1`, which failed P5 three times while two clusters shared nine cores of a machine
+whose load average was 60 to 130. It was slow, not stuck: every output came in the end, and was right. The interval join was last.
+
+| guess | what came of it |
+| --- | --- |
+| One worker had all four of the join's partitions, since the planner weighs all events alike and keeps neighbours together. | True, and `Interleaving` now spreads each stage. The run still failed. |
+| Pages that are loaded for timers are evicted before their turn, as those for events once were. | Keeping them gained nothing that we could measure, and was not kept. |
+| A worker that waits for snapshots starts only two for each tick. | True. Now each follows the last at once. |
+
+The last showed in a trial without faults: one worker with the check's small settings, and a backlog of 60,000 inputs, which is 317,000 events
+in all stages. With a `failure-timeout` of 20 s, and so a long tick, it was nine tenths idle and had done 72,000 after 41 s; with the fix it had
+finished. With the default it finished in 40 to 48 s, and with the fix in 32 to 41 s. One run each, side by side on that loaded machine.
+
+**Regression tests.** `InterleavingTest` and `SnapshotBacklogTest`.

@@ -1,0 +1,96 @@
+package dev.tidewater.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Output;
+import dev.tidewater.api.ValueSpec;
+import dev.tidewater.engine.client.Client;
+import dev.tidewater.engine.control.Controller;
+import dev.tidewater.engine.memory.MemoryDisk;
+import dev.tidewater.engine.memory.MemoryStore;
+import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.protocol.Topics;
+import dev.tidewater.engine.protocol.WorkerInfo;
+import dev.tidewater.engine.worker.Worker;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/** On ports that take no time, so that only the engine's own waiting shows. */
+class SnapshotBacklogTest {
+    private static final int EVENTS = 1000;
+    private static final Topics TOPICS = new Topics("test");
+    private static final List<Address> CONTROLLERS = List.of(new Address("controller:1"));
+    private static final ValueSpec<byte[]> LAST = new ValueSpec<>("last", Codecs.BYTES);
+    private static final Output<String, String> OUT = Output.appends("out", Codecs.STRING, Codecs.STRING);
+    private static final Job JOB = Job.reading("in", Codecs.STRING, Codecs.BYTES)
+            .writing(OUT)
+            .process((key, value, context) -> {
+                context.state(LAST).set(value);
+                context.emit(OUT, key, "");
+            });
+
+    /** The backlog is sixteen times the cache, and a tick is a second. */
+    private static final Settings SETTINGS = new Settings(
+            Duration.ofMillis(10),
+            16 << 10,
+            64 << 10,
+            Settings.DEFAULTS.snapshotJournalBytes(),
+            Settings.DEFAULTS.snapshotAge(),
+            Settings.DEFAULTS.blockBytes(),
+            Settings.DEFAULTS.transferChunkBytes(),
+            Settings.DEFAULTS.transferBytesPerSecond(),
+            Settings.DEFAULTS.moveDeadline(),
+            Duration.ofSeconds(30),
+            Settings.DEFAULTS.collectionInterval());
+
+    private final ManualLoop loop = new ManualLoop();
+    private final MemoryNetwork network = new MemoryNetwork(loop);
+    private final MemoryStore store = new MemoryStore();
+    private final WatchedLog log = new WatchedLog(loop, TOPICS, JOB.outputTopics(), 1);
+
+    @Test
+    void aWorkerThatWaitsForSnapshotsDoesNotWaitForTicksToo() {
+        for (int event = 0; event < EVENTS; event++) {
+            log.add(new Partition("in", 0), Codecs.STRING.encode("key " + event), new byte[1 << 10]);
+        }
+        Address address = new Address("w:1");
+        Client client = Controller.start(portsAt(CONTROLLERS.getFirst()), SETTINGS, TOPICS.job(), JOB, CONTROLLERS)
+                .client();
+        Worker.start(
+                portsAt(address),
+                SETTINGS,
+                TOPICS.job(),
+                JOB,
+                new WorkerInfo("w", address, "", 0, ""),
+                CONTROLLERS,
+                () -> {});
+        loop.schedule(SETTINGS.heartbeatInterval().toNanos(), () -> client.command(new Command.Rescale(1), _ -> {}));
+
+        long firstNanos = nanosAtOutput(1);
+
+        assertThat(Duration.ofNanos(nanosAtOutput(EVENTS) - firstNanos))
+                .isLessThan(SETTINGS.tickInterval().multipliedBy(2));
+    }
+
+    private long nanosAtOutput(int count) {
+        long deadlineNanos = loop.nanos() + Duration.ofMinutes(5).toNanos();
+        while (log.published("out").size() < count) {
+            assertThat(loop.nanos()).isLessThan(deadlineNanos);
+            loop.step();
+        }
+        return loop.nanos();
+    }
+
+    private Ports portsAt(Address address) {
+        return new Ports(
+                loop, log, network.join(address), loop, new MemoryDisk(), store, new SplittableRandom(0), _ -> {});
+    }
+}
