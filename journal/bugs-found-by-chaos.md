@@ -68,3 +68,7 @@ in all stages. With a `failure-timeout` of 20 s, and so a long tick, it was nine
 finished. With the default it finished in 40 to 48 s, and with the fix in 32 to 41 s. One run each, side by side on that loaded machine.
 
 **Regression tests.** `InterleavingTest` and `SnapshotBacklogTest`.
+
+**Still open.** With both fixes the command failed P5 a fourth time, at a load average of 90 to 110 and with the simulator on its cores too.
+That seed kills every worker during the upgrade, so none is admitted until one has tried the new code on stored state. That took 55 s of the
+two minutes. The likely cause is that a worker begins another trial every four `failure-timeout`s, at low priority, while the earlier ones run on.
