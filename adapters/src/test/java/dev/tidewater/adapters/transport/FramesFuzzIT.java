@@ -29,7 +29,7 @@ class FramesFuzzIT extends FuzzTarget {
     @Override
     protected boolean decode(byte[] input) {
         // The reader survives any exception, so its log is the only sign of one.
-        Logger log = (Logger) LoggerFactory.getLogger(Refusals.class);
+        Logger log = (Logger) LoggerFactory.getLogger(FrameReader.class.getPackageName());
         ListAppender<ILoggingEvent> lines = new ListAppender<>();
         lines.start();
         log.setAdditive(false);
