@@ -44,3 +44,6 @@ trying to delete it.
   a cut before its outputs are published (2), a value read that misses an unencoded write (3).
 - Two more went unnoticed in 300 seeds: ignoring that a pause had lapsed, and that a paused range had moved. Random faults, and then slowing the
   controller from the request on, mostly missed the moment. Slowing it just as it asks for a pause catches them, at seeds 48 and 157.
+- It did not find this one, which came from asking why it must forgive a controller that refuses a damaged manifest. That controller
+  withdrew the job's claim. Had it been deposed meanwhile, its successor's savepoint could then have been deleted while in use. Leaving the claim
+  in place let a claim and a deletion both lose, as `CatalogTest` said. So each controller now has a claim of its own.

@@ -107,6 +107,6 @@ public final class Controller {
         Creation.ensure(
                 council,
                 origin,
-                () -> Restoration.claim(council, origin, () -> leader = Leader.start(council, scaling)));
+                () -> Restoration.claim(council, origin, generation, () -> leader = Leader.start(council, scaling)));
     }
 }

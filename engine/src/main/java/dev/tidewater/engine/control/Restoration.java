@@ -124,7 +124,7 @@ final class Restoration {
     }
 
     /** Makes sure, before the job's first plan, that its savepoint cannot be deleted from under it. */
-    static void claim(Council council, Optional<Origin> origin, Runnable then) {
+    static void claim(Council council, Optional<Origin> origin, long generation, Runnable then) {
         ControlState state = council.state();
         Optional<SavepointId> wanted = origin.map(Origin::savepoint);
         if (wanted.isPresent() && !wanted.equals(state.pedigree().origin())) {
@@ -141,13 +141,13 @@ final class Restoration {
         SavepointId id = state.pedigree().origin().get();
         Ports ports = council.ports();
         String instance = state.layout().instance();
-        Tasks.Task<Optional<String>> task = () -> new Catalog(ports.store()).claim(id, instance);
+        Tasks.Task<Optional<String>> task = () -> new Catalog(ports.store()).claim(id, instance, generation);
         council.decisions()
                 .whenDurable(() -> new Backoff(ports.loop())
                         .<Optional<String>>persist(
                                 answer -> ports.tasks().submit(Tasks.Kind.UPKEEP, task, answer),
-                                obstacle -> obstacle.map(why ->
-                                                "the job cannot start: " + why + ". Start another under a new name")
+                                obstacle -> obstacle.map(why -> "the job cannot start: " + why
+                                                + ". Mend the savepoint, or start another job under a new name")
                                         .ifPresentOrElse(
                                                 origin.map(Origin::onRefused).orElse(LOG::error), then)));
     }

@@ -85,19 +85,29 @@ public final class Catalog {
                         .toArray());
     }
 
-    /** Keeps a savepoint from being deleted. Returns why that came too late, if it did. */
-    public Optional<String> claim(SavepointId id, String instance) throws IOException {
-        put(id.prefix() + instance + CLAIM, new byte[1]);
+    /**
+     * Keeps a savepoint from being deleted. Returns why that came too late, if it did.
+     *
+     * @param generation the controller's, so that one which has been deposed cannot withdraw its successor's claim
+     */
+    public Optional<String> claim(SavepointId id, String instance, long generation) throws IOException {
+        String claim = id.prefix() + instance + "." + generation + CLAIM;
+        put(claim, new byte[1]);
         Entry entry = find(id).orElseThrow(() -> new IOException("the store does not list the claim on " + id));
         if (entry.condition() == Condition.COMPLETE) {
             return Optional.empty();
         }
-        release(id, instance);
+        store.delete(claim);
         return Optional.of(entry.problem());
     }
 
+    /** Withdraws the claims of all the job's controllers. */
     public void release(SavepointId id, String instance) throws IOException {
-        store.delete(id.prefix() + instance + CLAIM);
+        for (String name : store.list(id.prefix())) {
+            if (claimsAmong(id, List.of(name)).contains(instance)) {
+                store.delete(name);
+            }
+        }
     }
 
     /**
@@ -189,6 +199,8 @@ public final class Catalog {
         return names.stream()
                 .filter(name -> name.endsWith(CLAIM))
                 .map(name -> name.substring(id.prefix().length(), name.length() - CLAIM.length()))
+                .map(claimant -> claimant.replaceFirst("\\.[0-9]+$", ""))
+                .distinct()
                 .toList();
     }
 

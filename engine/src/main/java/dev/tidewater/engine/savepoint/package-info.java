@@ -5,7 +5,7 @@
  * <pre>
  * savepoint.ID.tN.rN.run        at most two runs for each range
  * savepoint.ID.manifest         written last; without it there is no savepoint
- * savepoint.ID.INSTANCE.claim   a job that was started from it, and still reads its runs
+ * savepoint.ID.INSTANCE.N.claim a job that was started from it, and still reads its runs
  * savepoint.ID.deleting         a deletion is under way, or was cut short
  * </pre>
  *

@@ -83,7 +83,7 @@ class CatalogTest {
         for (int call = 0; call < 5; call++) {
             Catalog.Entry entry = publish();
             AtomicBoolean claimed = new AtomicBoolean();
-            store.action = () -> claimed.set(catalog.claim(ID, "heir").isEmpty());
+            store.action = () -> claimed.set(catalog.claim(ID, "heir", 1).isEmpty());
             store.callsUntilAction = call;
 
             boolean deleted = catalog.delete(entry, false).isEmpty();
@@ -115,7 +115,7 @@ class CatalogTest {
     @Test
     void oneThatIsClaimedOrHasNoManifestYetIsDeletedOnlyByForce() throws IOException {
         publish();
-        assertThat(catalog.claim(ID, "heir")).isEmpty();
+        assertThat(catalog.claim(ID, "heir", 1)).isEmpty();
         assertThat(catalog.delete(entry(), false).orElseThrow()).contains("still read by heir");
         assertThat(entry().condition()).isEqualTo(Condition.COMPLETE);
 
@@ -130,13 +130,42 @@ class CatalogTest {
     void aMissingRunOrAnotherFormatIsSaidAndStopsAClaim() throws IOException {
         Savepoint savepoint = publish().manifest().orElseThrow();
         store.objects.remove(RUN);
-        assertThat(catalog.claim(ID, "heir").orElseThrow()).contains("has lost its run " + RUN);
+        assertThat(catalog.claim(ID, "heir", 1).orElseThrow()).contains("has lost its run " + RUN);
 
         byte[] later = new WireFormat<>(Savepoint.class, 99).encode(savepoint);
         store.objects.put(
                 ID.prefix() + "manifest",
                 new ByteWriter(4).writeInt(later.length).write(later).toArray());
         assertThat(entry().problem()).contains("has format 99, but this build reads format 1");
+    }
+
+    @Test
+    void aDeposedControllerThatIsRefusedLeavesItsSuccessorsClaim() throws IOException {
+        Action damageTheManifest = () -> store.objects.get(ID.prefix() + "manifest")[4] ^= 1;
+        Action markForDeletion = () -> store.objects.put(ID.prefix() + "deleting", new byte[1]);
+        for (Action mishap : List.of(damageTheManifest, markForDeletion)) {
+            publish();
+            assertThat(catalog.claim(ID, "heir", 2)).isEmpty();
+            mishap.run();
+
+            assertThat(catalog.claim(ID, "heir", 1)).isPresent();
+
+            assertThat(catalog.delete(entry(), false)).get().asString().contains("still read by heir");
+            assertThat(store.objects).containsKey(RUN);
+        }
+    }
+
+    @Test
+    void aJobLetsGoOfAllItsControllersClaimsAndOfNoOtherJobs() throws IOException {
+        publish();
+        assertThat(catalog.claim(ID, "heir", 1)).isEmpty();
+        assertThat(catalog.claim(ID, "heir", 2)).isEmpty();
+        assertThat(catalog.claim(ID, "heir.1", 1)).isEmpty();
+        assertThat(entry().usedBy()).containsExactlyInAnyOrder("heir", "heir.1");
+
+        catalog.release(ID, "heir");
+
+        assertThat(entry().usedBy()).containsExactly("heir.1");
     }
 
     @Test
