@@ -38,6 +38,7 @@ final class SavedAlarmsSimulation implements Plot.Run, Saver.Observer {
     private final Callers callers;
     private final Succession succession;
     private final List<Result> results = new ArrayList<>();
+    private final Map<SavepointId, Integer> resultsAtRequest = new HashMap<>();
     private final Map<SavepointId, Integer> resultsAtCut = new HashMap<>();
 
     SavedAlarmsSimulation(long seed) {
@@ -60,6 +61,7 @@ final class SavedAlarmsSimulation implements Plot.Run, Saver.Observer {
     /** A cut takes a few commits, and is hard to get wrong unless records are on their way all the while. */
     @Override
     public void onBegun(SavepointId id) {
+        resultsAtRequest.put(id, results.size());
         callers.rush(
                 world.dice().nanos(0, 8 * scenario.settings().commitInterval().toNanos()));
     }
@@ -107,7 +109,8 @@ final class SavedAlarmsSimulation implements Plot.Run, Saver.Observer {
             timeline().runFor(Timeline.SECONDS);
         }
         timeline().runFor(2 * scenario.settings().failureTimeout().toNanos());
-        together(first).audit(callers.sent());
+        together(first, Objects.requireNonNull(resultsAtRequest.get(savepoint.id())))
+                .audit(callers.sent());
     }
 
     /** Until the second job has repeated all that it will, the two jobs' results do not join up. */
@@ -119,11 +122,15 @@ final class SavedAlarmsSimulation implements Plot.Run, Saver.Observer {
                 .isPresent();
     }
 
-    /** The first job went on for a moment after the cut, and the second repeats just that. */
-    private AlarmChecker together(List<Result> first) {
+    /**
+     * The first job went on for a moment after the cut, and the second repeats just that. What had been shown before the
+     * savepoint was begun is in it, so a repeat of that counts as a duplicate.
+     */
+    private AlarmChecker together(List<Result> first, int shownBefore) {
         Set<String> repeated = results.stream().map(Result::text).collect(Collectors.toSet());
-        return checkerOf(
-                Stream.concat(first.stream().filter(result -> !repeated.contains(result.text())), results.stream()));
+        Stream<Result> unrepeated =
+                first.stream().skip(shownBefore).filter(result -> !repeated.contains(result.text()));
+        return checkerOf(Stream.concat(Stream.concat(first.stream().limit(shownBefore), unrepeated), results.stream()));
     }
 
     private AlarmChecker checkerOf(Stream<Result> published) {

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -19,7 +18,7 @@ final class SimStore {
     private final World world;
     private final NavigableMap<String, byte[]> objects = new TreeMap<>();
     private final Map<String, byte[]> damaged = new HashMap<>();
-    private final Set<String> servedDamaged = new HashSet<>();
+    private final Map<String, Integer> damagedReads = new HashMap<>();
 
     SimStore(World world) {
         this.world = world;
@@ -41,9 +40,9 @@ final class SimStore {
         return () -> victims.forEach(damaged::remove);
     }
 
-    /** Whether it has ever served a damaged object whose name ends so. */
-    boolean hasServedDamaged(String suffix) {
-        return servedDamaged.stream().anyMatch(name -> name.endsWith(suffix));
+    /** How often it has served an object while that was damaged. */
+    int damagedReadsOf(String name) {
+        return damagedReads.getOrDefault(name, 0);
     }
 
     Session connect(String host) {
@@ -78,7 +77,7 @@ final class SimStore {
             }
             if (damaged.containsKey(name)) {
                 world.coverage().reached(Situation.DAMAGED_OBJECT_READ);
-                servedDamaged.add(name);
+                damagedReads.merge(name, 1, Integer::sum);
             }
             return Arrays.copyOfRange(damaged.getOrDefault(name, object), (int) position, (int) position + length);
         }

@@ -28,6 +28,7 @@ final class Succession {
     private final Saver saver;
     private final List<Consumer<ControlEvent>> listeners = new ArrayList<>();
     private Life life;
+    private int damagedReadsSpent;
 
     /** One job, with those who watch and harass it. */
     private final class Life {
@@ -137,7 +138,9 @@ final class Succession {
                 world.timeline().after(0, () -> tryToDelete(savepoint.id()));
             }
         });
-        cluster.startFrom(new Origin(savepoint.id(), JobSchema.of(job, List.of()), false, this::onRefused));
+        damagedReadsSpent = damagedReadsOfManifest(savepoint.id());
+        cluster.startFrom(
+                new Origin(savepoint.id(), JobSchema.of(job, List.of()), false, why -> onRefused(savepoint.id(), why)));
         cluster.ensureWorkers(world.dice().between(1, 6));
         life.storm();
     }
@@ -149,11 +152,12 @@ final class Succession {
                 () -> remainsOf(savepoint.id()).map(name -> "the store has " + name));
     }
 
-    /** While the store serves a damaged manifest, the controller must stop. An operator starts it again. */
-    private void onRefused(String why) {
-        if (!why.contains("cannot be read") || !cluster.store().hasServedDamaged(".manifest")) {
+    /** A controller must stop if it is served a damaged manifest, and for nothing else. An operator starts it again. */
+    private void onRefused(SavepointId id, String why) {
+        if (!why.contains("cannot be read") || damagedReadsSpent >= damagedReadsOfManifest(id)) {
             throw new Violation("P10", why);
         }
+        damagedReadsSpent++;
         world.timeline()
                 .after(
                         Timeline.SECONDS,
@@ -161,6 +165,10 @@ final class Succession {
                             controller.kill();
                             cluster.boot(controller);
                         }));
+    }
+
+    private int damagedReadsOfManifest(SavepointId id) {
+        return cluster.store().damagedReadsOf(id.instance() + ".manifest");
     }
 
     private void tryToDelete(SavepointId id) {

@@ -43,7 +43,7 @@ class SimulationTest {
     @Test
     void savepointsHoldExactlyTheirInputAndOutliveTheirJobs() {
         for (Plot plot : List.of(Plot.SAVED_LEDGER, Plot.SAVED_ALARMS)) {
-            Campaign campaign = Campaign.run(plot, 1, 8, CORES, _ -> {});
+            Campaign campaign = Campaign.run(plot, 1, 16, CORES, _ -> {});
 
             assertThat(campaign.failures())
                     .extracting(failed -> plot + " seed " + failed.seed() + ": " + failed.failure())
