@@ -47,3 +47,5 @@ trying to delete it.
 - It did not find this one, which came from asking why it must forgive a controller that refuses a damaged manifest. That controller
   withdrew the job's claim. Had it been deposed meanwhile, its successor's savepoint could then have been deleted while in use. Leaving the claim
   in place let a claim and a deletion both lose, as `CatalogTest` said. So each controller now has a claim of its own.
+- One seed in a thousand ended with a deletion's mark in the store. The store had not answered its upload, and made it three seconds later,
+  when a second deletion had finished. Nothing can forestall that, and deleting again removes it. The simulated operator now does.

@@ -178,6 +178,9 @@ final class Succession {
                     .ifPresent(_ -> world.coverage().reached(SaveSituation.CLAIM_STOPPED_A_DELETION));
             world.timeline()
                     .after(world.dice().spread(20 * Timeline.MILLIS, 2 * Timeline.SECONDS), () -> tryToDelete(id));
+        } else {
+            // The mark of an attempt that the store did not answer may yet land, and takes one more deletion.
+            world.timeline().after(Timeline.SECONDS, () -> tryToDelete(id));
         }
     }
 
