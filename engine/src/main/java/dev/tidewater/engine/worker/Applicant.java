@@ -9,7 +9,7 @@ import java.util.List;
 
 /** Asks to join until it is admitted or refused. Its nonce keeps it from taking up a term that an earlier life has used. */
 final class Applicant implements Exchange.Handler {
-    private static final int TIMEOUTS_PER_TRIAL = 4;
+    private static final int TIMEOUTS_PER_SAMPLE = 4;
 
     /** What becomes of an application. */
     interface Outcome {
@@ -69,12 +69,15 @@ final class Applicant implements Exchange.Handler {
                 outcome.onRefused(reason);
             }
             case Message.Trial(long nonce, List<Message.Sample> samples)
-            when nonce == join.nonce() && loop.nanos() >= nextTrialNanos -> {
-                nextTrialNanos = loop.nanos()
-                        + TIMEOUTS_PER_TRIAL * settings.failureTimeout().toNanos();
-                trial.run(samples, obstacle -> join = join.afterTrial(obstacle));
-            }
+            when nonce == join.nonce() && loop.nanos() >= nextTrialNanos ->
+                trial.run(samples, this::putOffNextTrial, obstacle -> join = join.afterTrial(obstacle));
             default -> {}
         }
+    }
+
+    /** Another is begun only when this one is stuck, since they would slow each other down. */
+    private void putOffNextTrial() {
+        nextTrialNanos =
+                loop.nanos() + TIMEOUTS_PER_SAMPLE * settings.failureTimeout().toNanos();
     }
 }

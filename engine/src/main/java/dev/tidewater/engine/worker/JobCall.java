@@ -1,7 +1,6 @@
 package dev.tidewater.engine.worker;
 
 import dev.tidewater.api.BadRecordException;
-import dev.tidewater.api.Codec;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
@@ -138,7 +137,9 @@ final class JobCall<K, V> implements Context {
                 throw new IllegalStateException("a timer is due, but stage " + stage.name() + " has no onTimer(...)");
             }
             function.onTimer(stage.keyCodec().decode(key.bytes(), 0, key.bytes().length), timer, this);
-            requireSmallEnough(key);
+            if (isTooLarge(key)) {
+                throw tooLarge();
+            }
             return unlessMissed(Outcome.DONE);
         } catch (Exception | StateAccess.Miss | AssertionError | LinkageError | StackOverflowError e) {
             return outcomeOf(e);
@@ -225,21 +226,23 @@ final class JobCall<K, V> implements Context {
     private Outcome call(CachedKey key, Records records, int index, long watermark) {
         begin(key, records.offsets()[index], watermark);
         try {
-            K decodedKey =
-                    decode(stage.keyCodec(), records.data(), records.keyStarts()[index], records.keyLengths()[index]);
+            K decodedKey = decodeKey(records, index);
             V value = stage.isInternal() ? unwrap(records, index) : decodeValue(records, index);
             if (timestampMillis <= watermark && stage.lateTopic() != null) {
                 return new Outcome.Late();
             }
             stage.function().process(decodedKey, value, this);
-            if (keyIsHot && isTooLarge(key)) {
-                // Unencoded values were counted at their most. Only real sizes may fail an event, or its outcome
-                // would depend on where a commit happened to begin.
-                keyIsHot = false;
-                return call(key, records, index, watermark);
+            if (!isTooLarge(key)) {
+                return unlessMissed(Outcome.DONE);
             }
-            requireSmallEnough(key);
-            return unlessMissed(Outcome.DONE);
+            if (!keyIsHot) {
+                throw tooLarge();
+            }
+            // Unencoded values were counted at their most. Only real sizes may fail an event, or its outcome would
+            // depend
+            // on where a commit happened to begin.
+            keyIsHot = false;
+            return call(key, records, index, watermark);
         } catch (Exception | StateAccess.Miss | AssertionError | LinkageError | StackOverflowError e) {
             return outcomeOf(e);
         }
@@ -255,12 +258,19 @@ final class JobCall<K, V> implements Context {
         emittedBytes = 0;
     }
 
+    @SuppressWarnings("NullAway") // Only a stage that is not keyed gets this far without a key.
+    private K decodeKey(Records records, int index) {
+        int length = records.keyLengths()[index];
+        return length < 0 ? null : stage.keyCodec().decode(records.data(), records.keyStarts()[index], length);
+    }
+
+    @SuppressWarnings("NullAway") // Only a stage that has asked for them is given null values.
     private V decodeValue(Records records, int index) {
         int length = records.valueLengths()[index];
         if (length < 0 && !stage.takesTombstones()) {
             throw new BadRecordException("no value");
         }
-        V value = decode(stage.valueCodec(), records.data(), records.valueStarts()[index], length);
+        V value = length < 0 ? null : stage.valueCodec().decode(records.data(), records.valueStarts()[index], length);
         EventTime<V> time = stage.eventTime();
         ToLongFunction<V> timestamp = time == null || length < 0 ? null : time.timestamp();
         timestampMillis = timestamp == null ? records.timestamps()[index] : timestamp.applyAsLong(value);
@@ -279,21 +289,14 @@ final class JobCall<K, V> implements Context {
                         records.valueLengths()[index] - Envelope.HEADER_BYTES);
     }
 
-    @SuppressWarnings("NullAway") // Only a stage that has asked for them is given null keys or values.
-    private static <T> T decode(Codec<T> codec, byte[] bytes, int start, int length) {
-        return length < 0 ? null : codec.decode(bytes, start, length);
-    }
-
     private boolean isTooLarge(CachedKey key) {
         int keyLength = key.bytes().length;
         return keyLength + emittedBytes + access.writes().bytes() + timers.bytes(keyLength) > Settings.MOST_EVENT_BYTES;
     }
 
-    private void requireSmallEnough(CachedKey key) {
-        if (isTooLarge(key)) {
-            throw new IllegalStateException(
-                    "one event wrote and emitted more than " + Settings.MOST_EVENT_BYTES + " bytes");
-        }
+    private static IllegalStateException tooLarge() {
+        return new IllegalStateException(
+                "one event wrote and emitted more than " + Settings.MOST_EVENT_BYTES + " bytes");
     }
 
     private Outcome outcomeOf(Throwable thrown) {

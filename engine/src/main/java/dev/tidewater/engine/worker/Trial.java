@@ -37,12 +37,21 @@ final class Trial {
         this.replay = new JournalReplay(ports, topics);
     }
 
-    /** Answers with what could not be decoded; or never, if the samples could not be read, as when they have become garbage. */
-    void run(List<Message.Sample> samples, Consumer<Optional<String>> then) {
-        run(samples, job.stages().stream().map(CellTrial::new).toList(), then);
+    /**
+     * Answers with what could not be decoded; or never, if the samples could not be read, as when they have become garbage.
+     *
+     * @param onProgress runs as each sample is begun
+     */
+    void run(List<Message.Sample> samples, Runnable onProgress, Consumer<Optional<String>> then) {
+        run(samples, job.stages().stream().map(CellTrial::new).toList(), onProgress, then);
     }
 
-    private void run(List<Message.Sample> samples, List<CellTrial> byStage, Consumer<Optional<String>> then) {
+    private void run(
+            List<Message.Sample> samples,
+            List<CellTrial> byStage,
+            Runnable onProgress,
+            Consumer<Optional<String>> then) {
+        onProgress.run();
         List<Message.Sample> left = samples.stream()
                 .dropWhile(sample -> byStage.get(sample.stage()).hasSeenEnough())
                 .toList();
@@ -52,15 +61,17 @@ final class Trial {
         }
         Checkpoint sample = left.getFirst().checkpoint();
         CellTrial trial = byStage.get(left.getFirst().stage());
+        // Not at low priority: if the old workers are gone, the whole job waits for this.
         Consumer<List<byte[]>> decode = sections -> ports.tasks()
-                .submit(Tasks.Kind.UPKEEP, () -> obstacleIn(sample, sections, trial), result -> {
+                .submit(Tasks.Kind.RECOVERY, () -> obstacleIn(sample, sections, trial), result -> {
                     if (result instanceof Result.Failed<Optional<String>> failed) {
                         LOG.warn(
                                 "Cannot read the state to try this code on, and must before joining: {}",
                                 failed.detail());
                     } else if (result instanceof Result.Ok<Optional<String>>(Optional<String> obstacle)) {
                         obstacle.ifPresentOrElse(
-                                _ -> then.accept(obstacle), () -> run(left.subList(1, left.size()), byStage, then));
+                                _ -> then.accept(obstacle),
+                                () -> run(left.subList(1, left.size()), byStage, onProgress, then));
                     }
                 });
         if (sample.spans().isEmpty()) {
