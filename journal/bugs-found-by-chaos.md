@@ -69,6 +69,29 @@ finished. With the default it finished in 40 to 48 s, and with the fix in 32 to 
 
 **Regression tests.** `InterleavingTest` and `SnapshotBacklogTest`.
 
-**Still open.** With both fixes the command failed P5 a fourth time, at a load average of 90 to 110 and with the simulator on its cores too.
+With both fixes the command failed P5 a fourth time, at a load average of 90 to 110 and with the simulator on its cores too.
 That seed kills every worker during the upgrade, so none is admitted until one has tried the new code on stored state. That took 55 s of the
-two minutes. The likely cause is that a worker begins another trial every four `failure-timeout`s, at low priority, while the earlier ones run on.
+two minutes. The likely cause was that a worker began another trial every four `failure-timeout`s, at low priority, while the earlier ones ran on.
+Since `b25a3da` it begins another only when the last is stuck, and not at low priority.
+
+**Still open.** At `53e1f15` the command [passed](long-runs.md#the-independent-check-at-53e1f15), on twelve cores at a load average of 8 to 17.
+Every worker was killed during the upgrade again. The first was admitted 3.3 s after one was listening, which was 13 s after the kill, and the job had
+caught up 14.8 s after the storm. But the machine was far less busy than in the failures, so this does not show that the change is what helped.
+
+And with little processor time the join is still too slow. `--seed 246067`, with the whole cluster on four cores, failed P5: 1,362 outputs were
+still owed after 120 s. Starting the upgraded nodes took 18 s of that, and admission only 0.2 s once a controller led. The job then had two workers, as
+ordered, and one had three of the four partitions of each join. The interval join gave 30 to 400 results a second for the first 50 s, while the other stages
+caught up, then 500 to 1,000, and over 2,000 once the load had stopped. It needs about 550 to keep level. Every output came within 16 s more, and was right.
+We have not profiled it, so we do not know whether it lacked only processor time.
+
+## An old worker that is fenced during an upgrade exits with 1
+**Found** by `chaos --job shop --duration 2m --seed 85087` at `53e1f15`, which failed P5: "worker5 exited by itself with 1". No answer was wrong,
+and the job caught up.
+
+**Cause.** Halfway through the upgrade, a worker that still ran the old code was cut off from the controllers, and was fenced. It applied to join
+again. By then a worker with the new code had been put to work, so `Vetting` refused it: it reads `account` as `text/1`, which is now stored as `text/2`.
+A refused worker exits with 1. The checker started it again, with the new code.
+
+**Still open.** The refusal is right, and is what P11 and [the guide](../docs/savepoints.md) ask for. But P5 says that no fault makes a node crash, and here
+a cut of under five seconds ended a healthy process with an error. Either a worker that has served should leave as a released one does, or P5 and its
+check must name this one case. Neither has been done.

@@ -40,3 +40,30 @@ Independent checks at the default size, of ten, nine, seven and four minutes, pa
 
 State here is tens of megabytes, so these runs say little about large merges or long moves under faults. The hour has not been
 repeated on the later commits. An earlier and harsher run did fail: see [the bugs found by chaos](bugs-found-by-chaos.md).
+
+## The independent check at `53e1f15`
+By a tester who wrote none of the code. Each run was made once, one after the other, at the default size, on a 32-core machine that was
+busy with other work. The last was given four cores on purpose. **Two of the four failed P5**; no answer was wrong in any.
+
+| `./tidewater chaos` | cores | machine's load | faults (during a move) | rescales | sends acknowledged | reads answered | savepoints | caught up after the storm | result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `--job shop --duration 60s --seed 1` | 12 | 8 to 17 | 25 (17) | 30 | 147,833 | 21,058 | 14 | 14.8 s | passed |
+| `--sigterm --duration 4m --seed 662047` | 12 | 10 to 17 | 63 (43) | 77 | 277,080 | 36,030 | | 0.1 s | passed |
+| `--job shop --duration 2m --seed 85087` | 12 | 11 to 32 | 46 (29) | 49 | 246,912 | 33,965 | 21 | 6.6 s | **failed P5**: [a worker exited with 1](bugs-found-by-chaos.md#an-old-worker-that-is-fenced-during-an-upgrade-exits-with-1) |
+| `--job shop --duration 60s --seed 246067` | 4 | 13 to 56 | 21 (20) | 41 | 201,079 | 25,526 | 2 | not in 120 s | **failed P5**: [the join was slow](bugs-found-by-chaos.md#a-join-that-did-not-catch-up-in-two-minutes) |
+
+| promise | checked by | |
+| --- | --- | --- |
+| P1 exactly once, P2 log order, P3 committed reads, P4 one owner an epoch | all four | held |
+| P5 catching up, and no crashes | all four | broken in the third and fourth |
+| P6 results without a controller | the first three | held |
+| P7 levelling | all four, but only that garbage goes: they are too short to judge growth | held |
+| P8 nothing committed is lost with the disks | P1's check, in all four | held |
+| P9 timers, windows and joins; P10 savepoints; P11 upgrades | the three shop runs; the second also drains on SIGTERM | held |
+
+Two scripts that share no code with the checker went over the raw records again, and found nothing wrong. Both require every acknowledged
+send to be in the input at its offset. For metering, one recomputed all 206,256 results, 19,254 notices, 2,566 rejects and 36,030 reads from
+the job's specification. For the shop, the other matched all 2,027,202 outputs of the three runs' first jobs, with each customer's and item's order.
+It did not look at reads, savepoints, the heirs, or between which two orders a timer fired. Each script objected when an output was dropped, doubled or swapped.
+
+These runs do not cover power loss, clock jumps, a voter of Kafka's quorum with an old disk, or large state.
