@@ -92,6 +92,7 @@ and the job caught up.
 again. By then a worker with the new code had been put to work, so `Vetting` refused it: it reads `account` as `text/1`, which is now stored as `text/2`.
 A refused worker exits with 1. The checker started it again, with the new code.
 
-**Still open.** The refusal is right, and is what P11 and [the guide](../docs/savepoints.md) ask for. But P5 says that no fault makes a node crash, and here
-a cut of under five seconds ended a healthy process with an error. Either a worker that has served should leave as a released one does, or P5 and its
-check must name this one case. Neither has been done.
+**Fix.** The refusal is right, but a cut of under five seconds ended a healthy process with an error, which P5 forbids. A worker that has been
+admitted before and is now refused leaves as a released one does, since the upgrade would have released it next.
+
+**Regression test.** The simulator fails any seed in which a worker that has held ranges gives up with an error.

@@ -41,6 +41,7 @@ public final class Worker {
     private final Exchange exchange;
     private final Client client;
     private @Nullable WorkerTerm current;
+    private boolean everAdmitted;
     private Runnable onGranted = () -> {};
     private Consumer<String> onRefused = _ -> {};
     private Code code;
@@ -84,7 +85,7 @@ public final class Worker {
     /**
      * Says more exactly what code this is. It must be called in the same turn of the loop as {@link #start}.
      *
-     * @param onUnfit is told why the job will not have this code, after which the worker does nothing more
+     * @param onUnfit is told why the job will not have this code, unless it has had it before; after that the worker does nothing more
      */
     public void introduce(Code exactCode, Consumer<String> onUnfit) {
         code = exactCode;
@@ -182,6 +183,7 @@ public final class Worker {
             public void onAdmitted(Message.Assignment assignment) {
                 Term term = assignment.admission().term();
                 LOG.info("Joined as term {}", term);
+                everAdmitted = true;
                 current = WorkerTerm.start(
                         ports,
                         settings,
@@ -197,8 +199,14 @@ public final class Worker {
 
             @Override
             public void onRefused(String reason) {
-                LOG.error("The job has refused this worker's code: {}", reason);
-                onRefused.accept(reason);
+                if (everAdmitted) {
+                    // It was fenced in the middle of an upgrade, which would have released it next.
+                    LOG.info("The job has moved on to newer code, and so releases this worker: {}", reason);
+                    onDismissed.run();
+                } else {
+                    LOG.error("The job has refused this worker's code: {}", reason);
+                    onRefused.accept(reason);
+                }
             }
         };
         new Applicant(

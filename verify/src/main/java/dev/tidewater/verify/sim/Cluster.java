@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
@@ -144,7 +145,12 @@ final class Cluster {
         });
         Worker worker =
                 Worker.start(ports, scenario.settings(), TOPICS.job(), build.job(), info, controllerAddresses(), exit);
+        AtomicBoolean hasServed = new AtomicBoolean();
+        worker.whenGranted(() -> hasServed.set(true));
         worker.introduce(Code.of(build.job(), build.name(), List.of()), why -> {
+            if (hasServed.get()) {
+                throw new Violation("P5", machine + " had been at work, and gave up with an error: " + why);
+            }
             build.onUnfit().accept(why);
             loop.run(machine::retire);
         });
