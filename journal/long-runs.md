@@ -67,3 +67,17 @@ the job's specification. For the shop, the other matched all 2,027,202 outputs o
 It did not look at reads, savepoints, the heirs, or between which two orders a timer fired. Each script objected when an output was dropped, doubled or swapped.
 
 These runs do not cover power loss, clock jumps, a voter of Kafka's quorum with an old disk, or large state.
+
+## After the last fix, at `564ba46`
+The same checker, run by the author of [the fix](bugs-found-by-chaos.md#an-old-worker-that-is-fenced-during-an-upgrade-exits-with-1), once each.
+
+| `./tidewater chaos` | faults (during a move) | rescales | sends acknowledged | result |
+| --- | --- | --- | --- | --- |
+| `--job shop --duration 2m --seed 85087` | 48 (36) | 41 | 248,634 | passed |
+| `--sigterm --duration 3m --seed 504125` | 50 (34) | 63 | 215,118 | passed |
+
+A seed does not fix the timing, and this time no old worker was refused, so the first run does not show the fix at work. The simulator does:
+`--job SAVED_LEDGER --seed 80` fails without it and passes with it. The run on four cores was not repeated, since nothing was done for it.
+
+At `b25a3da`, which lacks only that fix, the simulator passed every seed from 200,001 on: 24,000 of `LEDGER`, 12,000 of `ALARMS`, and 1,500 each of
+`SAVED_LEDGER` and `SAVED_ALARMS`.
