@@ -12,7 +12,7 @@ The same command three times, 600 → 960 → 600, once each and with other work
 | | outcome | fenced for silence |
 | --- | --- | --- |
 | as it was | collapsed to under 300 workers, and was given up | 2,103 |
-| with `Forbearance` | the rescale's order got no answer, and the run was given up | 350 |
+| with `MassSilence` | the rescale's order got no answer, and the run was given up | 350 |
 | and asking only for members | finished, with every answer right | 191 |
 
 - **A metadata storm.** A worker with a call stalled for 500 ms asked for every partition's leader, four times a second. Slow brokers stall

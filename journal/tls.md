@@ -28,7 +28,7 @@ shared machine, so only for finding the way:
 | 1.5 s | a standby, TLS | 0.6 | 3 | 1.3 |
 | 1.5 s | just started, TLS | **6.3** | 3 | 0.9 |
 
-A standby does better because workers have already dialled it. A longer fixed grace would be wrong for some fleet, and slow every small job's failover. So `Takeover` waits
+A standby does better because workers have already dialled it. A longer fixed grace would be wrong for some fleet, and slow every small job's failover. So `TakeoverGrace` waits
 for as long as first contacts keep coming, and a closed connection still fences at once. That is tested in the simulator, not with real handshakes.
 
 **A member name, not host names.** A pod's address is not known when its certificate is made, and the engine dials whatever a worker advertises. Trusting all

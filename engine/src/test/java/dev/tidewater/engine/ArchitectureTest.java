@@ -76,6 +76,23 @@ class ArchitectureTest {
         slices().matching("dev.tidewater.engine.(**)").should().beFreeOfCycles().check(ENGINE);
     }
 
+    @Test
+    void theControllersPartsImportOnlyDownwards() {
+        partUsesNoneOf("log", "membership|planning|savepoints|status").check(ENGINE);
+        partUsesNoneOf("membership", "planning|savepoints|status").check(ENGINE);
+        partUsesNoneOf("planning", "savepoints|status").check(ENGINE);
+        partUsesNoneOf("savepoints", "planning|status").check(ENGINE);
+    }
+
+    private static ArchRule partUsesNoneOf(String part, String others) {
+        return noClasses()
+                .that()
+                .resideInAPackage("..engine.control." + part)
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("..engine.control.[" + others + "]");
+    }
+
     private static ArchRule noClassLike(String pattern) {
         return noClasses().should().dependOnClassesThat().haveNameMatching(pattern);
     }

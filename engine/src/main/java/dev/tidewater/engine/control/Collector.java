@@ -4,6 +4,13 @@ import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.checkpoint.RecoveryPoint;
 import dev.tidewater.engine.checkpoint.RunName;
 import dev.tidewater.engine.checkpoint.Span;
+import dev.tidewater.engine.control.log.ControlEvent;
+import dev.tidewater.engine.control.log.ControlState;
+import dev.tidewater.engine.control.log.LeaderContext;
+import dev.tidewater.engine.control.log.LoggedSavepoint;
+import dev.tidewater.engine.control.log.Member;
+import dev.tidewater.engine.control.log.Tenure;
+import dev.tidewater.engine.control.membership.Roster;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Rare;
@@ -38,7 +45,7 @@ final class Collector {
 
     private static final int DELETIONS_PER_TASK = 256;
 
-    private final Council council;
+    private final LeaderContext context;
     private final Ports ports;
     private final ControlState state;
     private final Roster roster;
@@ -46,10 +53,10 @@ final class Collector {
     private int deleting;
     private boolean originReleased;
 
-    Collector(Council council, Roster roster) {
-        this.council = council;
-        this.ports = council.ports();
-        this.state = council.state();
+    Collector(LeaderContext context, Roster roster) {
+        this.context = context;
+        this.ports = context.ports();
+        this.state = context.state();
         this.roster = roster;
     }
 
@@ -57,7 +64,7 @@ final class Collector {
         everyInterval(then -> {
             roots().ifPresent(roots -> {
                 trimJournals(roots);
-                state.pedigree().origin().ifPresent(origin -> letGoOf(origin, roots));
+                state.provenance().origin().ifPresent(origin -> letGoOf(origin, roots));
             });
             then.run();
         });
@@ -65,12 +72,12 @@ final class Collector {
     }
 
     private void everyInterval(Consumer<Runnable> work) {
-        ports.loop().schedule(council.settings().collectionInterval(), () -> work.accept(() -> everyInterval(work)));
+        ports.loop().schedule(context.settings().collectionInterval(), () -> work.accept(() -> everyInterval(work)));
     }
 
     /** While a savepoint is being cut, its checkpoints are on their way here and may be older than any report. */
     private Optional<List<Checkpoint>> roots() {
-        Optional<Saving> saving = state.savingUnderWay();
+        Optional<LoggedSavepoint> saving = state.savingUnderWay();
         if (saving.filter(it -> it.phase() == SaveStatus.Phase.CUTTING).isPresent()) {
             return Optional.empty();
         }
@@ -88,9 +95,7 @@ final class Collector {
                 return Optional.empty();
             }
             report.get().restatement().checkpoints().stream()
-                    .filter(checkpoint -> state.findTenure(checkpoint.epoch())
-                            .filter(tenure -> !tenure.isClosed())
-                            .isPresent())
+                    .filter(checkpoint -> state.isOpen(checkpoint.epoch()))
                     .forEach(roots::add);
         }
         Set<Epoch> reported = roots.stream().map(Checkpoint::epoch).collect(Collectors.toSet());
@@ -109,15 +114,15 @@ final class Collector {
         for (Member member : List.copyOf(state.members())) {
             RecoveryPoint point = roster.reportOf(member.term()).orElseThrow().recoveryPoint();
             if (!point.equals(member.recoveryPoint())) {
-                council.decisions().decide(new ControlEvent.Advanced(member.term(), point));
+                context.decisions().decide(new ControlEvent.Advanced(member.term(), point));
             }
             keepFrom[member.admission().journal()] = point.seekOffset();
         }
         roots.forEach(root -> spare(root.spans(), keepFrom));
-        council.decisions()
+        context.decisions()
                 .whenConfirmed(() -> IntStream.range(0, keepFrom.length)
                         .filter(journal -> keepFrom[journal] > trimmedTo.getOrDefault(journal, 0L))
-                        .forEach(journal -> ports.log().trim(council.journal(journal), keepFrom[journal], result -> {
+                        .forEach(journal -> ports.log().trim(context.journal(journal), keepFrom[journal], result -> {
                             if (result instanceof Result.Ok) {
                                 ports.witness().saw(Rare.JOURNAL_TRIMMED);
                                 trimmedTo.merge(journal, keepFrom[journal], Math::max);
@@ -149,7 +154,7 @@ final class Collector {
             new Catalog(ports.store()).release(origin, instance);
             return Result.Done.DONE;
         };
-        council.decisions()
+        context.decisions()
                 .whenConfirmed(() -> ports.tasks()
                         .submit(Tasks.Kind.UPKEEP, task, result -> originReleased = result instanceof Result.Ok));
     }
@@ -193,7 +198,7 @@ final class Collector {
                 return Result.Done.DONE;
             };
             deleting++;
-            council.decisions()
+            context.decisions()
                     .whenConfirmed(() -> ports.tasks().submit(Tasks.Kind.UPKEEP, task, result -> {
                         deleting--;
                         switch (result) {

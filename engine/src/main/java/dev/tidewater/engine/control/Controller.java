@@ -2,6 +2,12 @@ package dev.tidewater.engine.control;
 
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.client.Client;
+import dev.tidewater.engine.control.log.ControlState;
+import dev.tidewater.engine.control.log.Decisions;
+import dev.tidewater.engine.control.log.LeaderContext;
+import dev.tidewater.engine.control.log.Standby;
+import dev.tidewater.engine.control.savepoints.Origin;
+import dev.tidewater.engine.control.savepoints.Restoration;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Lifetime;
 import dev.tidewater.engine.port.Partition;
@@ -103,10 +109,10 @@ public final class Controller {
                     lifetime.end();
                     standBy();
                 });
-        Council council = new Council(lifetime.ports(), settings, topics, job, exchange, state, decisions);
+        LeaderContext context = new LeaderContext(lifetime.ports(), settings, topics, job, exchange, state, decisions);
         Creation.ensure(
-                council,
+                context,
                 origin,
-                () -> Restoration.claim(council, origin, generation, () -> leader = Leader.start(council, scaling)));
+                () -> Restoration.claim(context, origin, generation, () -> leader = Leader.start(context, scaling)));
     }
 }

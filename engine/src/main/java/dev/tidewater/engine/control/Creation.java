@@ -1,6 +1,10 @@
 package dev.tidewater.engine.control;
 
 import dev.tidewater.api.Stage;
+import dev.tidewater.engine.control.log.ControlEvent;
+import dev.tidewater.engine.control.log.LeaderContext;
+import dev.tidewater.engine.control.savepoints.Origin;
+import dev.tidewater.engine.control.savepoints.Restoration;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Result;
@@ -23,67 +27,70 @@ final class Creation {
 
     private Creation() {}
 
-    static void ensure(Council council, Optional<Origin> origin, Runnable then) {
-        if (council.state().isCreated()) {
+    static void ensure(LeaderContext context, Optional<Origin> origin, Runnable then) {
+        if (context.state().isCreated()) {
             then.run();
             return;
         }
-        Log log = council.ports().log();
-        List<String> topics = council.topics().usedBy(council.job());
+        Log log = context.ports().log();
+        List<String> topics = context.topics().usedBy(context.job());
         Creation.<Integer>askEach(
-                council, topics.size(), (i, answer) -> log.countPartitions(topics.get(i), answer), counts -> {
-                    Layout layout = layOut(council, topic -> counts.get(topics.indexOf(topic)));
+                context, topics.size(), (i, answer) -> log.countPartitions(topics.get(i), answer), counts -> {
+                    Layout layout = layOut(context, topic -> counts.get(topics.indexOf(topic)));
                     Creation.<Log.Extent>askEach(
-                            council,
+                            context,
                             layout.inputPartitions(),
                             (i, answer) -> log.extent(layout.locate(i), answer),
                             extents -> {
                                 if (origin.isEmpty()) {
-                                    create(council, layout, extents);
+                                    create(context, layout, extents);
                                     then.run();
                                 } else {
-                                    Restoration.create(council, origin.get(), layout, extents, then);
+                                    Restoration.create(context, origin.get(), layout, extents, then);
                                 }
                             });
                 });
     }
 
-    private static Layout layOut(Council council, ToIntFunction<String> partitions) {
-        Topics topics = council.topics();
+    private static Layout layOut(LeaderContext context, ToIntFunction<String> partitions) {
+        Topics topics = context.topics();
         String instance = "%s-%016x"
                 .formatted(
                         topics.job().replaceAll("[^A-Za-z0-9-]", "-"),
-                        council.ports().random().nextLong());
+                        context.ports().random().nextLong());
         List<Layout.Input> inputs = new ArrayList<>();
-        for (Stage<?, ?> stage : council.job().stages()) {
+        for (Stage<?, ?> stage : context.job().stages()) {
             String topic = topics.inputOf(stage);
             inputs.add(new Layout.Input(stage.name(), topic, partitions.applyAsInt(topic), stage.onTimer() != null));
         }
-        List<Layout.Topic> outputs = topics.outputsOf(council.job()).stream()
+        List<Layout.Topic> outputs = topics.outputsOf(context.job()).stream()
                 .map(topic -> new Layout.Topic(topic, partitions.applyAsInt(topic)))
                 .toList();
         return new Layout(instance, inputs, outputs);
     }
 
-    private static void create(Council council, Layout layout, List<Log.Extent> extents) {
+    private static void create(LeaderContext context, Layout layout, List<Log.Extent> extents) {
         List<Long> offsets = new ArrayList<>();
         for (Log.Extent extent : extents) {
             // What an internal topic holds already was written by an earlier job of the same name.
             boolean internal =
-                    council.job().stages().get(layout.stageOf(offsets.size())).isInternal();
+                    context.job().stages().get(layout.stageOf(offsets.size())).isInternal();
             offsets.add(internal ? extent.end() : extent.start());
         }
         layout.inputs()
                 .forEach(input -> LOG.info(
                         "Creating {} on {} partitions of {}", layout.instance(), input.partitions(), input.topic()));
-        council.decisions().decide(new ControlEvent.Created(layout, offsets));
+        context.decisions().decide(new ControlEvent.Created(layout, offsets));
     }
 
     private static <T> void askEach(
-            Council council, int count, BiConsumer<Integer, Consumer<Result<T>>> question, Consumer<List<T>> then) {
+            LeaderContext context,
+            int count,
+            BiConsumer<Integer, Consumer<Result<T>>> question,
+            Consumer<List<T>> then) {
         TreeMap<Integer, T> answers = new TreeMap<>();
         IntStream.range(0, count)
-                .forEach(i -> new Backoff(council.ports().loop())
+                .forEach(i -> new Backoff(context.ports().loop())
                         .<T>persist(answer -> question.accept(i, answer), answer -> {
                             answers.put(i, answer);
                             if (answers.size() == count) {

@@ -2,6 +2,20 @@ package dev.tidewater.engine.control;
 
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.checkpoint.RecoveryPoint;
+import dev.tidewater.engine.control.log.ControlEvent;
+import dev.tidewater.engine.control.log.ControlState;
+import dev.tidewater.engine.control.log.Decisions;
+import dev.tidewater.engine.control.log.LeaderContext;
+import dev.tidewater.engine.control.log.Member;
+import dev.tidewater.engine.control.log.Tenure;
+import dev.tidewater.engine.control.membership.Admissions;
+import dev.tidewater.engine.control.membership.Assignments;
+import dev.tidewater.engine.control.membership.FailureDetector;
+import dev.tidewater.engine.control.membership.Roster;
+import dev.tidewater.engine.control.membership.TermCloser;
+import dev.tidewater.engine.control.planning.Planning;
+import dev.tidewater.engine.control.savepoints.SavepointTaker;
+import dev.tidewater.engine.control.status.Overview;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Rare;
@@ -24,69 +38,57 @@ import org.slf4j.LoggerFactory;
 final class Leader implements Exchange.Handler {
     private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
 
-    private final Council council;
+    private final LeaderContext context;
     private final ControlState state;
     private final Decisions decisions;
     private final Roster roster;
     private final Admissions admissions;
     private final Assignments assignments;
     private final FailureDetector detector;
-    private final Plans plans;
-    private final Orders orders;
-    private final Staffing staffing;
-    private final Autopilot autopilot;
+    private final Planning planning;
     private final Collector collector;
-    private final Chronicle chronicle;
-    private final Trends trends;
-    private final Overview overview;
-    private final Savepoints savepoints;
 
-    private Leader(Council council, Scaling scaling) {
-        this.council = council;
-        this.state = council.state();
-        this.decisions = council.decisions();
-        this.roster = new Roster(council);
-        this.collector = new Collector(council, roster);
-        this.admissions = new Admissions(council, new Vetting(council, collector::jobRoots));
-        this.assignments = new Assignments(council, roster);
-        this.detector = new FailureDetector(council, roster, admissions, this::fence);
-        Introductions introductions = new Introductions(council, roster);
-        this.plans = new Plans(council, roster, introductions, scaling.useAllWorkers());
-        this.orders = new Orders(plans, introductions);
-        this.staffing = new Staffing(council, plans, admissions, scaling.useAllWorkers(), this::fence);
-        this.autopilot = new Autopilot(council, roster, plans, scaling);
-        this.savepoints = new Savepoints(council, roster);
-        this.chronicle = new Chronicle(council, roster);
-        this.trends = new Trends(council, roster);
-        this.overview = new Overview(council, roster, admissions, chronicle, autopilot);
+    private final Overview overview;
+    private final SavepointTaker savepoints;
+
+    private Leader(LeaderContext context, Scaling scaling) {
+        this.context = context;
+        this.state = context.state();
+        this.decisions = context.decisions();
+        this.roster = new Roster(context);
+        this.collector = new Collector(context, roster);
+        this.admissions = new Admissions(context, collector::jobRoots);
+        this.assignments = new Assignments(context, roster);
+        this.detector = new FailureDetector(context, roster, admissions, this::fence);
+        this.planning = new Planning(context, roster, admissions, scaling, this::fence);
+        this.savepoints = new SavepointTaker(context, roster);
+        this.overview = new Overview(context, roster, admissions, planning);
     }
 
-    static Leader start(Council council, Scaling scaling) {
-        Leader leader = new Leader(council, scaling);
-        council.decisions().beforeEach(event -> {
-            leader.chronicle.onEvent(event);
+    static Leader start(LeaderContext context, Scaling scaling) {
+        Leader leader = new Leader(context, scaling);
+        context.decisions().beforeEach(event -> {
+            leader.overview.onEvent(event);
             leader.assignments.onEvent(event);
         });
-        council.exchange().handleWith(leader);
+        context.exchange().handleWith(leader);
         leader.collector.start();
         leader.savepoints.start();
-        leader.overview.watchInput();
-        leader.chronicle.start();
-        leader.trends.start();
+        leader.overview.start();
         leader.tick();
-        leader.autopilot.start();
+        leader.planning.start();
         return leader;
     }
 
     Observation observe(long lastMillis) {
-        return trends.observe(overview.status(), chronicle.moves(), lastMillis);
+        return overview.observe(lastMillis);
     }
 
     @Override
     public void onNotice(Message.Notice notice) {
         switch (notice) {
             case Message.Join join
-            when !join.job().equals(council.topics().job()) ->
+            when !join.job().equals(context.topics().job()) ->
                 LOG.warn("Ignored {}, which runs job {}; check its list of controllers", join.info(), join.job());
             case Message.Join join -> admissions.consider(join).ifPresent(assignments::resend);
             case Message.Heartbeat heartbeat -> onHeartbeat(heartbeat);
@@ -108,11 +110,11 @@ final class Leader implements Exchange.Handler {
                 decisions.whenConfirmed(() -> reply.accept(saves));
             }
             case Request.Describe _ -> replyWhenDurable(new Response.Status(overview.status()), reply);
-            case Request.Preview(Command command) -> reply.accept(new Response.Decided(plans.preview(command)));
+            case Request.Preview(Command command) -> reply.accept(new Response.Decided(planning.preview(command)));
             case Request.Observe(long lastMillis) ->
                 replyWhenDurable(new Response.Observed(observe(lastMillis)), reply);
             case Request.Order order ->
-                orders.take(order, verdict -> replyWhenDurable(new Response.Decided(verdict), reply));
+                planning.take(order, verdict -> replyWhenDurable(new Response.Decided(verdict), reply));
             case Request.OfSource _,
                     Request.BeforeMove _,
                     Request.Read _,
@@ -143,7 +145,7 @@ final class Leader implements Exchange.Handler {
         if (member.isEmpty()) {
             // A term that this leader has never heard of is either another job's or a later leader's.
             decisions.whenConfirmed(
-                    () -> council.exchange().send(heartbeat.address(), new Message.Evicted(heartbeat.nonce())));
+                    () -> context.exchange().send(heartbeat.address(), new Message.Evicted(heartbeat.nonce())));
         } else if (heartbeat.version() <= state.version() && roster.accept(member.get(), heartbeat)) {
             Report report = heartbeat.report();
             for (Checkpoint checkpoint : report.restatement().checkpoints()) {
@@ -154,7 +156,7 @@ final class Leader implements Exchange.Handler {
                 }
             }
             report.released().forEach(this::close);
-            report.vitals().ifPresent(vitals -> trends.onVitals(term, vitals));
+            report.vitals().ifPresent(vitals -> overview.onVitals(term, vitals));
             assignments.acknowledge(member.get(), heartbeat.version());
         }
     }
@@ -165,7 +167,7 @@ final class Leader implements Exchange.Handler {
         // If the admission never counts, a later leader gives the same number and journal to another producer id, and
         // this one would publish that term's outputs a second time.
         decisions.whenDurable(() -> TermCloser.close(
-                council, member.admission(), from, (closings, fenceOffset) -> end(member, closings, fenceOffset)));
+                context, member.admission(), from, (closings, fenceOffset) -> end(member, closings, fenceOffset)));
     }
 
     private void end(Member member, Collection<Checkpoint> closings, long fenceOffset) {
@@ -191,9 +193,7 @@ final class Leader implements Exchange.Handler {
 
     /** Returns whether it was open. */
     private boolean close(Checkpoint closing) {
-        boolean open = state.findTenure(closing.epoch())
-                .filter(tenure -> !tenure.isClosed())
-                .isPresent();
+        boolean open = state.isOpen(closing.epoch());
         if (open) {
             decisions.decide(new ControlEvent.Closed(closing));
         }
@@ -203,7 +203,7 @@ final class Leader implements Exchange.Handler {
     private void tick() {
         detector.tick();
         reconcile();
-        council.ports().loop().schedule(council.settings().tickInterval(), this::tick);
+        context.ports().loop().schedule(context.settings().tickInterval(), this::tick);
     }
 
     private void reconcile() {
@@ -214,7 +214,7 @@ final class Leader implements Exchange.Handler {
                 decisions.decide(new ControlEvent.Retired(tenure.epoch()));
             }
         }
-        staffing.tick();
+        planning.tick();
     }
 
     /** Its term's journal never mentioned it, so it ends where it would have begun. */
@@ -223,7 +223,7 @@ final class Leader implements Exchange.Handler {
                 .flatMap(epoch -> state.tenure(epoch).closing().stream())
                 .toList();
         if (closings.size() == tenure.predecessors().size()) {
-            council.ports().witness().saw(Rare.EPOCH_NEVER_BEGUN);
+            context.ports().witness().saw(Rare.EPOCH_NEVER_BEGUN);
             close(Checkpoint.inherit(tenure.epoch(), tenure.range(), closings));
         }
     }

@@ -34,7 +34,7 @@ public record Layout(String instance, List<Input> inputs, List<Topic> outputs) {
     }
 
     /** The stage that a read goes to: the first that has a view. */
-    public static int answeringStage(Job job) {
+    private static int answeringStage(Job job) {
         return IntStream.range(0, job.stages().size())
                 .filter(stage -> job.stages().get(stage).view() != null)
                 .findFirst()

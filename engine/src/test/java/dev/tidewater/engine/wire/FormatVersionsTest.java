@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.engine.commit.JournalRecord;
-import dev.tidewater.engine.control.ControlRecord;
+import dev.tidewater.engine.control.log.ControlRecord;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.savepoint.Savepoint;
 import java.lang.reflect.ParameterizedType;

@@ -8,7 +8,7 @@ import dev.tidewater.adapters.runtime.TaskPools;
 import dev.tidewater.adapters.transport.TcpNetwork;
 import dev.tidewater.engine.client.Client;
 import dev.tidewater.engine.control.Controller;
-import dev.tidewater.engine.control.Origin;
+import dev.tidewater.engine.control.savepoints.Origin;
 import dev.tidewater.engine.port.Disk;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Store;

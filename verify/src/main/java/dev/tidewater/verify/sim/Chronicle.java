@@ -1,8 +1,8 @@
 package dev.tidewater.verify.sim;
 
 import dev.tidewater.engine.commit.JournalRecord;
-import dev.tidewater.engine.control.ControlEvent;
-import dev.tidewater.engine.control.ControlRecord;
+import dev.tidewater.engine.control.log.ControlEvent;
+import dev.tidewater.engine.control.log.ControlRecord;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;

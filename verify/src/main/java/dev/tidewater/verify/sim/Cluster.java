@@ -4,7 +4,7 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.OnFailure;
 import dev.tidewater.engine.client.Client;
 import dev.tidewater.engine.control.Controller;
-import dev.tidewater.engine.control.Origin;
+import dev.tidewater.engine.control.savepoints.Origin;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Network;
 import dev.tidewater.engine.port.Ports;

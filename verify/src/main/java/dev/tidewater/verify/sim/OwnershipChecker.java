@@ -4,7 +4,7 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.engine.cell.Groups;
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.commit.JournalRecord;
-import dev.tidewater.engine.control.ControlEvent;
+import dev.tidewater.engine.control.log.ControlEvent;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Range;

@@ -1,7 +1,7 @@
 package dev.tidewater.verify.sim;
 
 import dev.tidewater.engine.client.Client;
-import dev.tidewater.engine.control.ControlEvent;
+import dev.tidewater.engine.control.log.ControlEvent;
 import dev.tidewater.engine.port.Store;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.Request;

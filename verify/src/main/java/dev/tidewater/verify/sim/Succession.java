@@ -1,8 +1,8 @@
 package dev.tidewater.verify.sim;
 
 import dev.tidewater.api.Job;
-import dev.tidewater.engine.control.ControlEvent;
-import dev.tidewater.engine.control.Origin;
+import dev.tidewater.engine.control.log.ControlEvent;
+import dev.tidewater.engine.control.savepoints.Origin;
 import dev.tidewater.engine.port.Store;
 import dev.tidewater.engine.savepoint.Savepoint;
 import dev.tidewater.engine.savepoint.SavepointId;

@@ -8,7 +8,7 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.engine.client.Client;
-import dev.tidewater.engine.control.ControlEvent;
+import dev.tidewater.engine.control.log.ControlEvent;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.Command;
 import java.util.ArrayList;

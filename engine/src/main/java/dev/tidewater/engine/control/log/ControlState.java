@@ -1,0 +1,309 @@
+package dev.tidewater.engine.control.log;
+
+import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.checkpoint.RecoveryPoint;
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.protocol.Admission;
+import dev.tidewater.engine.protocol.JobStatus.Role;
+import dev.tidewater.engine.protocol.Layout;
+import dev.tidewater.engine.protocol.PastPlan;
+import dev.tidewater.engine.savepoint.SavepointId;
+import dev.tidewater.engine.schema.Code;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** What the control log says: the same on every controller that has read as far. */
+public final class ControlState {
+    /** Owns the closed epochs that a job starts from. */
+    private static final Term NOBODY = new Term(0);
+
+    private static final int PLANS_KEPT = 50;
+
+    private final TreeMap<Term, Member> members = new TreeMap<>();
+    private final TreeMap<Epoch, Tenure> tenures = new TreeMap<>();
+    private final Map<Integer, Set<Epoch>> byPartition = new HashMap<>();
+    private final Map<Term, Set<Epoch>> byOwner = new HashMap<>();
+    private final List<Long> journalEnds = new ArrayList<>();
+    private final List<PastPlan> history = new ArrayList<>();
+    private final List<LoggedSavepoint> savings = new ArrayList<>();
+    private Provenance provenance = Provenance.NONE;
+    private long version;
+    private Optional<Layout> layout = Optional.empty();
+    private ControlEvent.Plan plan = new ControlEvent.Plan(0, "no plan yet", 0, 0, 0, 0);
+    private long nextTerm = 1;
+    private long nextEpoch = 1;
+
+    void apply(ControlEvent event) {
+        version++;
+        switch (event) {
+            case ControlEvent.Created created -> create(created);
+            case ControlEvent.Restored restored -> {
+                layout = Optional.of(restored.layout());
+                provenance = restored.provenance();
+                restored.starts().forEach(this::startFrom);
+            }
+            case ControlEvent.OutputAdded(Layout.Topic topic) -> layout = Optional.of(layout().with(topic));
+            case ControlEvent.OfSavepoint step -> LoggedSavepoint.apply(step, savings);
+            case ControlEvent.Admitted(Admission admission, Code code) -> {
+                members.put(
+                        admission.term(),
+                        new Member(admission, code, Role.SPARE, new RecoveryPoint(1, admission.startOffset())));
+                nextTerm = admission.term().number() + 1;
+                while (journalEnds.size() <= admission.journal()) {
+                    journalEnds.add(0L);
+                }
+            }
+            case ControlEvent.Planned planned -> {
+                plan = planned.plan();
+                for (Term term : planned.activated()) {
+                    setRole(term, Role.ACTIVE);
+                    provenance = provenance.with(member(term).code());
+                }
+                planned.released().forEach(term -> setRole(term, Role.LEAVING));
+                move(planned.moves());
+            }
+            case ControlEvent.Adopted(Epoch epoch) -> put(tenure(epoch).asAdopted());
+            case ControlEvent.Closed(Checkpoint closing) ->
+                put(tenure(closing.epoch()).closedAt(closing));
+            case ControlEvent.TermEnded(Term term, long fenceOffset) -> {
+                journalEnds.set(member(term).admission().journal(), fenceOffset);
+                members.remove(term);
+            }
+            case ControlEvent.Retired(Epoch epoch) -> remove(tenure(epoch));
+            case ControlEvent.Advanced(Term term, RecoveryPoint point) ->
+                members.put(term, member(term).advancedTo(point));
+            case ControlEvent.Concluded(PastPlan past) -> {
+                history.add(past);
+                history.subList(0, Math.max(0, history.size() - PLANS_KEPT)).clear();
+            }
+            case ControlEvent.Restated restated -> restore(restated);
+        }
+    }
+
+    ControlEvent.Restated restate() {
+        return new ControlEvent.Restated(
+                version + 1,
+                layout,
+                plan,
+                nextTerm,
+                nextEpoch,
+                List.copyOf(members.values()),
+                List.copyOf(tenures.values()),
+                List.copyOf(journalEnds),
+                List.copyOf(history),
+                provenance,
+                List.copyOf(savings));
+    }
+
+    /** Counts events, across all leaders. */
+    public long version() {
+        return version;
+    }
+
+    public boolean isCreated() {
+        return layout.isPresent();
+    }
+
+    public Layout layout() {
+        return layout.orElseThrow();
+    }
+
+    public ControlEvent.Plan plan() {
+        return plan;
+    }
+
+    /** Oldest first. */
+    public List<PastPlan> history() {
+        return history;
+    }
+
+    public Provenance provenance() {
+        return provenance;
+    }
+
+    /** Whether newer code has been at work, which writes what this worker cannot read. */
+    public boolean isOutdated(Member member) {
+        return provenance.obstacleTo(member.code()).isPresent();
+    }
+
+    /** The latest, oldest first. */
+    public List<LoggedSavepoint> savings() {
+        return savings;
+    }
+
+    public Optional<LoggedSavepoint> savingUnderWay() {
+        return savings.stream().filter(LoggedSavepoint::isUnderWay).findFirst();
+    }
+
+    public Optional<LoggedSavepoint> savingUnderWay(SavepointId id) {
+        return savingUnderWay().filter(saving -> saving.id().equals(id));
+    }
+
+    public Term nextTerm() {
+        return new Term(nextTerm);
+    }
+
+    public long nextEpoch() {
+        return nextEpoch;
+    }
+
+    public boolean hasEnded(Term term) {
+        return term.number() < nextTerm && !members.containsKey(term);
+    }
+
+    /** For each journal partition ever used, where the last term to end there was fenced. */
+    public List<Long> journalEnds() {
+        return journalEnds;
+    }
+
+    public Collection<Member> members() {
+        return members.values();
+    }
+
+    public Optional<Member> findMember(Term term) {
+        return Optional.ofNullable(members.get(term));
+    }
+
+    public Member member(Term term) {
+        return findMember(term).orElseThrow();
+    }
+
+    /** A released worker may go when it holds nothing. It is never called back after that. */
+    public boolean isDismissed(Member member) {
+        return member.role() == Role.LEAVING && !byOwner.containsKey(member.term());
+    }
+
+    /** Oldest first. */
+    public Collection<Tenure> tenures() {
+        return tenures.values();
+    }
+
+    public Optional<Tenure> findTenure(Epoch epoch) {
+        return Optional.ofNullable(tenures.get(epoch));
+    }
+
+    public Tenure tenure(Epoch epoch) {
+        return findTenure(epoch).orElseThrow();
+    }
+
+    public Stream<Tenure> tenuresOf(Term owner) {
+        return byOwner.getOrDefault(owner, Set.of()).stream().map(this::tenure);
+    }
+
+    /** Oldest first. */
+    public Stream<Tenure> overlapping(Range range) {
+        return byPartition.getOrDefault(range.partition(), Set.of()).stream()
+                .map(this::tenure)
+                .filter(tenure -> tenure.range().overlaps(range));
+    }
+
+    /** The epochs that hold these keys now, oldest first. */
+    public Stream<Tenure> currentIn(Range range) {
+        return overlapping(range).filter(Tenure::isCurrent);
+    }
+
+    public List<Term> ownersOf(Range range) {
+        return currentIn(range).map(Tenure::owner).toList();
+    }
+
+    /** Whether no later epoch has been given its keys. */
+    public boolean isCurrent(Epoch epoch) {
+        return findTenure(epoch).filter(Tenure::isCurrent).isPresent();
+    }
+
+    /** Whether its owner may still commit it. */
+    public boolean isOpen(Epoch epoch) {
+        return findTenure(epoch).filter(tenure -> !tenure.isClosed()).isPresent();
+    }
+
+    /** Whether a closed epoch's checkpoint is still the only way to find some of its keys' state. */
+    public boolean isBuiltOn(Tenure closed) {
+        return closed.isCurrent()
+                || closed.successors().stream()
+                        .anyMatch(epoch -> findTenure(epoch)
+                                .filter(next -> !next.standsAlone())
+                                .isPresent());
+    }
+
+    private void create(ControlEvent.Created created) {
+        layout = Optional.of(created.layout());
+        for (int partition = 0; partition < created.startOffsets().size(); partition++) {
+            startFrom(Checkpoint.empty(
+                    new Epoch(nextEpoch),
+                    Range.whole(partition),
+                    created.startOffsets().get(partition)));
+        }
+    }
+
+    private void startFrom(Checkpoint start) {
+        put(new Tenure(start.epoch(), start.range(), NOBODY, List.of(), List.of(), true, Optional.of(start)));
+        nextEpoch = start.epoch().number() + 1;
+    }
+
+    private void move(List<ControlEvent.Move> moves) {
+        List<Tenure> begun = moves.stream()
+                .map(move -> new Tenure(
+                        move.epoch(),
+                        move.range(),
+                        move.owner(),
+                        currentIn(move.range()).map(Tenure::epoch).toList(),
+                        List.of(),
+                        false,
+                        Optional.empty()))
+                .toList();
+        for (Tenure tenure : begun) {
+            tenure.predecessors().forEach(epoch -> put(tenure(epoch).succeededBy(tenure.epoch())));
+            put(tenure);
+            nextEpoch = tenure.epoch().number() + 1;
+        }
+    }
+
+    private void setRole(Term term, Role role) {
+        members.put(term, member(term).withRole(role));
+    }
+
+    private void put(Tenure tenure) {
+        tenures.put(tenure.epoch(), tenure);
+        byPartition
+                .computeIfAbsent(tenure.range().partition(), partition -> new TreeSet<>())
+                .add(tenure.epoch());
+        byOwner.computeIfAbsent(tenure.owner(), owner -> new TreeSet<>()).add(tenure.epoch());
+    }
+
+    private void remove(Tenure tenure) {
+        tenures.remove(tenure.epoch());
+        Objects.requireNonNull(byPartition.get(tenure.range().partition())).remove(tenure.epoch());
+        byOwner.computeIfPresent(
+                tenure.owner(), (owner, epochs) -> epochs.remove(tenure.epoch()) && epochs.isEmpty() ? null : epochs);
+    }
+
+    private void restore(ControlEvent.Restated restated) {
+        version = restated.version();
+        layout = restated.layout();
+        plan = restated.plan();
+        nextTerm = restated.nextTerm();
+        nextEpoch = restated.nextEpoch();
+        members.clear();
+        restated.members().forEach(member -> members.put(member.term(), member));
+        List.copyOf(tenures.values()).forEach(this::remove);
+        restated.tenures().forEach(this::put);
+        history.clear();
+        history.addAll(restated.history());
+        journalEnds.clear();
+        journalEnds.addAll(restated.journalEnds());
+        provenance = restated.provenance();
+        savings.clear();
+        savings.addAll(restated.savings());
+    }
+}

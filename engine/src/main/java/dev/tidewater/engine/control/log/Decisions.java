@@ -1,0 +1,123 @@
+package dev.tidewater.engine.control.log;
+
+import dev.tidewater.engine.commit.FencedAppender;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Rare;
+import dev.tidewater.engine.protocol.Settings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * A leader's hand on the control log. A decision changes the state in memory at once, so that the next can build on it,
+ * but nothing that follows from it may leave the process until it is durable.
+ */
+public final class Decisions {
+    private static final int COLLECTIONS_PER_RESTATEMENT = 12;
+
+    private final Ports ports;
+    private final Settings settings;
+    private final Partition log;
+    private final ControlState state;
+    private final long generation;
+    private final FencedAppender<ControlRecord> appender;
+    private Consumer<ControlEvent> beforeEach = event -> {};
+    private List<ControlEvent> unsent = new ArrayList<>();
+    private List<Runnable> afterUnsent = new ArrayList<>();
+    private List<Runnable> afterInFlight = new ArrayList<>();
+    private boolean eventsInFlight;
+    private long nextNumber = 1;
+    private long restatedNanos;
+
+    public Decisions(
+            Ports ports, Settings settings, Partition log, ControlState state, long generation, Runnable onFenced) {
+        this.ports = ports;
+        this.settings = settings;
+        this.log = log;
+        this.state = state;
+        this.generation = generation;
+        this.appender = new FencedAppender<>(
+                ports, log, ControlRecord.FORMAT, generation + 1, ControlRecord.Claim.class::isInstance, onFenced);
+        this.restatedNanos = ports.loop().nanos();
+        showSignOfLife();
+    }
+
+    /** The listener sees each event just before it is applied. */
+    public void beforeEach(Consumer<ControlEvent> listener) {
+        beforeEach = listener;
+    }
+
+    /** The events of one turn of the loop go in one record, so they count together or not at all. */
+    public void decide(ControlEvent event) {
+        beforeEach.accept(event);
+        state.apply(event);
+        if (unsent.isEmpty()) {
+            ports.loop().schedule(0, this::flush);
+        }
+        unsent.add(event);
+    }
+
+    /** Runs an effect once all that has been decided so far is durable. */
+    public void whenDurable(Runnable effect) {
+        if (!unsent.isEmpty()) {
+            afterUnsent.add(effect);
+        } else if (eventsInFlight) {
+            afterInFlight.add(effect);
+        } else {
+            effect.run();
+        }
+    }
+
+    /** Runs an effect once a record appended from now on counts, which shows that nobody else had taken over by now. */
+    public void whenConfirmed(Runnable effect) {
+        afterUnsent.add(effect);
+        ports.loop().schedule(0, this::flush);
+    }
+
+    public Optional<String> problem() {
+        return appender.problem();
+    }
+
+    /** The problem, if it keeps a decision from being durable. */
+    public Optional<String> obstacle() {
+        return unsent.isEmpty() && !eventsInFlight ? Optional.empty() : problem();
+    }
+
+    private void showSignOfLife() {
+        if (afterUnsent.isEmpty()) {
+            whenConfirmed(() -> {});
+        }
+        ports.loop().schedule(settings.failureTimeout().dividedBy(4), this::showSignOfLife);
+    }
+
+    private void flush() {
+        if (appender.isBusy() || (unsent.isEmpty() && afterUnsent.isEmpty())) {
+            return;
+        }
+        long now = ports.loop().nanos();
+        boolean restates = unsent.isEmpty()
+                && now - restatedNanos
+                        > COLLECTIONS_PER_RESTATEMENT
+                                * settings.collectionInterval().toNanos();
+        if (restates) {
+            restatedNanos = now;
+            unsent.add(state.restate());
+            state.apply(unsent.getFirst());
+        }
+        ControlRecord.Batch batch = new ControlRecord.Batch(generation, nextNumber++, unsent);
+        eventsInFlight = !unsent.isEmpty();
+        afterInFlight = afterUnsent;
+        unsent = new ArrayList<>();
+        afterUnsent = new ArrayList<>();
+        appender.append(ControlRecord.FORMAT.encode(batch), offset -> {
+            eventsInFlight = false;
+            List.copyOf(afterInFlight).forEach(Runnable::run);
+            if (restates) {
+                ports.log().trim(log, offset, result -> ports.witness().saw(Rare.CONTROL_LOG_TRIMMED));
+            }
+            flush();
+        });
+    }
+}

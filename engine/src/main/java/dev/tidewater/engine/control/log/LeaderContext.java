@@ -1,0 +1,47 @@
+package dev.tidewater.engine.control.log;
+
+import dev.tidewater.api.Job;
+import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Exchange;
+import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Response;
+import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.protocol.Topics;
+import java.util.function.Consumer;
+
+/** What the parts of one leader share. Its ports stop calling back once that leader has been fenced. */
+public record LeaderContext(
+        Ports ports,
+        Settings settings,
+        Topics topics,
+        Job job,
+        Exchange exchange,
+        ControlState state,
+        Decisions decisions) {
+    public long nanos() {
+        return ports.loop().nanos();
+    }
+
+    public long failureTimeoutNanos() {
+        return settings.failureTimeout().toNanos();
+    }
+
+    public Partition journal(int index) {
+        return new Partition(topics.journal(), index);
+    }
+
+    /** Calls a worker. */
+    public <T extends Response> void ask(Address worker, Request request, Class<T> answer, Consumer<Result<T>> then) {
+        // The exchange outlives this leader, whose loop does not.
+        exchange.call(
+                worker,
+                state.layout().instance(),
+                request,
+                answer,
+                settings.failureTimeout(),
+                result -> ports.loop().schedule(0, () -> then.accept(result)));
+    }
+}

@@ -1,0 +1,77 @@
+package dev.tidewater.engine.control.log;
+
+import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.protocol.SaveStatus;
+import dev.tidewater.engine.savepoint.SavepointId;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/**
+ * A savepoint as the control log knows it.
+ *
+ * <pre>
+ * CUTTING → COPYING  every range's checkpoint is logged, which keeps its runs and spans from the collector
+ * COPYING → DONE     each part has been replaced by its copy, and the manifest is in the store
+ * either  → FAILED   no cut could be had, or an operator gave up; never once all parts are copied
+ * </pre>
+ *
+ * @param writers how many of the job's schemas had been at work by the cut
+ * @param parts empty unless it is being copied
+ */
+public record LoggedSavepoint(
+        SavepointId id,
+        String label,
+        long startedMillis,
+        SaveStatus.Phase phase,
+        int writers,
+        List<Checkpoint> parts,
+        String failure) {
+    private static final int REMEMBERED = 16;
+
+    public boolean isUnderWay() {
+        return phase == SaveStatus.Phase.CUTTING || phase == SaveStatus.Phase.COPYING;
+    }
+
+    public List<Checkpoint> partsLeft() {
+        return parts.stream().filter(part -> !id.holdsAllOf(part)).toList();
+    }
+
+    /** Applies an event to the latest savepoints, oldest first. Only the last can be under way. */
+    static void apply(ControlEvent.OfSavepoint event, List<LoggedSavepoint> latest) {
+        latest.add(
+                switch (event) {
+                    case ControlEvent.SaveBegun(SavepointId id, String label, long millis) ->
+                        new LoggedSavepoint(id, label, millis, SaveStatus.Phase.CUTTING, 0, List.of(), "");
+                    case ControlEvent.SaveCut(int writers, List<Checkpoint> parts) ->
+                        latest.removeLast().copying(writers, parts);
+                    case ControlEvent.PartsSaved(List<Checkpoint> copies) ->
+                        latest.removeLast().with(copies);
+                    case ControlEvent.SaveEnded(Optional<String> failure) ->
+                        latest.removeLast().ended(failure);
+                });
+        if (latest.size() > REMEMBERED) {
+            latest.removeFirst();
+        }
+    }
+
+    private LoggedSavepoint copying(int writersByNow, List<Checkpoint> newParts) {
+        return new LoggedSavepoint(id, label, startedMillis, SaveStatus.Phase.COPYING, writersByNow, newParts, "");
+    }
+
+    private LoggedSavepoint with(List<Checkpoint> copies) {
+        Map<Epoch, Checkpoint> byEpoch = copies.stream().collect(Collectors.toMap(Checkpoint::epoch, copy -> copy));
+        return copying(
+                writers,
+                parts.stream()
+                        .map(part -> byEpoch.getOrDefault(part.epoch(), part))
+                        .toList());
+    }
+
+    private LoggedSavepoint ended(Optional<String> why) {
+        SaveStatus.Phase end = why.isPresent() ? SaveStatus.Phase.FAILED : SaveStatus.Phase.DONE;
+        return new LoggedSavepoint(id, label, startedMillis, end, writers, List.of(), why.orElse(""));
+    }
+}

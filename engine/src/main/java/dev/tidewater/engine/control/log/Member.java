@@ -1,0 +1,31 @@
+package dev.tidewater.engine.control.log;
+
+import dev.tidewater.engine.checkpoint.RecoveryPoint;
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.protocol.Admission;
+import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.engine.schema.Code;
+
+/** An open term. */
+public record Member(Admission admission, Code code, JobStatus.Role role, RecoveryPoint recoveryPoint) {
+    public Term term() {
+        return admission.term();
+    }
+
+    public Address address() {
+        return admission.info().address();
+    }
+
+    public String id() {
+        return admission.info().id();
+    }
+
+    Member withRole(JobStatus.Role newRole) {
+        return new Member(admission, code, newRole, recoveryPoint);
+    }
+
+    Member advancedTo(RecoveryPoint point) {
+        return new Member(admission, code, role, point);
+    }
+}

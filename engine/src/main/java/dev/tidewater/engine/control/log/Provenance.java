@@ -1,0 +1,35 @@
+package dev.tidewater.engine.control.log;
+
+import dev.tidewater.engine.savepoint.SavepointId;
+import dev.tidewater.engine.schema.Code;
+import dev.tidewater.engine.schema.Compatibility;
+import dev.tidewater.engine.schema.JobSchema;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Where a job's state comes from.
+ *
+ * @param origin the savepoint that the job was started from
+ * @param writers all the schemas that have been at work, oldest first. None is ever dropped, since no key need have been
+ *     written since.
+ * @param latestBuild that of the last worker to be put to work
+ */
+public record Provenance(Optional<SavepointId> origin, List<JobSchema> writers, Optional<String> latestBuild) {
+    static final Provenance NONE = new Provenance(Optional.empty(), List.of(), Optional.empty());
+
+    Provenance with(Code code) {
+        return new Provenance(
+                origin,
+                Stream.concat(writers.stream(), Stream.of(code.schema()))
+                        .distinct()
+                        .toList(),
+                Optional.of(code.build()));
+    }
+
+    /** Why some code must not be given keys that others have had, if it must not. */
+    public Optional<String> obstacleTo(Code code) {
+        return Compatibility.ofState(code.schema(), writers);
+    }
+}

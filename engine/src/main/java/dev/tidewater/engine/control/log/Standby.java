@@ -1,0 +1,139 @@
+package dev.tidewater.engine.control.log;
+
+import dev.tidewater.engine.commit.LogScan;
+import dev.tidewater.engine.port.Backoff;
+import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Settings;
+
+/** Follows the control log, and claims it when it has been quiet for too long. The last claim wins. */
+public final class Standby implements LogScan.Visitor<ControlRecord> {
+    /** Is given the state as of the claim, which is at this offset. */
+    public interface Heir {
+        void lead(ControlState state, long generation);
+    }
+
+    private static final long NONE = -1;
+
+    private final Ports ports;
+    private final Settings settings;
+    private final Partition log;
+    private final boolean trimmed;
+    private final Heir heir;
+    private final ControlState state = new ControlState();
+
+    /** Differs from one standby to the next, so that they seldom claim together. */
+    private final long patienceNanos;
+
+    private long generation = NONE;
+    private long nextNumber;
+    private long quietSinceNanos;
+    private boolean claiming;
+    private long claimOffset = NONE;
+
+    private Standby(Ports ports, Settings settings, Partition log, boolean trimmed, Heir heir) {
+        this.ports = ports;
+        this.settings = settings;
+        this.log = log;
+        this.trimmed = trimmed;
+        this.heir = heir;
+        long timeoutNanos = settings.failureTimeout().toNanos();
+        this.patienceNanos = 3 * timeoutNanos / 2 + ports.random().nextLong(timeoutNanos);
+        this.quietSinceNanos = ports.loop().nanos();
+    }
+
+    public static void start(Ports ports, Settings settings, Partition log, Heir heir) {
+        new Backoff(ports.loop())
+                .<Log.Extent>persist(
+                        then -> ports.log().extent(log, then),
+                        extent -> LogScan.start(
+                                ports,
+                                log,
+                                ControlRecord.FORMAT,
+                                extent.start(),
+                                new Standby(ports, settings, log, extent.start() > 0, heir)));
+    }
+
+    @Override
+    public boolean onRecord(long offset, ControlRecord record) {
+        switch (record) {
+            case ControlRecord.Claim _ -> {
+                if (trimmed && generation == NONE) {
+                    throw headless();
+                }
+                generation = offset;
+                nextNumber = 1;
+                quietSinceNanos = ports.loop().nanos();
+            }
+            case ControlRecord.Batch batch -> replay(batch);
+        }
+        return true;
+    }
+
+    @Override
+    public boolean onProgress(long nextOffset, long endOffset) {
+        if (claimOffset != NONE && nextOffset > claimOffset) {
+            if (generation == claimOffset) {
+                heir.lead(state, generation);
+                return false;
+            }
+            claiming = false;
+            claimOffset = NONE;
+        }
+        boolean quiet = endOffset == 0 || ports.loop().nanos() - quietSinceNanos > patienceNanos;
+        if (quiet && nextOffset >= endOffset && !claiming) {
+            claim();
+        }
+        return true;
+    }
+
+    /** A leader that cannot reach the log either is not to blame for its silence. */
+    @Override
+    public void onTrouble(String detail) {
+        quietSinceNanos = ports.loop().nanos();
+    }
+
+    @Override
+    public void onTrimmed() {
+        start(ports, settings, log, heir);
+    }
+
+    private void replay(ControlRecord.Batch batch) {
+        if (generation == NONE) {
+            // The log is only ever trimmed to a restatement that counted.
+            if (batch.events().isEmpty() || !(batch.events().getFirst() instanceof ControlEvent.Restated)) {
+                throw headless();
+            }
+            generation = batch.generation();
+            nextNumber = batch.number();
+        }
+        if (batch.generation() == generation && batch.number() > nextNumber) {
+            throw new IllegalStateException(log + " has lost a record that Kafka had acknowledged; check the brokers");
+        }
+        if (batch.generation() == generation && batch.number() == nextNumber) {
+            nextNumber++;
+            quietSinceNanos = ports.loop().nanos();
+            batch.events().forEach(state::apply);
+        }
+    }
+
+    private void claim() {
+        claiming = true;
+        byte[] claim = ControlRecord.FORMAT.encode(
+                new ControlRecord.Claim(ports.network().address()));
+        ports.log().append(log, claim, result -> {
+            switch (result) {
+                case Result.Ok<Long>(Long offset) -> claimOffset = offset;
+                case Result.Failed<Long> _ ->
+                    ports.loop().schedule(settings.heartbeatInterval(), () -> claiming = false);
+            }
+        });
+    }
+
+    private IllegalStateException headless() {
+        return new IllegalStateException("the start of " + log
+                + " has been deleted by something other than the controller. It must have no retention limit");
+    }
+}

@@ -1,0 +1,56 @@
+package dev.tidewater.engine.control.log;
+
+import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.run.Layer;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** An epoch, from the plan that makes it until nobody needs it. */
+public record Tenure(
+        Epoch epoch,
+        Range range,
+        Term owner,
+        List<Epoch> predecessors,
+        List<Epoch> successors,
+        boolean adopted,
+        Optional<Checkpoint> closing) {
+
+    public boolean isCurrent() {
+        return successors.isEmpty();
+    }
+
+    public boolean isClosed() {
+        return closing.isPresent();
+    }
+
+    /** Whether its state can be found without its predecessors' checkpoints. */
+    public boolean standsAlone() {
+        return adopted || isClosed();
+    }
+
+    /** The size of the runs that it closed with; nothing while it is open. */
+    public long closingBytes() {
+        return closing.stream()
+                .flatMap(it -> it.layers().stream())
+                .mapToLong(Layer::bytes)
+                .sum();
+    }
+
+    Tenure succeededBy(Epoch successor) {
+        List<Epoch> all =
+                Stream.concat(successors.stream(), Stream.of(successor)).toList();
+        return new Tenure(epoch, range, owner, predecessors, all, adopted, closing);
+    }
+
+    Tenure asAdopted() {
+        return new Tenure(epoch, range, owner, predecessors, successors, true, closing);
+    }
+
+    Tenure closedAt(Checkpoint checkpoint) {
+        return new Tenure(epoch, range, owner, predecessors, successors, adopted, Optional.of(checkpoint));
+    }
+}

@@ -1,0 +1,147 @@
+package dev.tidewater.engine.control.membership;
+
+import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.control.log.ControlEvent;
+import dev.tidewater.engine.control.log.ControlState;
+import dev.tidewater.engine.control.log.LeaderContext;
+import dev.tidewater.engine.control.log.Member;
+import dev.tidewater.engine.control.log.Tenure;
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.protocol.Grant;
+import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.RangeStatus;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Tells each worker all that it is to hold, whenever that changes and until it has heard. */
+public final class Assignments {
+    private final LeaderContext context;
+    private final ControlState state;
+    private final Roster roster;
+    private final Set<Term> toSend = new TreeSet<>();
+
+    public Assignments(LeaderContext context, Roster roster) {
+        this.context = context;
+        this.state = context.state();
+        this.roster = roster;
+    }
+
+    /** Notes whom an event concerns, before it is applied. */
+    public void onEvent(ControlEvent event) {
+        switch (event) {
+            case ControlEvent.Admitted admitted -> changed(admitted.admission().term());
+            case ControlEvent.Planned planned -> {
+                planned.released().forEach(this::changed);
+                planned.moves().forEach(move -> {
+                    changed(move.owner());
+                    changed(move.range());
+                });
+            }
+            case ControlEvent.Closed(Checkpoint closing) -> changed(closing.range());
+            case ControlEvent.Retired(Epoch epoch) ->
+                changed(state.tenure(epoch).range());
+            case ControlEvent.TermEnded ended ->
+                state.tenuresOf(ended.term()).forEach(tenure -> changed(tenure.range()));
+            case ControlEvent.Created _,
+                    ControlEvent.Restored _,
+                    ControlEvent.OutputAdded _,
+                    ControlEvent.OfSavepoint _,
+                    ControlEvent.Adopted _,
+                    ControlEvent.Advanced _,
+                    ControlEvent.Concluded _,
+                    ControlEvent.Restated _ -> {}
+        }
+    }
+
+    public void acknowledge(Member member, long version) {
+        Roster.Presence presence = roster.of(member.term());
+        if (version < presence.neededVersion) {
+            resend(member.term());
+        } else {
+            presence.behindSinceNanos = Long.MAX_VALUE;
+            presence.hasCaughtUp = true;
+            context.exchange()
+                    .send(
+                            member.address(),
+                            new Message.Unchanged(context.exchange().address()));
+        }
+    }
+
+    public void resend(Term term) {
+        if (toSend.isEmpty()) {
+            context.ports().loop().schedule(0, this::send);
+        }
+        toSend.add(term);
+    }
+
+    private void changed(Range range) {
+        state.overlapping(range).map(Tenure::owner).filter(roster::isAlive).forEach(this::changed);
+    }
+
+    private void changed(Term term) {
+        roster.of(term).neededVersion = state.version() + 1;
+        resend(term);
+    }
+
+    /** Each is built now and sent later, so that it cannot hold a decision that is not durable by then. */
+    private void send() {
+        for (Term term : toSend) {
+            state.findMember(term).ifPresent(member -> {
+                List<Grant> grants = state.tenuresOf(term).map(this::grantOf).toList();
+                Message.Assignment assignment = new Message.Assignment(
+                        context.exchange().address(),
+                        state.version(),
+                        state.layout(),
+                        member.admission(),
+                        grants,
+                        state.isDismissed(member));
+                Roster.Presence presence = roster.of(term);
+                context.decisions().whenDurable(() -> {
+                    presence.behindSinceNanos = Math.min(presence.behindSinceNanos, context.nanos());
+                    context.exchange().send(member.address(), assignment);
+                });
+            });
+        }
+        toSend.clear();
+    }
+
+    private Grant grantOf(Tenure tenure) {
+        List<Tenure> predecessors = tenure.standsAlone()
+                ? List.of()
+                : tenure.predecessors().stream().map(state::tenure).toList();
+        List<Grant.Source> sources = state.overlapping(tenure.range())
+                .filter(earlier -> earlier.epoch().compareTo(tenure.epoch()) < 0)
+                .flatMap(earlier ->
+                        addressOf(earlier)
+                                .map(address -> new Grant.Source(earlier.epoch(), earlier.range(), address))
+                                .stream())
+                .toList();
+        return new Grant(
+                tenure.epoch(),
+                tenure.range(),
+                predecessors.stream()
+                        .map(earlier -> new Grant.Predecessor(earlier.epoch(), earlier.closing()))
+                        .toList(),
+                predecessors.stream()
+                        .mapToLong(earlier -> roster.statusOf(earlier)
+                                .map(RangeStatus::offset)
+                                .orElse(-1L))
+                        .min()
+                        .orElse(-1),
+                sources.reversed(),
+                tenure.successors().stream()
+                        .map(epoch -> new Grant.Successor(
+                                epoch, state.findTenure(epoch).flatMap(this::addressOf)))
+                        .toList(),
+                tenure.isClosed());
+    }
+
+    private Optional<Address> addressOf(Tenure tenure) {
+        return state.findMember(tenure.owner()).map(Member::address);
+    }
+}

@@ -1,0 +1,114 @@
+package dev.tidewater.engine.control.membership;
+
+import dev.tidewater.engine.commit.JournalRecord;
+import dev.tidewater.engine.control.log.LeaderContext;
+import dev.tidewater.engine.control.log.Member;
+import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.port.Rare;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Report;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/** Decides when to fence a term. A wrong guess costs a failover, never an answer. */
+public final class FailureDetector {
+    private final LeaderContext context;
+    private final Roster roster;
+    private final Admissions admissions;
+    private final BiConsumer<Member, String> fence;
+    private final MassSilence massSilence;
+    private final TakeoverGrace grace;
+    private long lastTickNanos;
+    private long nextStallFenceNanos;
+
+    public FailureDetector(
+            LeaderContext context, Roster roster, Admissions admissions, BiConsumer<Member, String> fence) {
+        this.context = context;
+        this.roster = roster;
+        this.admissions = admissions;
+        this.fence = fence;
+        this.massSilence = new MassSilence(context.failureTimeoutNanos());
+        this.grace = new TakeoverGrace(context, roster);
+        this.lastTickNanos = context.nanos();
+        this.nextStallFenceNanos = context.nanos();
+    }
+
+    /** One closed connection may be chance. A second, or a refusal to open another, is a process that has gone. */
+    public void onDisconnect(Address peer) {
+        for (Member member : context.state().members()) {
+            if (member.address().equals(peer) && roster.isAlive(member.term())) {
+                Roster.Presence presence = roster.of(member.term());
+                long graceNanos = ++presence.disconnects > 1
+                        ? 0
+                        : 2 * context.settings().heartbeatInterval().toNanos();
+                presence.deadlineNanos = Math.min(presence.deadlineNanos, context.nanos() + graceNanos);
+                if (presence.disconnects == 1) {
+                    // Only once, since each refusal is another disconnect.
+                    context.ports().network().connect(peer);
+                }
+            }
+        }
+    }
+
+    public void tick() {
+        long now = context.nanos();
+        // While this process was not running it could hear nobody.
+        long pausedNanos = Math.max(
+                0, now - lastTickNanos - 2 * context.settings().tickInterval().toNanos());
+        lastTickNanos = now;
+        grace.tick(now);
+        List<Member> alive = context.state().members().stream()
+                .filter(member -> roster.isAlive(member.term()))
+                .toList();
+        alive.forEach(member -> roster.of(member.term()).deadlineNanos += pausedNanos);
+        // If nobody at all is heard, it is likely this controller that is cut off, and there is nobody to take over.
+        if (alive.stream().anyMatch(member -> roster.isResponsive(member.term())) || admissions.isAnyoneWaiting()) {
+            alive.forEach(member -> check(member, roster.of(member.term()), now));
+        }
+    }
+
+    private void check(Member member, Roster.Presence presence, long now) {
+        long patienceNanos = 2 * context.failureTimeoutNanos();
+        long extraNanos = massSilence.extraNanos(context.state().members().size(), now);
+        boolean maySuspect = !grace.isUnderWay(now);
+        if (now >= presence.deadlineNanos && context.state().isDismissed(member)) {
+            fence.accept(member, "it has left");
+        } else if (now >= presence.deadlineNanos && presence.disconnects > 0) {
+            fence.accept(member, "its connection closed");
+        } else if (maySuspect && now >= presence.deadlineNanos + extraNanos) {
+            massSilence.noteFence(now);
+            fence.accept(member, "it has gone silent");
+        } else if (maySuspect && presence.behindSinceNanos < now - 2 * patienceNanos - extraNanos) {
+            massSilence.noteFence(now);
+            fence.accept(member, "it does not hear the controller");
+        } else if (presence.report().map(Report::stalledMillis).orElse(0L)
+                < context.settings().failureTimeout().toMillis()) {
+            presence.wellSinceNanos = Long.MAX_VALUE;
+        } else if (presence.wellSinceNanos < now - patienceNanos && now >= nextStallFenceNanos) {
+            // One at a time: many stuck terms point at Kafka, and moving their ranges would only add to its load.
+            nextStallFenceNanos = now + context.failureTimeoutNanos();
+            context.ports().witness().saw(Rare.STALLED_WORKER_FENCED);
+            fence.accept(member, "it cannot commit or release, though its journal partition is well");
+        } else if (!presence.probing) {
+            if (presence.wellSinceNanos < now - patienceNanos) {
+                context.ports().witness().saw(Rare.STALLED_WORKER_WAITED_ITS_TURN);
+            }
+            probe(member, presence, now);
+        }
+    }
+
+    /** Fencing a worker whose broker is sick gains nothing, so a stuck commit counts against it only while a probe gets through. */
+    private void probe(Member member, Roster.Presence presence, long startNanos) {
+        presence.probing = true;
+        byte[] probe = JournalRecord.FORMAT.encode(new JournalRecord.Probe());
+        context.ports().log().append(context.journal(member.admission().journal()), probe, result -> {
+            if (result instanceof Result.Ok && context.nanos() - startNanos < context.failureTimeoutNanos()) {
+                presence.wellSinceNanos = Math.min(presence.wellSinceNanos, context.nanos());
+            } else {
+                context.ports().witness().saw(Rare.SICK_JOURNAL_SPARED_WORKER);
+                presence.wellSinceNanos = Long.MAX_VALUE;
+            }
+            context.ports().loop().schedule(context.settings().heartbeatInterval(), () -> presence.probing = false);
+        });
+    }
+}

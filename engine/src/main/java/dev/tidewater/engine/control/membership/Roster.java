@@ -1,0 +1,125 @@
+package dev.tidewater.engine.control.membership;
+
+import dev.tidewater.engine.checkpoint.RecoveryPoint;
+import dev.tidewater.engine.control.log.LeaderContext;
+import dev.tidewater.engine.control.log.Member;
+import dev.tidewater.engine.control.log.Tenure;
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.RangeStatus;
+import dev.tidewater.engine.protocol.Report;
+import dev.tidewater.engine.protocol.Stance;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/** What a leader has heard from each open term. None of it is logged: a new leader hears it again. */
+public final class Roster {
+    /** One term. */
+    static final class Presence {
+        long deadlineNanos;
+        int disconnects;
+        boolean failed;
+
+        /** The assignment that it should have, and since when it has been without it. */
+        long neededVersion;
+
+        long behindSinceNanos = Long.MAX_VALUE;
+
+        /** Whether it has ever shown this leader the assignment that it should have. */
+        boolean hasCaughtUp;
+
+        /** Since when its journal partition has been well while its commit has been stuck. */
+        long wellSinceNanos = Long.MAX_VALUE;
+
+        boolean probing;
+
+        private long serial;
+        private Optional<Report> report = Optional.empty();
+
+        Optional<Report> report() {
+            return report;
+        }
+    }
+
+    private final LeaderContext context;
+    private final Map<Term, Presence> presences = new HashMap<>();
+
+    public Roster(LeaderContext context) {
+        this.context = context;
+    }
+
+    Presence of(Term term) {
+        return presences.computeIfAbsent(term, it -> {
+            Presence presence = new Presence();
+            // It needs time to find this leader, or to start its term.
+            presence.deadlineNanos = context.nanos() + 2 * context.failureTimeoutNanos();
+            presence.neededVersion = context.state().version();
+            return presence;
+        });
+    }
+
+    /** Takes a heartbeat unless it is out of date. A report from before the logged recovery point would hide spans. */
+    public boolean accept(Member member, Message.Heartbeat heartbeat) {
+        Presence presence = of(member.term());
+        if (presence.failed
+                || heartbeat.serial() <= presence.serial
+                || heartbeat.report().recoveryPoint().commit()
+                        < member.recoveryPoint().commit()) {
+            return false;
+        }
+        presence.serial = heartbeat.serial();
+        presence.report = Optional.of(heartbeat.report());
+        presence.deadlineNanos = context.nanos() + context.failureTimeoutNanos();
+        presence.disconnects = 0;
+        return true;
+    }
+
+    /** Stops listening to a term, and returns where to start closing it. */
+    public RecoveryPoint giveUpOn(Member member) {
+        Presence presence = of(member.term());
+        presence.failed = true;
+        return presence.report.map(Report::recoveryPoint).orElse(member.recoveryPoint());
+    }
+
+    public void forget(Term term) {
+        presences.remove(term);
+    }
+
+    public boolean isAlive(Term term) {
+        return context.state().findMember(term).isPresent() && !of(term).failed;
+    }
+
+    /** Whether it has shown that it can be given work. */
+    public boolean isResponsive(Term term) {
+        return isAlive(term) && of(term).report.isPresent() && !isOverdue(term);
+    }
+
+    /** Whether its next heartbeat should have come by now. */
+    public boolean isOverdue(Term term) {
+        return of(term).deadlineNanos <= context.nanos();
+    }
+
+    public Optional<Report> reportOf(Term term) {
+        return Optional.ofNullable(presences.get(term)).flatMap(Presence::report);
+    }
+
+    /** One that has not reported yet is taken to be staying. */
+    public Stance stanceOf(Term term) {
+        return reportOf(term).map(Report::stance).orElse(Stance.WARM);
+    }
+
+    public Optional<RangeStatus> statusOf(Tenure tenure) {
+        return reportOf(tenure.owner()).stream()
+                .flatMap(report -> report.ranges().stream())
+                .filter(status -> status.epoch().equals(tenure.epoch()))
+                .findFirst();
+    }
+
+    public boolean hasLanded(Tenure tenure) {
+        return tenure.adopted()
+                && statusOf(tenure)
+                        .filter(status -> status.phase() == RangeStatus.Phase.SETTLED)
+                        .isPresent();
+    }
+}

@@ -1,0 +1,128 @@
+package dev.tidewater.engine.control.membership;
+
+import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.checkpoint.RecoveryPoint;
+import dev.tidewater.engine.checkpoint.Span;
+import dev.tidewater.engine.commit.CommitSequence;
+import dev.tidewater.engine.commit.JournalRecord;
+import dev.tidewater.engine.commit.JournalRecord.Commit;
+import dev.tidewater.engine.commit.LogScan;
+import dev.tidewater.engine.commit.Publisher;
+import dev.tidewater.engine.control.log.LeaderContext;
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.port.Backoff;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Rare;
+import dev.tidewater.engine.protocol.Admission;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Ends a term: fence first, then read what counted, then publish what it had not. */
+public final class TermCloser implements LogScan.Visitor<JournalRecord> {
+    private static final Logger LOG = LoggerFactory.getLogger(TermCloser.class);
+
+    /** Is given the last checkpoint of each epoch that the term had begun. */
+    public interface Sequel {
+        void onClosed(Collection<Checkpoint> closings, long fenceOffset);
+    }
+
+    private final Ports ports;
+    private final Partition journal;
+    private final Admission admission;
+    private final JournalRecord.Fence fence;
+    private final long ownFenceOffset;
+    private final Sequel sequel;
+    private final CommitSequence commits;
+    private final Map<Epoch, Checkpoint> checkpoints = new TreeMap<>();
+    private final Deque<Commit> unpublished = new ArrayDeque<>();
+
+    private TermCloser(
+            Ports ports,
+            Partition journal,
+            Admission admission,
+            RecoveryPoint from,
+            long ownFenceOffset,
+            Sequel sequel) {
+        this.ports = ports;
+        this.journal = journal;
+        this.admission = admission;
+        this.fence = new JournalRecord.Fence(admission.term());
+        this.ownFenceOffset = ownFenceOffset;
+        this.sequel = sequel;
+        this.commits = new CommitSequence(admission.term(), from.commit(), ports.witness());
+    }
+
+    public static void close(LeaderContext context, Admission admission, RecoveryPoint from, Sequel sequel) {
+        Ports ports = context.ports();
+        Partition journal = context.journal(admission.journal());
+        byte[] fence = JournalRecord.FORMAT.encode(new JournalRecord.Fence(admission.term()));
+        new Backoff(ports.loop())
+                .<Long>persist(
+                        then -> ports.log().append(journal, fence, then),
+                        offset -> LogScan.start(
+                                ports,
+                                journal,
+                                JournalRecord.FORMAT,
+                                from.seekOffset(),
+                                new TermCloser(ports, journal, admission, from, offset, sequel)));
+    }
+
+    /** The term ends at its first fence, which need not be this closer's: a commit between two fences is void. */
+    @Override
+    public boolean onRecord(long offset, JournalRecord record) {
+        if (!record.equals(fence)) {
+            commits.accept(record).ifPresent(commit -> replay(commit, offset));
+            return true;
+        }
+        if (offset < ownFenceOffset) {
+            ports.witness().saw(Rare.SECOND_FENCE);
+        }
+        Publisher publisher = Publisher.ofFencedTerm(ports, journal, admission.producerId());
+        unpublished.forEach(publisher::add);
+        if (publisher.backlogBytes() > 0) {
+            ports.witness().saw(Rare.OUTPUTS_FINISHED_FOR_DEAD_TERM);
+        }
+        publisher.whenPublished(() -> sequel.onClosed(checkpoints.values(), offset));
+        return false;
+    }
+
+    /** Only a later leader trims past a recovery point that this one knows, and this one is about to find that out. */
+    @Override
+    public void onTrimmed() {
+        LOG.error(
+                "Cannot close term {}: its journal has been trimmed, by a later controller or by something else",
+                admission.term());
+    }
+
+    private void replay(Commit commit, long offset) {
+        unpublished.add(commit);
+        unpublished.removeIf(earlier -> earlier.number() <= commit.publishedThrough());
+        if (commit.restatement().isPresent()) {
+            commit.restatement()
+                    .get()
+                    .checkpoints()
+                    .forEach(checkpoint -> checkpoints.put(checkpoint.epoch(), checkpoint));
+            return;
+        }
+        for (JournalRecord.Section section : commit.sections()) {
+            Checkpoint checkpoint = Objects.requireNonNull(checkpoints.get(section.epoch()))
+                    .advancedTo(section.offset(), section.watermark());
+            Span span = new Span(
+                    commit.term(),
+                    section.epoch(),
+                    checkpoint.range().slice(),
+                    admission.journal(),
+                    offset,
+                    commit.number(),
+                    commit.number());
+            checkpoints.put(section.epoch(), section.groups().length == 0 ? checkpoint : checkpoint.followedBy(span));
+        }
+    }
+}

@@ -1,0 +1,97 @@
+package dev.tidewater.engine.control.planning;
+
+import dev.tidewater.engine.control.log.ControlState;
+import dev.tidewater.engine.control.log.Member;
+import dev.tidewater.engine.control.membership.Roster;
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.protocol.JobStatus.Role;
+import dev.tidewater.engine.protocol.Stance;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Who is there to take ranges. */
+final class Candidates {
+    private static final Comparator<Member> W2_BEFORE_W10 =
+            Comparator.comparingInt((Member member) -> member.id().length()).thenComparing(Member::id);
+
+    private final ControlState state;
+    private final Roster roster;
+
+    Candidates(ControlState state, Roster roster) {
+        this.state = state;
+        this.roster = roster;
+    }
+
+    /** Workers that are still leaving come first, because they have the state. */
+    List<Term> forRescale(int wanted) {
+        List<Term> workers = fill(staying(), wanted, List.of(Role.LEAVING, Role.SPARE));
+        return workers.isEmpty() ? active() : workers;
+    }
+
+    /** Some workers, oldest first, cut down to a number or made up to it from other roles, the warm before the cold. */
+    List<Term> fill(List<Term> workers, int wanted, List<Role> roles) {
+        Stream<Term> others = roles.stream()
+                .flatMap(role -> Stream.of(idle(role, Stance.WARM), idle(role, Stance.WARMING)))
+                .flatMap(List::stream);
+        return Stream.concat(workers.stream(), others).limit(wanted).toList();
+    }
+
+    /** Those of a role other than active that could be given ranges. */
+    List<Term> idle(Role role, Stance stance) {
+        return withRole(role)
+                .filter(member -> !state.isDismissed(member) && !state.isOutdated(member))
+                .map(Member::term)
+                .filter(term -> roster.isResponsive(term) && roster.stanceOf(term) == stance)
+                .toList();
+    }
+
+    List<Term> active() {
+        return withRole(Role.ACTIVE).map(Member::term).filter(roster::isAlive).toList();
+    }
+
+    /** The active workers that are not stopping. */
+    List<Term> staying() {
+        return active().stream()
+                .filter(term -> roster.stanceOf(term) != Stance.STOPPING)
+                .toList();
+    }
+
+    /** In any role. */
+    Set<Term> stopping() {
+        return state.members().stream()
+                .map(Member::term)
+                .filter(term -> roster.stanceOf(term) == Stance.STOPPING && roster.isAlive(term))
+                .collect(Collectors.toSet());
+    }
+
+    /** Whether every term that is not being fenced has reported to this leader. */
+    boolean hasHeardFromAll() {
+        return state.members().stream()
+                .map(Member::term)
+                .allMatch(term -> !roster.isAlive(term) || roster.reportOf(term).isPresent());
+    }
+
+    boolean hasOrphans() {
+        return state.tenures().stream().anyMatch(tenure -> tenure.isCurrent() && !roster.isAlive(tenure.owner()));
+    }
+
+    int wanted() {
+        return state.plan().wantedWorkers();
+    }
+
+    /** So that a policy's shrink releases the same workers that a StatefulSet then removes. */
+    List<Term> byId(List<Term> terms) {
+        return terms.stream()
+                .map(state::member)
+                .sorted(W2_BEFORE_W10)
+                .map(Member::term)
+                .toList();
+    }
+
+    private Stream<Member> withRole(Role role) {
+        return state.members().stream().filter(member -> member.role() == role);
+    }
+}

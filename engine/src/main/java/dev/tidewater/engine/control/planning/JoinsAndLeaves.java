@@ -1,0 +1,149 @@
+package dev.tidewater.engine.control.planning;
+
+import dev.tidewater.engine.control.log.ControlState;
+import dev.tidewater.engine.control.log.LeaderContext;
+import dev.tidewater.engine.control.log.Member;
+import dev.tidewater.engine.control.membership.Admissions;
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.protocol.JobStatus.Role;
+import dev.tidewater.engine.protocol.Stance;
+import dev.tidewater.engine.scaling.Gathering;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+
+/**
+ * Follows workers as they fail, stop and join. Ranges with no owner get one at once. Otherwise the job is running meanwhile, so
+ * those that stop or join together are gathered into one plan.
+ */
+final class JoinsAndLeaves {
+    private final LeaderContext context;
+    private final ControlState state;
+    private final Plans plans;
+    private final Candidates candidates;
+    private final Proposer proposer;
+    private final Admissions admissions;
+    private final boolean useAllWorkers;
+    private final BiConsumer<Member, String> fence;
+    private final Gathering<Term> stops;
+    private final Gathering<Term> joins;
+
+    JoinsAndLeaves(
+            LeaderContext context,
+            Plans plans,
+            Admissions admissions,
+            boolean useAllWorkers,
+            BiConsumer<Member, String> fence) {
+        this.context = context;
+        this.state = context.state();
+        this.plans = plans;
+        this.candidates = plans.candidates();
+        this.proposer = plans.proposer();
+        this.admissions = admissions;
+        this.useAllWorkers = useAllWorkers;
+        this.fence = fence;
+        Duration unit = context.settings().failureTimeout();
+        this.stops = new Gathering<>(unit, unit.multipliedBy(7));
+        this.joins = new Gathering<>(unit.multipliedBy(2), unit.multipliedBy(20));
+    }
+
+    void tick() {
+        Set<Term> stopping = candidates.stopping();
+        // A spare has nothing to hand over, and a fence tells it so.
+        letGo(stopping, Role.SPARE, "it is stopping");
+        List<Term> staying = candidates.staying();
+        boolean allStopping = stops.isComplete(Set.copyOf(having(stopping, Role.ACTIVE)), false, context.nanos());
+        List<Term> warm = candidates.idle(Role.SPARE, Stance.WARM);
+        boolean moreComing = !candidates.idle(Role.SPARE, Stance.WARMING).isEmpty();
+        boolean vacancies = staying.size() < room();
+        boolean allJoined = joins.isComplete(vacancies ? Set.copyOf(warm) : Set.of(), moreComing, context.nanos());
+        if (!stopping.isEmpty() && staying.isEmpty() && anyone(1).isEmpty()) {
+            if (candidates.hasHeardFromAll()
+                    && (allStopping || candidates.active().isEmpty())) {
+                letGo(stopping, Role.ACTIVE, "it is stopping, and no worker is left to take its ranges");
+                letGo(stopping, Role.LEAVING, "it is stopping, and no worker is left to take its state");
+            }
+        } else if (candidates.hasOrphans()) {
+            rehome(staying);
+        } else if (staying.size() < candidates.active().size()) {
+            if (allStopping) {
+                plans.enactWhenIntroduced(this::drain);
+            }
+        } else if (vacancies && plans.isHurried() && !useAllWorkers) {
+            List<Term> workers = candidates.fill(staying, candidates.wanted(), List.of(Role.SPARE));
+            if (workers.size() > staying.size() && (workers.size() == candidates.wanted() || admissions.isQuiet())) {
+                plans.enact(joined(workers), true);
+            }
+        } else if (vacancies && (allJoined || staying.size() + warm.size() >= room())) {
+            plans.enactWhenIntroduced(this::growth);
+        }
+    }
+
+    private void rehome(List<Term> staying) {
+        if (staying.isEmpty()) {
+            List<Term> workers = anyone(room());
+            if (!workers.isEmpty() && (workers.size() == room() || admissions.isQuiet())) {
+                plans.enact(joined(workers), true);
+            }
+        } else {
+            List<Term> workers =
+                    candidates.fill(staying, Math.max(staying.size(), candidates.wanted()), List.of(Role.SPARE));
+            Proposal.Change failover = proposer.failover(staying, workers);
+            plans.enact(failover.wanting(wantedWith(failover.workers())), true);
+        }
+    }
+
+    /** The job still wants as many workers, so one that restarts takes its share back. */
+    private Optional<Proposal.Change> drain() {
+        List<Term> staying = candidates.staying();
+        List<Term> leaving = having(candidates.stopping(), Role.ACTIVE);
+        List<Term> workers = staying.isEmpty()
+                ? anyone(candidates.wanted())
+                : candidates.fill(staying, candidates.wanted(), List.of(Role.SPARE));
+        if (leaving.isEmpty() || workers.isEmpty()) {
+            return Optional.empty();
+        }
+        String who =
+                leaving.size() == 1 ? state.member(leaving.getFirst()).id() + " is" : leaving.size() + " workers are";
+        return Optional.of(proposer.balance(who + " stopping", wantedWith(workers), workers));
+    }
+
+    private Optional<Proposal.Change> growth() {
+        List<Term> staying = candidates.staying();
+        List<Term> workers = Stream.concat(staying.stream(), candidates.idle(Role.SPARE, Stance.WARM).stream())
+                .limit(room())
+                .toList();
+        return workers.size() > staying.size() ? Optional.of(joined(workers)) : Optional.empty();
+    }
+
+    private Proposal.Change joined(List<Term> workers) {
+        String count = workers.size() + (useAllWorkers ? "" : " of " + candidates.wanted());
+        return proposer.balance(count + " workers are here", wantedWith(workers), workers);
+    }
+
+    private List<Term> anyone(int most) {
+        return candidates.fill(List.of(), most, List.of(Role.SPARE, Role.LEAVING));
+    }
+
+    private int room() {
+        return useAllWorkers ? Integer.MAX_VALUE : candidates.wanted();
+    }
+
+    private int wantedWith(List<Term> workers) {
+        return useAllWorkers ? workers.size() : candidates.wanted();
+    }
+
+    private List<Term> having(Set<Term> terms, Role role) {
+        return terms.stream()
+                .filter(term -> state.member(term).role() == role)
+                .sorted()
+                .toList();
+    }
+
+    private void letGo(Set<Term> stopping, Role role, String why) {
+        having(stopping, role).forEach(term -> fence.accept(state.member(term), why));
+    }
+}

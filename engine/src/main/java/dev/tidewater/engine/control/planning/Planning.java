@@ -1,0 +1,57 @@
+package dev.tidewater.engine.control.planning;
+
+import dev.tidewater.engine.control.log.LeaderContext;
+import dev.tidewater.engine.control.log.Member;
+import dev.tidewater.engine.control.membership.Admissions;
+import dev.tidewater.engine.control.membership.Roster;
+import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Verdict;
+import dev.tidewater.engine.scaling.Scaling;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** Wires the three causes of a plan to {@link Plans}, and is all that the rest of the leader sees of them. */
+public final class Planning {
+    private final Plans plans;
+    private final Orders orders;
+    private final JoinsAndLeaves joinsAndLeaves;
+    private final Autopilot autopilot;
+
+    /** @param fence ends a worker's term, for a reason */
+    public Planning(
+            LeaderContext context,
+            Roster roster,
+            Admissions admissions,
+            Scaling scaling,
+            BiConsumer<Member, String> fence) {
+        Introductions introductions = new Introductions(context, roster);
+        this.plans = new Plans(context, roster, introductions, scaling.useAllWorkers());
+        this.orders = new Orders(plans, introductions);
+        this.joinsAndLeaves = new JoinsAndLeaves(context, plans, admissions, scaling.useAllWorkers(), fence);
+        this.autopilot = new Autopilot(context, roster, plans, scaling);
+    }
+
+    /** Sets the scaling policies going. */
+    public void start() {
+        autopilot.start();
+    }
+
+    /** Plans for the workers that have failed, stopped or joined. */
+    public void tick() {
+        joinsAndLeaves.tick();
+    }
+
+    public void take(Request.Order order, Consumer<Verdict> then) {
+        orders.take(order, then);
+    }
+
+    public Verdict preview(Command command) {
+        return plans.preview(command);
+    }
+
+    public JobStatus.Capacity capacity() {
+        return autopilot.capacity();
+    }
+}

@@ -1,0 +1,15 @@
+package dev.tidewater.engine.control.savepoints;
+
+import dev.tidewater.engine.savepoint.SavepointId;
+import dev.tidewater.engine.schema.JobSchema;
+import java.util.function.Consumer;
+
+/**
+ * The savepoint that a job is to start from. A job that exists already must be one that did, and no longer needs
+ * the savepoint to be there.
+ *
+ * @param schema that of the code which is to run
+ * @param freshInput whether to read the input from its start, because it is not the log that the savepoint's offsets are of
+ * @param onRefused is told why the job cannot start, after which the controller does nothing more
+ */
+public record Origin(SavepointId savepoint, JobSchema schema, boolean freshInput, Consumer<String> onRefused) {}

@@ -1,0 +1,141 @@
+package dev.tidewater.engine.control.savepoints;
+
+import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.control.log.ControlEvent;
+import dev.tidewater.engine.control.log.ControlState;
+import dev.tidewater.engine.control.log.LeaderContext;
+import dev.tidewater.engine.control.log.LoggedSavepoint;
+import dev.tidewater.engine.control.log.Member;
+import dev.tidewater.engine.control.log.Tenure;
+import dev.tidewater.engine.control.membership.Roster;
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.Backoff;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Response;
+import dev.tidewater.engine.savepoint.Catalog;
+import dev.tidewater.engine.savepoint.Savepoint;
+import dev.tidewater.engine.savepoint.SavepointId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Has workers copy a savepoint's parts, and then writes its manifest. A new leader carries on from the parts that are logged. */
+final class PartCopier {
+    private final LeaderContext context;
+    private final ControlState state;
+    private final Roster roster;
+    private final SavepointId id;
+    private final Runnable onDone;
+
+    /** A part stays with its worker even if the range moves, or a job that kept moving would never be saved. */
+    private final Map<Epoch, Term> copiers = new HashMap<>();
+
+    private final Set<Term> asked = new HashSet<>();
+    private final Map<Term, String> problems = new TreeMap<>();
+    private final Backoff publishing;
+
+    PartCopier(LeaderContext context, Roster roster, SavepointId id, Runnable onDone) {
+        this.context = context;
+        this.state = context.state();
+        this.roster = roster;
+        this.id = id;
+        this.onDone = onDone;
+        this.publishing = new Backoff(context.ports().loop());
+    }
+
+    /** A copy of a cut that never counted could be taken for a part of the cut that the next leader makes. */
+    void start() {
+        context.decisions().whenDurable(this::poll);
+    }
+
+    Optional<String> problem() {
+        problems.keySet().removeIf(term -> !roster.isAlive(term));
+        return publishing.problem().or(() -> problems.values().stream().findFirst());
+    }
+
+    private void poll() {
+        state.savingUnderWay(id).ifPresent(saving -> {
+            List<Checkpoint> left = saving.partsLeft();
+            if (left.isEmpty()) {
+                context.decisions().whenDurable(() -> publish(saving));
+                return;
+            }
+            Map<Term, List<Checkpoint>> shares = new TreeMap<>();
+            for (Checkpoint part : left) {
+                copierOf(part)
+                        .ifPresent(term -> shares.computeIfAbsent(term, _ -> new ArrayList<>())
+                                .add(part));
+            }
+            shares.forEach(this::ask);
+            context.ports().loop().schedule(context.settings().heartbeatInterval(), this::poll);
+        });
+    }
+
+    /** Whoever owns the keys now is likely to have the runs on its disk. */
+    private Optional<Term> copierOf(Checkpoint part) {
+        Optional<Term> copier = Optional.ofNullable(copiers.get(part.epoch()))
+                .filter(roster::isAlive)
+                .or(() -> state.currentIn(part.range())
+                        .map(Tenure::owner)
+                        .filter(roster::isAlive)
+                        .findFirst());
+        copier.ifPresent(term -> copiers.put(part.epoch(), term));
+        return copier;
+    }
+
+    private void ask(Term term, List<Checkpoint> parts) {
+        if (!asked.add(term)) {
+            return;
+        }
+        Member member = state.member(term);
+        context.ask(member.address(), new Request.CopyParts(id, parts), Response.PartsCopied.class, result -> {
+            asked.remove(term);
+            if (result instanceof Result.Ok<Response.PartsCopied>(Response.PartsCopied answer)) {
+                problems.compute(
+                        term,
+                        (_, _) -> answer.problem()
+                                .map(why -> member.id() + ": " + why)
+                                .orElse(null));
+                state.savingUnderWay(id).ifPresent(saving -> log(saving, answer.copies()));
+            }
+        });
+    }
+
+    /** Only the first copy of a part counts, so that whoever writes the manifest writes the same. */
+    private void log(LoggedSavepoint saving, List<Checkpoint> copies) {
+        if (copies.isEmpty()) {
+            return;
+        }
+        Set<Epoch> left = saving.partsLeft().stream().map(Checkpoint::epoch).collect(Collectors.toSet());
+        context.decisions()
+                .decide(new ControlEvent.PartsSaved(copies.stream()
+                        .filter(copy -> left.contains(copy.epoch()))
+                        .toList()));
+    }
+
+    private void publish(LoggedSavepoint saving) {
+        Savepoint manifest = new Savepoint(
+                id,
+                context.topics().job(),
+                saving.label(),
+                saving.startedMillis(),
+                Restoration.inputsOf(context.job(), state.layout()),
+                List.copyOf(state.provenance().writers().subList(0, saving.writers())),
+                saving.parts());
+        Tasks.Task<Result.Done> task = () -> {
+            new Catalog(context.ports().store()).publish(manifest);
+            return Result.Done.DONE;
+        };
+        publishing.<Result.Done>persist(
+                then -> context.ports().tasks().submit(Tasks.Kind.UPKEEP, task, then), _ -> onDone.run());
+    }
+}

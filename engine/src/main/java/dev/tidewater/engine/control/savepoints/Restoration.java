@@ -1,0 +1,206 @@
+package dev.tidewater.engine.control.savepoints;
+
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Stage;
+import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.checkpoint.Lead;
+import dev.tidewater.engine.control.log.ControlEvent;
+import dev.tidewater.engine.control.log.ControlState;
+import dev.tidewater.engine.control.log.LeaderContext;
+import dev.tidewater.engine.control.log.Provenance;
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Grains;
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.port.Backoff;
+import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.protocol.Layout;
+import dev.tidewater.engine.savepoint.Catalog;
+import dev.tidewater.engine.savepoint.Savepoint;
+import dev.tidewater.engine.savepoint.SavepointId;
+import dev.tidewater.engine.schema.Compatibility;
+import dev.tidewater.engine.schema.JobSchema;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Starts a job from a savepoint. Its parts become the closed epochs that the first plan succeeds, so the first workers
+ * take them up as in a failover, however many they are, and process before any state has been copied.
+ */
+public final class Restoration {
+    private static final Logger LOG = LoggerFactory.getLogger(Restoration.class);
+
+    private Restoration() {}
+
+    static List<Savepoint.Input> inputsOf(Job job, Layout layout) {
+        return IntStream.range(0, job.stages().size())
+                .mapToObj(i -> {
+                    Stage<?, ?> stage = job.stages().get(i);
+                    return new Savepoint.Input(
+                            stage.name(),
+                            stage.input(),
+                            stage.isInternal(),
+                            layout.inputs().get(i).partitions());
+                })
+                .toList();
+    }
+
+    /** Goes on only if the job could be created. */
+    public static void create(
+            LeaderContext context, Origin origin, Layout layout, List<Log.Extent> extents, Runnable then) {
+        Ports ports = context.ports();
+        Consumer<String> refuse = why ->
+                origin.onRefused().accept("the job cannot start from savepoint " + origin.savepoint() + ": " + why);
+        new Backoff(ports.loop())
+                .<Optional<Catalog.Entry>>persist(
+                        answer -> ports.tasks()
+                                .submit(
+                                        Tasks.Kind.UPKEEP,
+                                        () -> new Catalog(ports.store()).find(origin.savepoint()),
+                                        answer),
+                        entry -> {
+                            if (entry.filter(it -> it.condition() == Catalog.Condition.COMPLETE)
+                                    .isEmpty()) {
+                                refuse.accept(
+                                        entry.map(Catalog.Entry::problem).orElse("the store has none of that id"));
+                                return;
+                            }
+                            Savepoint savepoint = entry.get().manifest().orElseThrow();
+                            obstacle(context.job(), origin, savepoint, layout, extents)
+                                    .ifPresentOrElse(refuse, () -> {
+                                        decide(context, origin, savepoint, layout, extents);
+                                        then.run();
+                                    });
+                        });
+    }
+
+    private static void decide(
+            LeaderContext context, Origin origin, Savepoint savepoint, Layout layout, List<Log.Extent> extents) {
+        List<Checkpoint> starts = new ArrayList<>();
+        for (Checkpoint part : cutBetweenGrains(savepoint.parts(), layout)) {
+            Checkpoint start = Checkpoint.inherit(new Epoch(starts.size() + 1L), part.range(), List.of(part));
+            Log.Extent extent = extents.get(part.range().partition());
+            if (savepoint.placeOf(part).input().isInternal()) {
+                // Nothing was in flight at the cut, and whatever this topic holds was written by another job.
+                start = movedTo(extent.end(), start);
+            } else if (origin.freshInput()) {
+                start = movedTo(extent.start(), start);
+            }
+            starts.add(start);
+        }
+        LOG.info("Creating {} from savepoint {}", layout.instance(), savepoint.id());
+        context.decisions()
+                .decide(new ControlEvent.Restored(
+                        layout,
+                        starts,
+                        new Provenance(Optional.of(savepoint.id()), writersOf(savepoint, origin), Optional.empty())));
+    }
+
+    /** A stage that had no timers may have been cut anywhere. If it now has them, such a partition starts as one range. */
+    static List<Checkpoint> cutBetweenGrains(List<Checkpoint> parts, Layout layout) {
+        List<Checkpoint> cut = new ArrayList<>();
+        parts.stream()
+                .collect(Collectors.groupingBy(part -> part.range().partition(), TreeMap::new, Collectors.toList()))
+                .forEach((partition, own) -> {
+                    boolean cutsAGrain = own.stream()
+                            .map(part -> part.range().slice().from())
+                            .anyMatch(bound -> Grains.nearestBound(bound) != bound);
+                    if (cutsAGrain && layout.hasTimers(partition)) {
+                        cut.add(Checkpoint.inherit(own.getFirst().epoch(), Range.whole(partition), own));
+                    } else {
+                        cut.addAll(own);
+                    }
+                });
+        return cut;
+    }
+
+    private static List<JobSchema> writersOf(Savepoint savepoint, Origin origin) {
+        return savepoint.writers().stream()
+                .map(writer -> writer.inheritedBy(origin.schema()))
+                .toList();
+    }
+
+    /** Makes sure, before the job's first plan, that its savepoint cannot be deleted from under it. */
+    public static void claim(LeaderContext context, Optional<Origin> origin, long generation, Runnable then) {
+        ControlState state = context.state();
+        Optional<SavepointId> wanted = origin.map(Origin::savepoint);
+        if (wanted.isPresent() && !wanted.equals(state.provenance().origin())) {
+            origin.get()
+                    .onRefused()
+                    .accept("job " + context.topics().job() + " exists already, and did not start from savepoint "
+                            + wanted.get() + "; give the new job a name of its own");
+            return;
+        }
+        if (state.provenance().origin().isEmpty() || state.plan().number() > 0) {
+            then.run();
+            return;
+        }
+        SavepointId id = state.provenance().origin().get();
+        Ports ports = context.ports();
+        String instance = state.layout().instance();
+        Tasks.Task<Optional<String>> task = () -> new Catalog(ports.store()).claim(id, instance, generation);
+        context.decisions()
+                .whenDurable(() -> new Backoff(ports.loop())
+                        .<Optional<String>>persist(
+                                answer -> ports.tasks().submit(Tasks.Kind.UPKEEP, task, answer),
+                                obstacle -> obstacle.map(why -> "the job cannot start: " + why
+                                                + ". Mend the savepoint, or start another job under a new name")
+                                        .ifPresentOrElse(
+                                                origin.map(Origin::onRefused).orElse(LOG::error), then)));
+    }
+
+    private static Checkpoint movedTo(long offset, Checkpoint start) {
+        return new Checkpoint(
+                start.epoch(),
+                start.range(),
+                offset,
+                start.watermarkAt(Long.MAX_VALUE),
+                List.of(),
+                start.layers(),
+                List.of());
+    }
+
+    private static Optional<String> obstacle(
+            Job job, Origin origin, Savepoint savepoint, Layout layout, List<Log.Extent> extents) {
+        List<Savepoint.Input> inputs = inputsOf(job, layout);
+        Optional<String> unreadable = Compatibility.ofState(origin.schema(), writersOf(savepoint, origin));
+        if (unreadable.isPresent()) {
+            return unreadable;
+        }
+        if (!inputs.equals(savepoint.inputs())) {
+            return Optional.of("it has %s, but the savepoint has %s, and keys cannot change partition"
+                    .formatted(describe(inputs), describe(savepoint.inputs())));
+        }
+        for (Checkpoint part : savepoint.parts()) {
+            Log.Extent extent = extents.get(part.range().partition());
+            long furthest = part.leads().stream().mapToLong(Lead::offset).max().orElse(part.offset());
+            boolean resumes =
+                    !origin.freshInput() && !savepoint.placeOf(part).input().isInternal();
+            if (resumes && (part.offset() < extent.start() || furthest > extent.end())) {
+                return Optional.of(
+                        "it would resume %s at offset %d, but that partition runs from %d to %d. If this is another log, or the gap does not matter, give --fresh-input"
+                                .formatted(
+                                        layout.locate(part.range().partition()),
+                                        part.offset(),
+                                        extent.start(),
+                                        extent.end()));
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static String describe(List<Savepoint.Input> inputs) {
+        return inputs.stream()
+                .map(input ->
+                        "stage %s on %d partitions of %s".formatted(input.stage(), input.partitions(), input.topic()))
+                .collect(Collectors.joining(" and "));
+    }
+}

@@ -1,0 +1,189 @@
+package dev.tidewater.engine.control.savepoints;
+
+import dev.tidewater.api.Stage;
+import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.control.log.ControlEvent;
+import dev.tidewater.engine.control.log.ControlState;
+import dev.tidewater.engine.control.log.LeaderContext;
+import dev.tidewater.engine.control.log.LoggedSavepoint;
+import dev.tidewater.engine.control.membership.Roster;
+import dev.tidewater.engine.port.Backoff;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Response;
+import dev.tidewater.engine.protocol.SaveStatus;
+import dev.tidewater.engine.run.Layer;
+import dev.tidewater.engine.savepoint.Catalog;
+import dev.tidewater.engine.savepoint.SavepointId;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Takes a job's savepoints, one at a time. {@link LoggedSavepoint} has the steps. */
+public final class SavepointTaker {
+    private static final Logger LOG = LoggerFactory.getLogger(SavepointTaker.class);
+    private static final int TIMEOUTS_TO_FIND_A_CUT = 20;
+    private static final int MOST_PAUSES = 5;
+    private static final int TIMEOUTS_UNTIL_LAST_SWEEP = 40;
+
+    private final LeaderContext context;
+    private final ControlState state;
+    private final Roster roster;
+    private @Nullable PartCopier copying;
+    private long cutDeadlineNanos;
+    private int pauses;
+    private String cutProblem = "";
+
+    public SavepointTaker(LeaderContext context, Roster roster) {
+        this.context = context;
+        this.state = context.state();
+        this.roster = roster;
+    }
+
+    public void start() {
+        state.savings().stream().filter(saving -> !saving.isUnderWay()).forEach(this::sweepSoon);
+        state.savingUnderWay().ifPresent(this::carryOn);
+    }
+
+    public Response serve(Request.OfSavepoints request) {
+        Optional<String> refusal = switch (request) {
+            case Request.Save(long nonce, String label) ->
+                begin(SavepointId.of(context.topics().job(), nonce), label);
+            case Request.AbandonSave(SavepointId id) -> abandon(id);
+            case Request.DescribeSaves _ -> Optional.empty();
+        };
+        return new Response.Saves(
+                context.topics().job(),
+                refusal,
+                state.savings().stream().map(this::statusOf).toList());
+    }
+
+    private Optional<String> begin(SavepointId id, String label) {
+        if (state.savings().stream().anyMatch(saving -> saving.id().equals(id))) {
+            return Optional.empty();
+        }
+        if (state.savingUnderWay().isPresent()) {
+            return state.savingUnderWay()
+                    .map(other -> "savepoint " + other.id() + " is still being taken; wait for it, or delete it");
+        }
+        LOG.info("Taking savepoint {}", id);
+        cutProblem = "";
+        context.decisions()
+                .decide(new ControlEvent.SaveBegun(
+                        id, label, context.ports().loop().wallMillis()));
+        // A leader that has been deposed must not pause anything.
+        context.decisions().whenDurable(() -> state.savingUnderWay(id).ifPresent(this::carryOn));
+        return Optional.empty();
+    }
+
+    private Optional<String> abandon(SavepointId id) {
+        Optional<LoggedSavepoint> saving = state.savingUnderWay(id);
+        if (saving.filter(it ->
+                        it.phase() == SaveStatus.Phase.COPYING && it.partsLeft().isEmpty())
+                .isPresent()) {
+            return Optional.of("savepoint " + id + " is all but complete; delete it when it is");
+        }
+        saving.ifPresent(_ -> end(Optional.of("it was deleted before it was complete")));
+        return Optional.empty();
+    }
+
+    private void carryOn(LoggedSavepoint saving) {
+        if (saving.phase() == SaveStatus.Phase.COPYING) {
+            copying = new PartCopier(context, roster, saving.id(), () -> end(Optional.empty()));
+            copying.start();
+            return;
+        }
+        cutDeadlineNanos = context.nanos() + TIMEOUTS_TO_FIND_A_CUT * context.failureTimeoutNanos();
+        pauses = 0;
+        tryToCut(saving.id());
+    }
+
+    private void tryToCut(SavepointId id) {
+        Runnable cut = () -> Cut.make(context, roster, unlessFailed(id, this::onCut));
+        if (context.job().stages().stream().noneMatch(Stage::isInternal)) {
+            cut.run();
+            return;
+        }
+        Cut.rehearse(context, roster, unlessFailed(id, _ -> {
+            pauses++;
+            cut.run();
+        }));
+    }
+
+    private void onCut(List<Checkpoint> parts) {
+        context.decisions()
+                .decide(new ControlEvent.SaveCut(state.provenance().writers().size(), parts));
+        carryOn(state.savings().getLast());
+    }
+
+    private Consumer<Result<List<Checkpoint>>> unlessFailed(SavepointId id, Consumer<List<Checkpoint>> then) {
+        return result -> state.savingUnderWay(id).ifPresent(_ -> {
+            switch (result) {
+                case Result.Ok<List<Checkpoint>>(List<Checkpoint> parts) -> then.accept(parts);
+                case Result.Failed<List<Checkpoint>> failed -> retry(id, failed.detail());
+            }
+        });
+    }
+
+    private void retry(SavepointId id, String why) {
+        cutProblem = why;
+        if (context.nanos() > cutDeadlineNanos || pauses >= MOST_PAUSES) {
+            end(Optional.of("no consistent cut could be made; the last attempt failed because " + why
+                    + ". Try again when every range has an owner and later stages keep up with their input"));
+        } else {
+            context.ports()
+                    .loop()
+                    .schedule(
+                            context.settings().failureTimeout().dividedBy(2),
+                            () -> state.savingUnderWay(id).ifPresent(_ -> tryToCut(id)));
+        }
+    }
+
+    private void end(Optional<String> failure) {
+        context.decisions().decide(new ControlEvent.SaveEnded(failure));
+        copying = null;
+        LoggedSavepoint ended = state.savings().getLast();
+        LOG.info(
+                "Savepoint {} {}",
+                ended.id(),
+                failure.map(why -> "has failed: " + why).orElse("is complete"));
+        context.decisions().whenDurable(() -> sweepSoon(ended));
+    }
+
+    /** The second sweep is for a worker that was cut off, and went on uploading for a while. */
+    private void sweepSoon(LoggedSavepoint ended) {
+        Tasks.Task<Result.Done> task = () -> {
+            new Catalog(context.ports().store()).sweep(ended.id(), ended.phase() == SaveStatus.Phase.FAILED);
+            return Result.Done.DONE;
+        };
+        Ports ports = context.ports();
+        for (int timeouts : List.of(0, TIMEOUTS_UNTIL_LAST_SWEEP)) {
+            ports.loop()
+                    .schedule(
+                            context.settings().failureTimeout().multipliedBy(timeouts),
+                            () -> new Backoff(ports.loop())
+                                    .<Result.Done>persist(
+                                            then -> ports.tasks().submit(Tasks.Kind.UPKEEP, task, then), _ -> {}));
+        }
+    }
+
+    private SaveStatus statusOf(LoggedSavepoint saving) {
+        List<Checkpoint> left = saving.partsLeft();
+        long bytesLeft = left.stream()
+                .flatMap(part -> part.layers().stream())
+                .mapToLong(Layer::bytes)
+                .sum();
+        String problem = switch (saving.phase()) {
+            case CUTTING -> cutProblem;
+            case COPYING -> copying == null ? "" : copying.problem().orElse("");
+            case DONE, FAILED -> saving.failure();
+        };
+        return new SaveStatus(
+                saving.id(), saving.label(), saving.startedMillis(), saving.phase(), left.size(), bytesLeft, problem);
+    }
+}
