@@ -95,4 +95,6 @@ A refused worker exits with 1. The checker started it again, with the new code.
 **Fix.** The refusal is right, but a cut of under five seconds ended a healthy process with an error, which P5 forbids. A worker that has been
 admitted before and is now refused leaves as a released one does, since the upgrade would have released it next.
 
-**Regression test.** The simulator fails any seed in which a worker that has held ranges gives up with an error.
+**Regression test.** The simulator fails any seed in which a worker that has held ranges gives up with an error. Few seeds get there, so
+`RejoiningTest` stages it. The fix at first blinded another check, that fit code is never refused, which listened for that same error.
+It now listens to what the controllers send; the planted bug `refuse-a-worker-that-comes-back` shows that it hears.

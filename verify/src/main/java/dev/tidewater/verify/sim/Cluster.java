@@ -9,6 +9,7 @@ import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Network;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Rare;
+import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.protocol.WorkerInfo;
 import dev.tidewater.engine.scaling.Scaling;
@@ -16,7 +17,10 @@ import dev.tidewater.engine.schema.Code;
 import dev.tidewater.engine.worker.Worker;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
@@ -35,7 +39,7 @@ final class Cluster {
 
     private static final Logger LOG = LoggerFactory.getLogger(Cluster.class);
 
-    /** @param onUnfit is told why the job refused it, before its machine is switched off */
+    /** @param onUnfit is told why the worker gave up with an error, before its machine is switched off */
     record Build(Job job, String name, Consumer<String> onUnfit) {}
 
     private final World world;
@@ -46,8 +50,13 @@ final class Cluster {
     private final Job job;
     private final List<Machine> controllers = new ArrayList<>();
     private final List<Machine> workers = new ArrayList<>();
+    private final Map<Long, String> buildsByNonce = new HashMap<>();
+    private final List<BiConsumer<Machine, Message>> eavesdroppers = new ArrayList<>(List.of(this::noteRefusals));
     private BiConsumer<Machine, Rare> witness = (_, _) -> {};
     private BiFunction<Machine, Ports, Ports> tap = (_, ports) -> ports;
+    private BiConsumer<String, String> onRefusal = (_, why) -> {
+        throw new Violation("P11", "the job's only code was refused: " + why);
+    };
     private Scaling scaling = Scaling.MANUAL;
     private long warmUpNanos;
     private Supplier<Build> builds;
@@ -116,7 +125,8 @@ final class Cluster {
         }
         LOG.info("starting {}", machine);
         Network endpoint = machine.boot(world, network);
-        Ports ports = tap.apply(machine, ports(machine, endpoint));
+        Ports ports = tap.apply(
+                machine, ports(machine, machine.workerId() == null ? overheard(machine, endpoint) : endpoint));
         String id = machine.workerId();
         Build build = builds.get();
         machine.loop().runAfter(world.dice().nanos(0, 30 * Timeline.MILLIS), () -> {
@@ -133,6 +143,19 @@ final class Cluster {
                                     .client()
                             : startWorker(machine, id, ports, build));
         });
+    }
+
+    private Network overheard(Machine controller, Network endpoint) {
+        return new Wiretap(endpoint, message -> eavesdroppers.forEach(it -> it.accept(controller, message)));
+    }
+
+    /** Refusals are taken from the wire, since a worker that has been admitted before leaves as if it had been released. */
+    private void noteRefusals(Machine controller, Message message) {
+        if (message instanceof Message.Join join) {
+            buildsByNonce.put(join.nonce(), join.code().build());
+        } else if (message instanceof Message.Unfit(long nonce, String why)) {
+            onRefusal.accept(Objects.requireNonNull(buildsByNonce.get(nonce)), why);
+        }
     }
 
     private Client startWorker(Machine machine, String id, Ports ports, Build build) {
@@ -205,9 +228,19 @@ final class Cluster {
         this.warmUpNanos = warmUp.toNanos();
     }
 
-    /** Sets the code of each worker that starts from now on. */
-    void deploy(Supplier<Build> newBuilds) {
+    /** Shows the listener every message that a controller sends or hears. */
+    void overhearControllers(BiConsumer<Machine, Message> listener) {
+        eavesdroppers.add(listener);
+    }
+
+    /**
+     * Sets the code of each worker that starts from now on.
+     *
+     * @param refusals is told the build and the reason whenever a controller refuses a worker, even if that never hears
+     */
+    void deploy(Supplier<Build> newBuilds, BiConsumer<String, String> refusals) {
         builds = newBuilds;
+        onRefusal = refusals;
     }
 
     /** Boots every machine as part of a new job. */

@@ -4,6 +4,7 @@ import dev.tidewater.engine.client.Client;
 import dev.tidewater.engine.control.log.ControlEvent;
 import dev.tidewater.engine.port.Store;
 import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.run.Run;
 import dev.tidewater.engine.savepoint.Catalog;
@@ -57,8 +58,11 @@ final class Saver {
         this.client = cluster.connect(loop);
         this.catalog = new Catalog(store());
         this.drawOutChance = dice.pick(List.of(0.0, 0.2, 0.8));
-        cluster.tap((machine, ports) ->
-                machine.workerId() == null ? PauseWatch.around(ports, () -> drawOutTheCut(machine)) : ports);
+        cluster.overhearControllers((controller, message) -> {
+            if (message instanceof Message.Call call && call.request() instanceof Request.Cut cut && cut.pause()) {
+                drawOutTheCut(controller);
+            }
+        });
     }
 
     Store store() {

@@ -24,7 +24,7 @@ import java.util.stream.Stream;
 
 /**
  * Replaces the {@link Ledger}'s code in the middle of a storm with a version that marks every key that it touches. P11: the
- * old code never meets a marked key, and code that cannot read the state is never admitted.
+ * old code never meets a marked key, code that cannot read the state is never admitted, and code that can is never refused.
  */
 final class Upgrader {
     private static final ValueSpec<Long> MARK = new ValueSpec<>("mark", Codecs.LONG);
@@ -39,6 +39,7 @@ final class Upgrader {
     private final Map<Term, ControlEvent.Admitted> members = new TreeMap<>();
     private final List<String> refusals = new ArrayList<>();
     private Supplier<Cluster.Build> next;
+    private boolean newCodeAdmitted;
     private boolean stopped;
     private boolean jobIsGone;
 
@@ -59,7 +60,7 @@ final class Upgrader {
                 states -> Stream.concat(states, Stream.of(MARK)),
                 state -> state.state(MARK).set(1L));
         this.next = () -> build(OLD, oldJob);
-        cluster.deploy(() -> next.get());
+        cluster.deploy(() -> next.get(), this::onRefusal);
     }
 
     Job newJob() {
@@ -79,6 +80,7 @@ final class Upgrader {
             if (!List.of(OLD, NEW).contains(admitted.code().build())) {
                 throw new Violation("P11", "code that cannot read the state was admitted: " + admitted);
             }
+            newCodeAdmitted |= admitted.code().build().equals(NEW);
             members.put(admitted.admission().term(), admitted);
         } else if (event instanceof ControlEvent.TermEnded ended) {
             members.remove(ended.term());
@@ -151,14 +153,18 @@ final class Upgrader {
 
     private Cluster.Build build(String name, Job job) {
         return new Cluster.Build(job, name, why -> {
-            if (name.equals(NEW)) {
-                throw new Violation("P11", "code that can read the state was refused: " + why);
-            }
-            if (name.equals(OLD)) {
-                world.coverage().reached(SaveSituation.OLD_CODE_REFUSED);
-            }
+            onRefusal(name, why);
             refusals.add(why);
         });
+    }
+
+    private void onRefusal(String build, String why) {
+        if (build.equals(NEW) || (build.equals(OLD) && !newCodeAdmitted)) {
+            throw new Violation("P11", "code that can read the state was refused: " + why);
+        }
+        if (build.equals(OLD)) {
+            world.coverage().reached(SaveSituation.OLD_CODE_REFUSED);
+        }
     }
 
     private static Job amend(Job job, UnaryOperator<Stream<StateSpec>> states, Consumer<KeyState> before) {
