@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.tidewater.node.document.Status;
+import dev.tidewater.node.local.LocalCluster;
 import dev.tidewater.node.remote.RemoteJob;
+import dev.tidewater.node.remote.RemoteSavepoints;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.nio.file.Path;
@@ -93,7 +95,7 @@ class ExternalServicesIT {
             assertThat(job.status().workers()).map(Status.Worker::pid).containsExactly(earlyWorker.pid());
             await().atMost(Run.PATIENCE)
                     .until(() -> job.status().workers().getFirst().counters().snapshots() >= 2);
-            assertThat(s3.holdsObjects()).isTrue();
+            assertThat(s3.objects()).isNotEmpty();
             assertThat(earlyWorker.output()).contains("The warm-up ended").doesNotContain("The warm-up failed");
         } finally {
             earlyWorker.close();
@@ -133,6 +135,47 @@ class ExternalServicesIT {
 
     @Test
     @Order(6)
+    void aSavepointInS3IsListedExportedStartedFromAndDeleted() throws Exception {
+        String id = cluster.run("savepoint", "take", "--label=kept")
+                .succeeds()
+                .lines()
+                .toList()
+                .getLast();
+        String export = cluster.run("savepoint", "export", id).succeeds();
+        assertThat(export.lines())
+                .filteredOn(line -> line.startsWith("{\"type\":\"value\""))
+                .hasSize(Load.METERS);
+        cluster.run("down").succeeds();
+
+        assertThat(inStore("list").succeeds()).containsPattern(id + " +complete .* kept");
+        assertThat(inStore("export", id, "--job=metering").succeeds()).isEqualTo(export);
+
+        try (TestCluster heir = new TestCluster(directory.resolve("heir"))) {
+            load.during(() -> heir.upCold(
+                            "--job=metering",
+                            "--name=heir",
+                            "--from-savepoint=" + id,
+                            "--workers=1",
+                            "--worker-heap=256m",
+                            "--set=collection-interval=200ms",
+                            "--bootstrap=" + kafka.bootstrap(),
+                            "--store=" + s3.location())
+                    .succeeds());
+
+            RemoteSavepoints savepoints = new RemoteSavepoints(new LocalCluster(heir.directory()).job());
+            await().atMost(Run.PATIENCE)
+                    .until(() -> savepoints.find(id).usedBy().isEmpty());
+            inStore("delete", id).succeeds();
+            assertThat(s3.objects()).isNotEmpty().noneMatch(name -> name.contains(id));
+
+            heir.kill("w1");
+            heir.wipe("workers");
+            load.during(() -> heir.upCold().succeeds());
+        }
+    }
+
+    @Test
+    @Order(7)
     void inputDeletedBeforeItWasReadIsReportedAndNotSkipped() throws Exception {
         cluster.run("down").succeeds();
         try (var producer = kafka.producer();
@@ -164,6 +207,12 @@ class ExternalServicesIT {
                 "--store=" + s3.location(),
                 "--set=snapshot-age=1s");
         return closing(Run.tidewater(Stream.concat(Stream.of(own), shared).toArray()));
+    }
+
+    private static Run inStore(Object... arguments) {
+        return Run.tidewater(Stream.of(List.of("savepoint"), List.of(arguments), List.of("--store=" + s3.location()))
+                .flatMap(List::stream)
+                .toArray());
     }
 
     private static <T extends AutoCloseable> T closing(T resource) {

@@ -22,6 +22,8 @@ import org.apache.kafka.clients.producer.ProducerRecord;
  * digest shows any event lost, doubled or swapped, and a bill's seal shows any history lost.
  */
 final class Load {
+    static final int METERS = 100;
+
     private static final long SLOT_MILLIS = 900_000;
     private static final int READINGS_PER_SLOT = 8;
 
@@ -35,7 +37,7 @@ final class Load {
 
     Load(StockKafka kafka) {
         this.kafka = kafka;
-        IntStream.range(0, 100).forEach(number -> meters.put("meter-" + number, new Meter(3 + number % 7)));
+        IntStream.range(0, METERS).forEach(number -> meters.put("meter-" + number, new Meter(3 + number % 7)));
     }
 
     /** Sends 1,000 readings a second from before the step until after it, bills every meter, and checks all output. */

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.gaul.s3proxy.S3Proxy;
 import org.gaul.s3proxy.auth.AuthenticationType;
@@ -34,9 +35,11 @@ final class S3Server implements AutoCloseable {
         return "s3://state/metering?region=us-east-1&endpoint=http://127.0.0.1:" + proxy.getPort();
     }
 
-    boolean holdsObjects() throws IOException {
+    List<String> objects() throws IOException {
         try (Stream<Path> files = Files.walk(directory)) {
-            return files.anyMatch(Files::isRegularFile);
+            return files.filter(Files::isRegularFile)
+                    .map(file -> file.getFileName().toString())
+                    .toList();
         }
     }
 
