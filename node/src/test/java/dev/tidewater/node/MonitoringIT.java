@@ -116,8 +116,8 @@ class MonitoringIT {
             assertThat(metricsIn(Files.readString(Promtool.MONITORING.resolve(file))))
                     .as(file)
                     .isNotEmpty()
-                    // This job has no event time. NexmarkIT looks for that one.
-                    .filteredOn(name -> !name.equals("tidewater_stage_watermark_seconds"))
+                    // This job has no event time. NexmarkIT looks for those.
+                    .filteredOn(name -> !name.matches("tidewater_(stage_watermark|late_events)_.*"))
                     .isSubsetOf(exported);
         }
         assertThat(Files.readString(Run.HOME.resolve("docs/monitoring.md")))

@@ -135,17 +135,20 @@ class NexmarkIT {
     /** Last, since it adds to the log. */
     @Test
     @Order(Integer.MAX_VALUE)
-    void theMetricsHaveEachStagesWatermarkAndCountALateEvent() throws IOException {
+    void theStatusAndTheMetricsCountALateEventInItsStage() throws IOException {
         Status status = cluster.awaitStatus(it -> it.plan().finished());
         assertThat(metricsOf(status.http()))
-                .containsPattern("tidewater_stage_watermark_seconds.stage=.q5-leaders.*} \\d+");
-        double before = lateEvents(status);
+                .containsPattern("tidewater_stage_watermark_seconds.stage=.q5-leaders.*} \\d+")
+                .containsPattern("tidewater_stage_watermark_lag_seconds.stage=.q5-leaders.*} \\d+");
+        long before = lateBids(status);
 
         try (KafkaProducer<byte[], byte[]> producer = kafka.producer()) {
             send(producer, GENERATOR.event(10));
         }
 
-        await().atMost(Run.PATIENCE).until(() -> lateEvents(status) == before + 1);
+        await().atMost(Run.PATIENCE).until(() -> lateBids(status) == before + 1);
+        cluster.awaitStatus(it -> it.stages().stream()
+                .anyMatch(stage -> stage.name().equals("bids") && stage.lateEvents() == before + 1));
     }
 
     @Test
@@ -166,16 +169,16 @@ class NexmarkIT {
         assertThat(differences(answers(doubled), results)).containsKey("nexmark-q11");
     }
 
-    private static double lateEvents(Status status) throws IOException {
+    private static long lateBids(Status status) throws IOException {
         double sum = 0;
         for (Status.Worker worker : status.workers()) {
             sum += metricsOf(worker.http())
                     .lines()
-                    .filter(line -> line.startsWith("tidewater_late_events_total "))
+                    .filter(line -> line.startsWith("tidewater_late_events_total{stage=\"bids\"} "))
                     .mapToDouble(line -> Double.parseDouble(line.substring(line.indexOf(' '))))
                     .sum();
         }
-        return sum;
+        return Math.round(sum);
     }
 
     private static String metricsOf(String node) throws IOException {

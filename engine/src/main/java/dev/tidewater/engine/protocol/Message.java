@@ -10,7 +10,7 @@ import java.util.Optional;
 
 /** Everything that crosses the network. */
 public sealed interface Message {
-    WireFormat<Message> FORMAT = new WireFormat<>(Message.class, 6);
+    WireFormat<Message> FORMAT = new WireFormat<>(Message.class, 7);
 
     /**
      * A request that wants one reply.

@@ -1,5 +1,8 @@
 package dev.tidewater.engine.protocol;
 
+import java.util.Map;
+import java.util.TreeMap;
+
 /** A term's {@link Counters} while they are being counted. */
 public final class Tally {
     public long events;
@@ -14,8 +17,11 @@ public final class Tally {
     public long movedBytes;
     public long twinReads;
 
-    /** Only for the worker's own metrics, so that heartbeats need not carry it. */
-    public long lateEvents;
+    private final Map<String, Long> lateByStage = new TreeMap<>();
+
+    public void countLate(String stage) {
+        lateByStage.merge(stage, 1L, Long::sum);
+    }
 
     public Counters toCounters(long cacheBytes) {
         return new Counters(
@@ -30,6 +36,9 @@ public final class Tally {
                 commitsBeforeLanding,
                 movedBytes,
                 twinReads,
-                cacheBytes);
+                cacheBytes,
+                lateByStage.entrySet().stream()
+                        .map(stage -> new Counters.Late(stage.getKey(), stage.getValue()))
+                        .toList());
     }
 }

@@ -4,9 +4,4 @@ import dev.tidewater.engine.keyspace.Term;
 
 /** What a worker can say of itself with no controller. The histograms cover its whole term. */
 public record TermFigures(
-        Term term,
-        Report report,
-        long behindMillis,
-        Histogram.Counts latency,
-        Histogram.Counts commitLatency,
-        long lateEvents) {}
+        Term term, Report report, long behindMillis, Histogram.Counts latency, Histogram.Counts commitLatency) {}

@@ -43,7 +43,9 @@ final class Rejects {
 
     boolean addLate(Records records, int index, long watermark) {
         boolean added = add(stage.lateTopic(), records, index, "late: the watermark was " + watermark);
-        tally.lateEvents += added ? 1 : 0;
+        if (added) {
+            tally.countLate(stage.name());
+        }
         return added;
     }
 

@@ -187,8 +187,7 @@ final class WorkerTerm implements Exchange.Handler {
                 report(Optional.empty()),
                 behindMillis(),
                 sampler.latency(),
-                sampler.commitLatency(),
-                workshop.facilities().tally().lateEvents);
+                sampler.commitLatency());
     }
 
     boolean holdsRanges() {

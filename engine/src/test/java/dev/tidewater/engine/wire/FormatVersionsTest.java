@@ -28,7 +28,7 @@ class FormatVersionsTest {
 
     @Test
     void theMessagesFormatHasNotChangedUnderItsVersion() {
-        requireUnchanged(Message.FORMAT, Message.class, "version 6, shape 968cc08e");
+        requireUnchanged(Message.FORMAT, Message.class, "version 7, shape 53706e6c");
     }
 
     @Test

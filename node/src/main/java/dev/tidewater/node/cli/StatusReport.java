@@ -88,7 +88,8 @@ final class StatusReport {
     }
 
     private static Table stages(Status status) {
-        Table table = new Table(5, "STAGE", "TOPIC", "RANGES", "WATERMARK", "WAITS FOR", "EVENTS/S", "LAG");
+        Table table =
+                new Table(5, "STAGE", "TOPIC", "RANGES", "WATERMARK", "WAITS FOR", "BEHIND", "LATE", "EVENTS/S", "LAG");
         for (StageProgress stage : status.stages()) {
             int last = stage.firstPartition() + stage.partitions() - 1;
             table.add(
@@ -101,6 +102,10 @@ final class StatusReport {
                     stage.waitsFor()
                             .map(it -> "%s (partition %d of %s)".formatted(it.range(), it.partition(), it.topic()))
                             .orElse("-"),
+                    stage.watermarkLagMillis()
+                            .map(millis -> Words.seconds(millis / 1000))
+                            .orElse("-"),
+                    stage.lateEvents(),
                     stage.eventsPerSecond(),
                     stage.lag());
         }

@@ -1,5 +1,6 @@
 package dev.tidewater.node.cli;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 
@@ -14,7 +15,14 @@ final class Words {
     }
 
     static String seconds(long seconds) {
-        return seconds < 120 ? seconds + " s" : Math.round(seconds / 60.0) + " min";
+        Duration length = Duration.ofSeconds(seconds);
+        if (length.abs().toMinutes() < 2) {
+            return seconds + " s";
+        }
+        if (length.abs().toHours() < 2) {
+            return Math.round(seconds / 60.0) + " min";
+        }
+        return length.abs().toDays() < 2 ? length.toHours() + " h" : length.toDays() + " days";
     }
 
     static String bytes(long bytes) {

@@ -11,6 +11,7 @@ import dev.tidewater.engine.protocol.PastPlan;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Vitals;
 import dev.tidewater.node.document.KeyPath;
+import dev.tidewater.node.document.StageProgress;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -31,6 +32,7 @@ public record Scene(
         List<String> problems,
         JobStatus.Plan plan,
         List<PastPlan> history,
+        List<StageProgress> stages,
         List<Worker> workers,
         List<HotKey> hotKeys,
         List<Reject> rejects,
@@ -90,6 +92,7 @@ public record Scene(
                 status.problems(),
                 status.plan(),
                 status.history(),
+                StageProgress.of(status, seen.wallMillis()),
                 status.workers().stream()
                         .map(worker -> workerOf(worker, paces, moves))
                         .toList(),

@@ -16,6 +16,8 @@ import java.util.stream.Collectors;
  * @param firstPartition the number that the job's ranges give to partition 0 of the topic
  * @param lag the records from each partition's slowest range to its end
  * @param watermark the lowest of its ranges'; empty without event time, and until every range has one
+ * @param watermarkLagMillis how far that is behind the time of day; negative if it is in the future
+ * @param lateEvents those that the job's workers have sent to its topic for late events, in their present terms
  * @param waitsFor empty without event time
  */
 public record StageProgress(
@@ -26,6 +28,8 @@ public record StageProgress(
         long eventsPerSecond,
         long lag,
         Optional<Long> watermark,
+        Optional<Long> watermarkLagMillis,
+        long lateEvents,
         Optional<Laggard> waitsFor) {
 
     private static final Comparator<RangeStatus> EARLIEST_FIRST =
@@ -38,7 +42,7 @@ public record StageProgress(
      */
     public record Laggard(String range, String stage, String topic, int partition) {}
 
-    public static List<StageProgress> of(JobStatus status) {
+    public static List<StageProgress> of(JobStatus status, long nowMillis) {
         Map<String, StageProgress> stages = new LinkedHashMap<>();
         for (JobStatus.Stage stage : status.stages()) {
             List<RangeStatus> ranges = status.workers().stream()
@@ -49,16 +53,21 @@ public record StageProgress(
                     .map(stages::get)
                     .filter(Objects::nonNull)
                     .toList();
-            stages.put(stage.name(), of(stage, ranges, senders));
+            long late = status.workers().stream()
+                    .mapToLong(worker -> worker.counters().lateIn(stage.name()))
+                    .sum();
+            stages.put(stage.name(), of(stage, ranges, senders, late, nowMillis));
         }
         return List.copyOf(stages.values());
     }
 
-    private static StageProgress of(JobStatus.Stage stage, List<RangeStatus> ranges, List<StageProgress> senders) {
+    private static StageProgress of(
+            JobStatus.Stage stage, List<RangeStatus> ranges, List<StageProgress> senders, long late, long nowMillis) {
         Optional<RangeStatus> earliest =
                 ranges.stream().filter(_ -> stage.eventTime()).min(EARLIEST_FIRST);
         Map<Integer, Long> lags = ranges.stream()
                 .collect(Collectors.toMap(range -> range.range().partition(), RangeStatus::lag, Math::max));
+        Optional<Long> watermark = earliest.flatMap(RangeStatus::watermark);
         return new StageProgress(
                 stage.name(),
                 stage.topic(),
@@ -66,7 +75,9 @@ public record StageProgress(
                 stage.partitions(),
                 ranges.stream().mapToLong(RangeStatus::eventsPerSecond).sum(),
                 lags.values().stream().mapToLong(Long::longValue).sum(),
-                earliest.flatMap(RangeStatus::watermark),
+                watermark,
+                watermark.map(millis -> nowMillis - millis),
+                late,
                 earliest.flatMap(range -> laggard(stage, range, senders)));
     }
 

@@ -1,6 +1,5 @@
 package dev.tidewater.node.document;
 
-import dev.tidewater.engine.protocol.Counters;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.PastPlan;
 import dev.tidewater.engine.protocol.RangeStatus;
@@ -39,7 +38,7 @@ public record Status(
     private static final Comparator<Worker> W2_BEFORE_W10 =
             Comparator.comparingInt((Worker worker) -> worker.id().length()).thenComparing(Worker::id);
 
-    public static Status of(JobStatus status, String bootstrap, String http) {
+    public static Status of(JobStatus status, long nowMillis, String bootstrap, String http) {
         List<Worker> all = status.workers().stream()
                 .map(worker -> Worker.of(worker, status.stages()))
                 .sorted(W2_BEFORE_W10)
@@ -54,7 +53,7 @@ public record Status(
                 status.wantedWorkers(),
                 Capacity.of(status),
                 status.partitions(),
-                StageProgress.of(status),
+                StageProgress.of(status, nowMillis),
                 Health.problemsOf(status),
                 status.plan(),
                 status.history(),
@@ -106,7 +105,7 @@ public record Status(
             long term,
             String role,
             String stance,
-            Counters counters,
+            WorkerCounters counters,
             List<Range> ranges) {
 
         static Worker of(JobStatus.Worker worker, List<JobStatus.Stage> stages) {
@@ -120,7 +119,7 @@ public record Status(
                     worker.term().number(),
                     lowerCase(worker.role()),
                     lowerCase(worker.stance()),
-                    worker.counters(),
+                    WorkerCounters.of(worker.counters()),
                     worker.ranges().stream()
                             .map(range -> Range.of(range, stages))
                             .toList());

@@ -1,6 +1,7 @@
 package dev.tidewater.node.host;
 
 import dev.tidewater.api.Job;
+import dev.tidewater.api.Stage;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.node.security.KafkaAccess;
@@ -31,6 +32,13 @@ public record NodeConfig(
 
     public Job job() {
         return loaded.job();
+    }
+
+    List<String> stagesWithLateTopics() {
+        return job().stages().stream()
+                .filter(stage -> stage.lateTopic() != null)
+                .map(Stage::name)
+                .toList();
     }
 
     KafkaAccess kafka() {

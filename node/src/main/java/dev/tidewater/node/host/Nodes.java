@@ -123,7 +123,7 @@ public final class Nodes {
                     config.controllerAddresses(),
                     () -> dismissed.complete(true));
             worker.introduce(config.loaded().code(), why -> refuse("the job has refused this code: " + why));
-            monitor.watchWorker(worker::figures);
+            monitor.watchWorker(config.stagesWithLateTopics(), worker::figures);
             worker.warmWhen(warm);
             shutdown.drainFirst(loop, worker, drainTimeout);
             worker.whenGranted(() -> granted.complete(true));

@@ -67,7 +67,8 @@ final class JobRoutes {
     }
 
     private Response status() {
-        return unlessFailed(job.status(), status -> Response.ok(Status.of(status, bootstrap, ownUrl)));
+        return unlessFailed(
+                job.status(), status -> Response.ok(Status.of(status, System.currentTimeMillis(), bootstrap, ownUrl)));
     }
 
     private Response readiness() {

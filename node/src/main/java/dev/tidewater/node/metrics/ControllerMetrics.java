@@ -21,7 +21,7 @@ final class ControllerMetrics {
             writeShape(seen.status(), sheet);
             writePlan(seen.status(), seen.wallMillis(), sheet);
             writeLoad(seen, sheet);
-            writeStages(StageProgress.of(seen.status()), sheet);
+            writeStages(StageProgress.of(seen.status(), seen.wallMillis()), sheet);
         });
     }
 
@@ -108,6 +108,14 @@ final class ControllerMetrics {
                 stages.stream().filter(stage -> stage.waitsFor().isPresent()).toList(),
                 labels,
                 stage -> stage.watermark().map(millis -> millis / 1000.0).orElse(Double.NEGATIVE_INFINITY));
+        sheet.gauges(
+                "stage_watermark_lag_seconds",
+                "How far a stage's watermark is behind the time of day, once it has one.",
+                stages.stream()
+                        .filter(stage -> stage.watermarkLagMillis().isPresent())
+                        .toList(),
+                labels,
+                stage -> stage.watermarkLagMillis().orElseThrow() / 1000.0);
     }
 
     private static Labels labelled(String name, Enum<?> value) {

@@ -57,9 +57,9 @@ public final class Monitor {
     }
 
     /** @param figures is called on the loop */
-    public void watchWorker(Supplier<Optional<TermFigures>> figures) {
+    public void watchWorker(List<String> stagesWithLateTopics, Supplier<Optional<TermFigures>> figures) {
         worker = figures;
-        role = sheet -> WorkerMetrics.write(watch.ask(figures), sheet);
+        role = sheet -> WorkerMetrics.write(watch.ask(figures), stagesWithLateTopics, sheet);
     }
 
     /** Whether this is a worker that has a term now. It blocks for a moment. */

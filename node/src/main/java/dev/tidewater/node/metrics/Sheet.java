@@ -11,6 +11,7 @@ import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPoin
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.util.Collection;
+import java.util.List;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 
@@ -26,12 +27,18 @@ final class Sheet {
 
     /** The name is without {@code _total}. */
     void counter(String name, String help, long value) {
-        metrics.metricSnapshot(CounterSnapshot.builder()
-                .name(PREFIX + name)
-                .help(help)
-                .dataPoint(
-                        CounterDataPointSnapshot.builder().value((double) value).build())
-                .build());
+        counters(name, help, List.of(value), _ -> Labels.EMPTY, Long::doubleValue);
+    }
+
+    <T> void counters(
+            String name, String help, Collection<T> items, Function<T, Labels> labels, ToDoubleFunction<T> value) {
+        CounterSnapshot.Builder counter =
+                CounterSnapshot.builder().name(PREFIX + name).help(help);
+        items.forEach(item -> counter.dataPoint(CounterDataPointSnapshot.builder()
+                .labels(labels.apply(item))
+                .value(value.applyAsDouble(item))
+                .build()));
+        metrics.metricSnapshot(counter.build());
     }
 
     void gauge(String name, String help, long value) {

@@ -12,12 +12,18 @@ import java.util.function.ToDoubleFunction;
 final class WorkerMetrics {
     private WorkerMetrics() {}
 
-    static void write(Optional<TermFigures> figures, Sheet sheet) {
+    static void write(Optional<TermFigures> figures, List<String> stagesWithLateTopics, Sheet sheet) {
         sheet.flag("worker_joined", "Whether this worker has a term, and its engine answers.", figures.isPresent());
         figures.ifPresent(term -> {
             writeWaits(term, sheet);
             writeCounters(term.report().counters(), sheet);
-            sheet.counter("late_events", "Records sent to a topic for late events.", term.lateEvents());
+            // Each starts at zero, or Prometheus would not see its first event as an increase.
+            sheet.counters(
+                    "late_events",
+                    "Records that a stage has sent to its topic for late events.",
+                    stagesWithLateTopics,
+                    stage -> Labels.of("stage", stage),
+                    term.report().counters()::lateIn);
             writeRanges(term.report().ranges(), sheet);
         });
     }

@@ -15,7 +15,8 @@ export const sum = (items, figure) => items.reduce((total, item) => total + figu
 export function duration(millis) {
   if (millis === null || millis < 0) return '–';
   if (millis < 120_000) return scaled(millis, [' ms', ' s']);
-  return millis < 7_200_000 ? `${Math.round(millis / 60_000)} min` : `${Math.round(millis / 3_600_000)} h`;
+  if (millis < 7_200_000) return `${Math.round(millis / 60_000)} min`;
+  return millis < 172_800_000 ? `${Math.round(millis / 3_600_000)} h` : plural(Math.round(millis / 86_400_000), 'day');
 }
 
 export const timeOfDay = (millis) => new Date(millis).toLocaleTimeString('en-GB');

@@ -7,6 +7,7 @@ import { bytes, moment, plural, sum, timeOfDay } from './format.js';
 import { showMap } from './map.js';
 import { showPlans } from './plans.js';
 import { followPlan } from './rescale.js';
+import { showStages } from './stages.js';
 import { showTroubles } from './troubles.js';
 import { showWorkers } from './workers.js';
 
@@ -26,7 +27,7 @@ for (;;) {
 async function poll() {
   last = await call('/v1/scene');
   document.body.classList.remove('stale');
-  [showHeader, showMap, followPlan, showPlans, showWorkers, showTroubles].forEach((show) => show(last));
+  [showHeader, showMap, followPlan, showPlans, showStages, showWorkers, showTroubles].forEach((show) => show(last));
   await showTrends(last);
 }
 

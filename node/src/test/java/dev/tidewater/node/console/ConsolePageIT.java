@@ -100,6 +100,17 @@ class ConsolePageIT {
     }
 
     @Test
+    void onlyAJobWithEventTimeShowsItsWatermarkAndLateEvents() {
+        browser.open(server.url());
+        browser.awaitText("#health", "Running");
+        assertThat(browser.find("#stages").isDisplayed()).isFalse();
+
+        job = Optional.of(new ImaginedJob(13, 5, 0.5, Optional.of("trouble")));
+        browser.awaitText("#stages", "7 min behind", "(partition 0 of in) 13 ");
+        assertThat(browser.complaints()).isEmpty();
+    }
+
+    @Test
     void thePageCannotReachAnotherOrigin() {
         browser.open(server.url());
         browser.awaitText("#health", "Running");

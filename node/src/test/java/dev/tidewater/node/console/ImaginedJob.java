@@ -9,6 +9,7 @@ import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Observation;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Stance;
+import dev.tidewater.engine.protocol.Tally;
 import dev.tidewater.engine.protocol.Vitals;
 import dev.tidewater.engine.protocol.WorkerInfo;
 import java.nio.charset.StandardCharsets;
@@ -23,11 +24,13 @@ import java.util.stream.LongStream;
  * What a leader might observe in the middle of a grow by 60%, for sizes and troubles that a test cannot run.
  *
  * @param landed about how much of each moving range has landed
- * @param trouble if there is any, it is a hot key, a rejected key, the reason for that, and why the first range is held
+ * @param trouble if there is any, it is a hot key, a rejected key, the reason for that, and why the first range is held;
+ *     and the job has event time, with one late event on each worker
  */
 record ImaginedJob(int workers, int rangesEach, double landed, Optional<String> trouble) {
     private static final long RANGE_BYTES = 1L << 30;
     private static final long PLAN_AGE_MILLIS = 40_000;
+    private static final Duration WATERMARK_LAG = Duration.ofMinutes(7);
 
     Observation observe(Duration samples) {
         long now = System.currentTimeMillis();
@@ -49,7 +52,7 @@ record ImaginedJob(int workers, int rangesEach, double landed, Optional<String> 
             }
             WorkerInfo info = new WorkerInfo("w" + (worker + 1), new Address("host:1"), "", 1, "");
             all.add(new JobStatus.Worker(
-                    info, new Term(worker), JobStatus.Role.ACTIVE, Stance.WARM, ranges, Counters.ZERO));
+                    info, new Term(worker), JobStatus.Role.ACTIVE, Stance.WARM, ranges, counters()));
             long rate = ranges.stream().mapToLong(RangeStatus::eventsPerSecond).sum();
             paces.add(new Observation.Pace(new Term(worker), rate, 0, random.nextLong(30, 90)));
         }
@@ -69,6 +72,12 @@ record ImaginedJob(int workers, int rangesEach, double landed, Optional<String> 
                 List.of());
     }
 
+    private Counters counters() {
+        Tally tally = new Tally();
+        trouble.ifPresent(_ -> tally.countLate("in"));
+        return tally.toCounters(0);
+    }
+
     private RangeStatus range(int partition, long rate, long bytesLeft) {
         return new RangeStatus(
                 Range.whole(partition),
@@ -76,7 +85,7 @@ record ImaginedJob(int workers, int rangesEach, double landed, Optional<String> 
                 bytesLeft > 0 ? RangeStatus.Phase.LANDING : RangeStatus.Phase.SETTLED,
                 0,
                 0,
-                Optional.empty(),
+                trouble.map(_ -> System.currentTimeMillis() - WATERMARK_LAG.toMillis()),
                 List.of(rate),
                 RANGE_BYTES,
                 bytesLeft,
@@ -99,7 +108,7 @@ record ImaginedJob(int workers, int rangesEach, double landed, Optional<String> 
         return new JobStatus(
                 "imagined",
                 new Address("host:0"),
-                List.of(new JobStatus.Stage("in", "in", 0, workers * rangesEach, false, List.of())),
+                List.of(new JobStatus.Stage("in", "in", 0, workers * rangesEach, trouble.isPresent(), List.of())),
                 workers,
                 new JobStatus.Capacity("by hand", workers, Optional.empty()),
                 true,

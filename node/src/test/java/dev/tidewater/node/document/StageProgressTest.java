@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 
 class StageProgressTest {
     private static final long NONE = -1;
+    private static final long NOW = 100;
     private static final List<JobStatus.Stage> STAGES = List.of(
             new JobStatus.Stage("orders", "orders", 0, 1, true, List.of()),
             new JobStatus.Stage("rates", "rates", 1, 2, true, List.of()),
@@ -38,6 +39,7 @@ class StageProgressTest {
         StageProgress sum = last(range(0, 90, 0), range(1, 80, 0), range(2, 85, 0), range(3, 20, 500), range(4, 20, 0));
 
         assertThat(sum.watermark()).contains(20L);
+        assertThat(sum.watermarkLagMillis()).contains(NOW - 20);
         assertThat(sum.waitsFor()).contains(new Laggard("p3", "join", "t.join", 0));
     }
 
@@ -71,17 +73,19 @@ class StageProgressTest {
                 Stance.WARM,
                 List.of(ranges),
                 Counters.ZERO);
-        return StageProgress.of(new JobStatus(
-                        "job",
-                        address,
-                        STAGES,
-                        1,
-                        new JobStatus.Capacity("manual", 1, Optional.empty()),
-                        true,
-                        new JobStatus.Plan(1, "", 0, true, 0, 0, 0, 0),
-                        List.of(worker),
-                        List.of(),
-                        List.of()))
+        return StageProgress.of(
+                        new JobStatus(
+                                "job",
+                                address,
+                                STAGES,
+                                1,
+                                new JobStatus.Capacity("manual", 1, Optional.empty()),
+                                true,
+                                new JobStatus.Plan(1, "", 0, true, 0, 0, 0, 0),
+                                List.of(worker),
+                                List.of(),
+                                List.of()),
+                        NOW)
                 .getLast();
     }
 }

@@ -32,7 +32,7 @@ class MonitorTest {
 
     @Test
     void aStuckNodeCanStillBeScrapedAndSaysThatItIsStuck() {
-        monitor.watchWorker(Optional::empty);
+        monitor.watchWorker(List.of(), Optional::empty);
         get("/v1/health");
         time = Duration.ofSeconds(45);
 

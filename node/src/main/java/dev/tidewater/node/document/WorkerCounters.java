@@ -1,0 +1,36 @@
+package dev.tidewater.node.document;
+
+import dev.tidewater.engine.protocol.Counters;
+
+/** A worker's {@link Counters} in the status. Scripts read them as a map of numbers, so every one is a number. */
+public record WorkerCounters(
+        long events,
+        long deadLetters,
+        long commits,
+        long journalBytes,
+        long snapshots,
+        long merges,
+        long misses,
+        long firstTouchFetches,
+        long commitsBeforeLanding,
+        long movedBytes,
+        long twinReads,
+        long cacheBytes,
+        long lateEvents) {
+    static WorkerCounters of(Counters counters) {
+        return new WorkerCounters(
+                counters.events(),
+                counters.deadLetters(),
+                counters.commits(),
+                counters.journalBytes(),
+                counters.snapshots(),
+                counters.merges(),
+                counters.misses(),
+                counters.firstTouchFetches(),
+                counters.commitsBeforeLanding(),
+                counters.movedBytes(),
+                counters.twinReads(),
+                counters.cacheBytes(),
+                counters.late().stream().mapToLong(Counters.Late::events).sum());
+    }
+}
