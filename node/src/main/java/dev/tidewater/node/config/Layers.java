@@ -66,7 +66,7 @@ public final class Layers {
         return layers;
     }
 
-    public static String variableOf(String option) {
+    private static String variableOf(String option) {
         return "TIDEWATER_" + option.substring(2).replace('-', '_').toUpperCase(Locale.ROOT);
     }
 
@@ -116,7 +116,7 @@ public final class Layers {
                 .toList();
         for (Function<OptionSpec, Optional<Setting>> source : sources) {
             for (OptionSpec option : available) {
-                boolean open = !chosen.contains(option) || option.paramLabel().equals("NAME=VALUE");
+                boolean open = !chosen.contains(option) || takesPairs(option);
                 if (open && !hasRival(option) && hasCompanions(option, available)) {
                     source.apply(option).ifPresent(setting -> add(option, setting));
                 }
@@ -124,7 +124,7 @@ public final class Layers {
         }
     }
 
-    /** What is added later has less say, so it goes first. */
+    /** Sources are added from the strongest to the weakest. */
     private void add(OptionSpec option, Setting setting) {
         if (setting.values().size() != 1 && !option.isMultiValue()) {
             throw new ProblemException(setting.origin() + " takes one value");
@@ -133,7 +133,23 @@ public final class Layers {
         List<String> earlier = chosen.add(option) ? List.of() : List.of("the command line");
         origins.computeIfAbsent(name, _ -> new ArrayList<>(earlier)).add(setting.origin());
         added.addAll(
-                0, setting.values().stream().map(value -> name + "=" + value).toList());
+                0,
+                setting.values().stream()
+                        .filter(value -> !isOverridden(option, value))
+                        .map(value -> name + "=" + value)
+                        .toList());
+    }
+
+    /** Whether this is a pair whose name a stronger source has set. */
+    private boolean isOverridden(OptionSpec option, String value) {
+        String start = value.split("=", 2)[0] + "=";
+        return takesPairs(option)
+                && valuesIn(List.of(arguments()), option.longestName()).stream()
+                        .anyMatch(given -> given.startsWith(start));
+    }
+
+    private static boolean takesPairs(OptionSpec option) {
+        return option.paramLabel().equals("NAME=VALUE");
     }
 
     /** Whether an alternative to it has been chosen already. */
@@ -169,15 +185,20 @@ public final class Layers {
                         variable));
     }
 
-    /** The value that follows a flag, or the empty string if it ends the line. */
     private Optional<String> flag(String name) {
-        for (int i = 0; i < rest.size() && !rest.get(i).equals("--"); i++) {
-            if (rest.get(i).equals(name)) {
-                return Optional.of(i + 1 < rest.size() ? rest.get(i + 1) : "");
-            } else if (rest.get(i).startsWith(name + "=")) {
-                return Optional.of(rest.get(i).substring(name.length() + 1));
+        return valuesIn(rest, name).stream().findFirst();
+    }
+
+    /** The value that follows each use of a flag, which is the empty string if it ends the line. */
+    private static List<String> valuesIn(List<String> words, String name) {
+        List<String> values = new ArrayList<>();
+        for (int i = 0; i < words.size() && !words.get(i).equals("--"); i++) {
+            if (words.get(i).equals(name)) {
+                values.add(i + 1 < words.size() ? words.get(i + 1) : "");
+            } else if (words.get(i).startsWith(name + "=")) {
+                values.add(words.get(i).substring(name.length() + 1));
             }
         }
-        return Optional.empty();
+        return values;
     }
 }

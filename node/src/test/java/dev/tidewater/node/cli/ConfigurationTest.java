@@ -48,7 +48,7 @@ class ConfigurationTest {
     }
 
     @Test
-    void pairsAreMergedWithTheStrongestLastAndOtherListsAreReplaced() throws IOException {
+    void pairsAreMergedByNameAndOtherListsAreReplaced() throws IOException {
         write("""
                 set: {commit-interval: 10ms, cache-bytes: 1GiB}
                 controller: {schedule: {17:00: 320, 23:00: 200}, use-all-workers: false}
@@ -57,10 +57,20 @@ class ConfigurationTest {
 
         assertThat(layers("controller", "--set=commit-interval=30ms").arguments())
                 .contains("--schedule=17:00=320", "--schedule=23:00=200", "--use-all-workers=false")
-                .filteredOn(word -> word.startsWith("--set=commit"))
-                .containsExactly(
-                        "--set=commit-interval=10ms", "--set=commit-interval=20ms", "--set=commit-interval=30ms");
+                .filteredOn(word -> word.startsWith("--set="))
+                .containsExactlyInAnyOrder(
+                        "--set=cache-bytes=1GiB", "--set=block-bytes=8192", "--set=commit-interval=30ms");
         assertThat(layers("controller", "--schedule=9:00=1").arguments()).doesNotContain("--schedule=17:00=320");
+    }
+
+    @Test
+    void aParameterOnTheCommandLineOverridesTheSameOneInTheFile() throws IOException {
+        write("{job: nexmark, param: {window: 20s, gap: 5s}}");
+
+        ParseResult upgrade = parse("upgrade", "--dir=/grid", "--param", "window=30s");
+
+        assertThat(upgrade.<List<String>>matchedOptionValue("--param", List.of()))
+                .containsExactlyInAnyOrder("window=30s", "gap=5s");
     }
 
     @Test
