@@ -1,5 +1,6 @@
 package dev.tidewater.api.flow;
 
+import dev.tidewater.api.Timer;
 import java.math.BigInteger;
 
 /** The arithmetic of {@link Windows.Fixed}, in milliseconds. */
@@ -14,6 +15,15 @@ record Grid(long size, long slide, long offset) {
     /** The start of the first window that holds a time. */
     long firstStart(long millis) {
         return floor(millis - size, slide) + slide;
+    }
+
+    /** The timer that falls due at a window's last instant. */
+    Timer closing(long start) {
+        return Timer.inEventTime(start + size - 1);
+    }
+
+    long startOfClosed(Timer closing) {
+        return closing.atMillis() + 1 - size;
     }
 
     /** The widest stretch that no window begins or ends within, if time is cut evenly. */

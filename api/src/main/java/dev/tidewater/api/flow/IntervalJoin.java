@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
-import java.util.stream.Stream;
 
 /**
  * Joins records that a {@link TimeOrder} gives it. A pair is made when its later record comes, so it has that record's
@@ -43,7 +42,7 @@ final class IntervalJoin<K, A, B, R> implements TimeOrder.Batched<K, Either<A, B
 
     @Override
     public List<StateSpec> states() {
-        return Stream.concat(lefts.states(), rights.states()).toList();
+        return List.of(lefts.state(), rights.state());
     }
 
     @Override

@@ -58,8 +58,8 @@ final class PanedWindows<K, V, A> implements Operator<K, V> {
     @Override
     public void onTimer(K key, Timer timer, Context context) {
         MapState<Long, A> panes = context.state(byStart);
-        long end = timer.atMillis() + 1;
-        long start = end - grid.size();
+        long start = grid.startOfClosed(timer);
+        long end = start + grid.size();
         if (grid.floor(start, grid.slide()) != start) {
             // It was set for other windows, whose state an upgrade has abandoned.
             return;
@@ -84,6 +84,6 @@ final class PanedWindows<K, V, A> implements Operator<K, V> {
     }
 
     private void awaitWindow(long start, Context context) {
-        context.timers().set(Timer.inEventTime(start + grid.size() - 1).tagged(tag));
+        context.timers().set(grid.closing(start).tagged(tag));
     }
 }

@@ -7,10 +7,8 @@ import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.MapState;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
-import dev.tidewater.api.ValueSpec;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** One side of an interval join: records that come in time order and are kept for a while. One timer deletes many. */
 final class RecentRecords<V> {
@@ -20,7 +18,6 @@ final class RecentRecords<V> {
     private static final long MOST_SWEEP_MILLIS = 20_000;
 
     private final MapSpec<Long, List<V>> byTime;
-    private final ValueSpec<Long> lastSweep;
     private final String tag;
     private final long stayMillis;
     private final long sweepMillis;
@@ -28,14 +25,13 @@ final class RecentRecords<V> {
     /** @param stayMillis how long after its own time a record can be matched; nothing is kept unless this is positive */
     RecentRecords(Name name, String side, Codec<V> codec, long stayMillis) {
         this.byTime = new MapSpec<>(name.state(side), Codecs.LONG, Packing.list(codec));
-        this.lastSweep = new ValueSpec<>(name.state(side + "-sweep"), Codecs.LONG);
         this.tag = name.tag(side);
         this.stayMillis = stayMillis;
         this.sweepMillis = Math.max(1, Math.min(MOST_SWEEP_MILLIS, stayMillis / SWEEPS_PER_STAY));
     }
 
-    Stream<StateSpec> states() {
-        return Stream.of(byTime, lastSweep);
+    StateSpec state() {
+        return byTime;
     }
 
     /** Both ends are included. */
@@ -54,10 +50,8 @@ final class RecentRecords<V> {
         }
         context.state(byTime).put(context.timestampMillis(), values);
         long sweep = (Math.floorDiv(context.timestampMillis() + stayMillis, sweepMillis) + 1) * sweepMillis;
-        if (context.state(lastSweep).orElse(Long.MIN_VALUE) < sweep) {
-            context.state(lastSweep).set(sweep);
-            context.timers().set(Timer.inEventTime(sweep).tagged(tag));
-        }
+        // It may be set already. To remember that would take a read, which can miss; a write cannot.
+        context.timers().set(Timer.inEventTime(sweep).tagged(tag));
     }
 
     void onTimer(Timer timer, Context context) {
@@ -65,10 +59,6 @@ final class RecentRecords<V> {
             return;
         }
         MapState<Long, List<V>> records = context.state(byTime);
-        boolean isLast = context.state(lastSweep).orElse(Long.MIN_VALUE) <= timer.atMillis();
         records.entries(Long.MIN_VALUE, timer.atMillis() - stayMillis).forEach(entry -> records.remove(entry.getKey()));
-        if (isLast) {
-            context.state(lastSweep).clear();
-        }
     }
 }

@@ -42,7 +42,7 @@ final class SeparateWindows<K, V, A> implements Operator<K, V> {
         for (long start = grid.firstStart(millis); start <= millis; start += grid.slide()) {
             A soFar = windows.get(start);
             if (soFar == null) {
-                context.timers().set(Timer.inEventTime(start + grid.size() - 1).tagged(tag));
+                context.timers().set(grid.closing(start).tagged(tag));
             }
             windows.put(start, aggregate.add(soFar, value));
         }
@@ -51,8 +51,8 @@ final class SeparateWindows<K, V, A> implements Operator<K, V> {
     @Override
     public void onTimer(K key, Timer timer, Context context) {
         MapState<Long, A> windows = context.state(byStart);
-        long end = timer.atMillis() + 1;
-        long start = end - grid.size();
+        long start = grid.startOfClosed(timer);
+        long end = start + grid.size();
         A result = windows.get(start);
         if (result != null) {
             windows.remove(start);

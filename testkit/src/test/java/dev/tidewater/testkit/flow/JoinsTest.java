@@ -141,7 +141,6 @@ class JoinsTest {
         assertThat(rig.results()).isNotEmpty().containsExactlyInAnyOrderElementsOf(pairs);
         for (String side : List.of("j.left", "j.right")) {
             assertThat(rig.cells("j", "a", side)).isZero();
-            assertThat(rig.hasValue("j", "a", side + "-sweep")).isFalse();
         }
     }
 
@@ -158,7 +157,6 @@ class JoinsTest {
         rig.watermark(499);
 
         assertThat(rig.cells("j", "k", "j.left")).isBetween(40, 51);
-        assertThat(rig.hasValue("j", "k", "j.left-sweep")).isTrue();
     }
 
     private static String withRow(String value, Optional<String> row) {
