@@ -67,7 +67,7 @@ The last showed in a trial without faults: one worker with the check's small set
 in all stages. With a `failure-timeout` of 20 s, and so a long tick, it was nine tenths idle and had done 72,000 after 41 s; with the fix it had
 finished. With the default it finished in 40 to 48 s, and with the fix in 32 to 41 s. One run each, side by side on that loaded machine.
 
-**Regression tests.** `InterleavingTest` and `SnapshotBacklogTest`.
+**Regression tests.** `InterleavingTest` and `BacklogTest`.
 
 With both fixes the command failed P5 a fourth time, at a load average of 90 to 110 and with the simulator on its cores too.
 That seed kills every worker during the upgrade, so none is admitted until one has tried the new code on stored state. That took 55 s of the

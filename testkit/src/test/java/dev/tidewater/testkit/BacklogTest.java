@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
+import dev.tidewater.api.Timer;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.engine.client.Client;
 import dev.tidewater.engine.control.Controller;
@@ -13,6 +14,8 @@ import dev.tidewater.engine.memory.MemoryStore;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Topics;
@@ -20,11 +23,14 @@ import dev.tidewater.engine.protocol.WorkerInfo;
 import dev.tidewater.engine.worker.Worker;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** On ports that take no time, so that only the engine's own waiting shows. */
-class SnapshotBacklogTest {
+/** On ports that take no time but for reads from the disk, so that only the engine's own waiting shows. */
+class BacklogTest {
     private static final int EVENTS = 1000;
     private static final Topics TOPICS = new Topics("test");
     private static final List<Address> CONTROLLERS = List.of(new Address("controller:1"));
@@ -35,6 +41,23 @@ class SnapshotBacklogTest {
             .process((key, value, context) -> {
                 context.state(LAST).set(value);
                 context.emit(OUT, key, "");
+            });
+
+    private static final Duration READ_TIME = Duration.ofMillis(1);
+    private static final List<ValueSpec<byte[]>> PARTS = Stream.of("a", "b", "c")
+            .map(name -> new ValueSpec<>(name, Codecs.BYTES))
+            .toList();
+
+    private static final Job TIMED_JOB = Job.reading("in", Codecs.STRING, Codecs.BYTES)
+            .writing(OUT)
+            .onTimer((key, timer, context) -> {
+                PARTS.forEach(part -> Objects.requireNonNull(context.state(part).get()));
+                context.emit(OUT, key, "fired");
+            })
+            .process((key, value, context) -> {
+                PARTS.forEach(part -> context.state(part).set(value));
+                context.timers().set(Timer.inProcessingTime(1));
+                context.emit(OUT, key, "set");
             });
 
     /** The backlog is sixteen times the cache, and a tick is a second. */
@@ -58,26 +81,43 @@ class SnapshotBacklogTest {
 
     @Test
     void aWorkerThatWaitsForSnapshotsDoesNotWaitForTicksToo() {
-        for (int event = 0; event < EVENTS; event++) {
-            log.add(new Partition("in", 0), Codecs.STRING.encode("key " + event), new byte[1 << 10]);
-        }
-        Address address = new Address("w:1");
-        Client client = Controller.start(portsAt(CONTROLLERS.getFirst()), SETTINGS, TOPICS.job(), JOB, CONTROLLERS)
-                .client();
-        Worker.start(
-                portsAt(address),
-                SETTINGS,
-                TOPICS.job(),
-                JOB,
-                new WorkerInfo("w", address, "", 0, ""),
-                CONTROLLERS,
-                () -> {});
-        loop.schedule(SETTINGS.heartbeatInterval().toNanos(), () -> client.command(new Command.Rescale(1), _ -> {}));
+        start(JOB, 1 << 10);
 
         long firstNanos = nanosAtOutput(1);
 
         assertThat(Duration.ofNanos(nanosAtOutput(EVENTS) - firstNanos))
                 .isLessThan(SETTINGS.tickInterval().multipliedBy(2));
+    }
+
+    @Test
+    void timersThatFallDueTogetherShareTheirReadsThoughMemoryIsFull() {
+        start(TIMED_JOB, 100);
+        nanosAtOutput(EVENTS);
+
+        loop.setWallMillis(1);
+
+        long firstNanos = nanosAtOutput(EVENTS + 1);
+        assertThat(Duration.ofNanos(nanosAtOutput(2 * EVENTS) - firstNanos))
+                .as("the time to fire them, where one by one each would take three reads")
+                .isLessThan(READ_TIME.multipliedBy(EVENTS));
+    }
+
+    private void start(Job job, int eventBytes) {
+        for (int event = 0; event < EVENTS; event++) {
+            log.add(new Partition("in", 0), Codecs.STRING.encode("key " + event), new byte[eventBytes]);
+        }
+        Address address = new Address("w:1");
+        Client client = Controller.start(portsAt(CONTROLLERS.getFirst()), SETTINGS, TOPICS.job(), job, CONTROLLERS)
+                .client();
+        Worker.start(
+                portsAt(address),
+                SETTINGS,
+                TOPICS.job(),
+                job,
+                new WorkerInfo("w", address, "", 0, ""),
+                CONTROLLERS,
+                () -> {});
+        loop.schedule(SETTINGS.heartbeatInterval().toNanos(), () -> client.command(new Command.Rescale(1), _ -> {}));
     }
 
     private long nanosAtOutput(int count) {
@@ -90,7 +130,13 @@ class SnapshotBacklogTest {
     }
 
     private Ports portsAt(Address address) {
+        Tasks tasks = new Tasks() {
+            @Override
+            public <T> void submit(Kind kind, Task<T> task, Consumer<Result<T>> then) {
+                loop.schedule(kind == Kind.LOCAL_READ ? READ_TIME.toNanos() : 0, () -> loop.submit(kind, task, then));
+            }
+        };
         return new Ports(
-                loop, log, network.join(address), loop, new MemoryDisk(), store, new SplittableRandom(0), _ -> {});
+                loop, log, network.join(address), tasks, new MemoryDisk(), store, new SplittableRandom(0), _ -> {});
     }
 }

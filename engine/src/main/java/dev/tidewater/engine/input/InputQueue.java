@@ -116,6 +116,11 @@ public final class InputQueue {
         return head == null || head.watermarks == null ? readWatermark : head.watermarks[head.taken];
     }
 
+    /** The watermark once all that is queued has been processed. */
+    public long readWatermark() {
+        return readWatermark;
+    }
+
     public long lag() {
         return Math.max(0, endOffset - position());
     }

@@ -19,6 +19,9 @@ final class CachedPage {
 
     boolean usedLately = true;
 
+    /** Whether it is among its range's {@link KeptPages}. */
+    boolean kept;
+
     CachedPage(byte[] from, byte[] until, byte[] cells, long writtenIn) {
         this.from = from;
         this.until = until;

@@ -9,10 +9,14 @@ public final class Memory {
     private static final int STEPS_PER_SWEEP = 16384;
 
     private static final int STEPS_PER_VISIT = 128;
+    private static final int LEAST_KEEPERS = 4;
 
     private final long budgetBytes;
     private final Deque<RangeCache> caches = new ArrayDeque<>();
     private long usedBytes;
+
+    /** How many ranges have {@link KeptPages}. */
+    int keepers;
 
     final PageEditor editor = new PageEditor();
 
@@ -41,6 +45,11 @@ public final class Memory {
     /** A quarter of the budget, in equal parts so that a range that is stuck cannot take it all. */
     long lookAheadShare() {
         return budgetBytes / 4 / Math.max(1, caches.size());
+    }
+
+    /** Another quarter, among the ranges that use it. Few do at once, and none can take more than a part. */
+    long keepingShare(boolean isKeeper) {
+        return budgetBytes / 4 / Math.max(LEAST_KEEPERS, keepers + (isKeeper ? 0 : 1));
     }
 
     void register(RangeCache cache) {

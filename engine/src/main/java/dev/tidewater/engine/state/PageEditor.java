@@ -137,7 +137,22 @@ final class PageEditor {
         }
         int growth = cells.length - page.cells.length;
         page.cells = cells;
-        return growth;
+        return cells.length == 0 ? growth + joinEmpty(key, index) : growth;
+    }
+
+    /** A map that is used as a queue would otherwise leave a trail of empty pages, for every scan to walk. */
+    private static int joinEmpty(CachedKey key, int index) {
+        if (index == 0) {
+            return 0;
+        }
+        CachedPage before = key.page(index - 1);
+        CachedPage page = key.page(index);
+        if (before.cells.length > 0 || !Arrays.equals(before.until, page.from)) {
+            return 0;
+        }
+        CachedPage joined = new CachedPage(before.from, page.until, page.cells, page.writtenIn);
+        joined.use(Math.max(before.neededAt, page.neededAt));
+        return key.splice(index - 1, 2, List.of(joined));
     }
 
     private void beginCutting(byte[] cells) {

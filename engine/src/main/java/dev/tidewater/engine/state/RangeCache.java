@@ -26,6 +26,7 @@ public final class RangeCache {
 
     private final Memory memory;
     private final PageSource source;
+    private final KeptPages kept;
     private final KeyTable table = new KeyTable();
 
     /** By hash, the keys with writes that are no longer in memory. A false positive costs only speed. */
@@ -45,6 +46,7 @@ public final class RangeCache {
     public RangeCache(Memory memory, PageSource source) {
         this.memory = memory;
         this.source = source;
+        this.kept = new KeptPages(memory);
         memory.register(this);
     }
 
@@ -107,6 +109,10 @@ public final class RangeCache {
     /** For a key that is loading. */
     public void whenLoaded(CachedKey key, Runnable then) {
         Objects.requireNonNull(key.waiters).add(then);
+    }
+
+    public KeptPages kept() {
+        return kept;
     }
 
     public long loadsStarted() {
@@ -192,6 +198,7 @@ public final class RangeCache {
     }
 
     public void close() {
+        kept.release();
         account(-usedBytes);
         closed = true;
         memory.unregister(this);
@@ -237,7 +244,7 @@ public final class RangeCache {
     }
 
     private boolean evicts(CachedKey key, CachedPage page) {
-        if (page.usedLately || page.writtenIn > snapshotThrough || page.neededAt >= nextEventOffset) {
+        if (page.usedLately || page.writtenIn > snapshotThrough || page.neededAt >= nextEventOffset || page.kept) {
             page.usedLately = false;
             return false;
         }

@@ -13,7 +13,9 @@ import dev.tidewater.api.ValueState;
 import dev.tidewater.engine.cell.CellNames;
 import dev.tidewater.engine.cell.CellReader;
 import dev.tidewater.engine.cell.PageQuery;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +46,7 @@ public final class StateAccess implements KeyState {
     private long eventOffset;
     private long bytesRead;
     private boolean keyIsHot;
+    private @Nullable List<CachedPage> pagesRead;
 
     /** @param offset that of the event, or {@link RangeCache#NO_EVENT} */
     public void begin(CachedKey newKey, long offset) {
@@ -52,12 +55,18 @@ public final class StateAccess implements KeyState {
         missed = null;
         bytesRead = 0;
         keyIsHot = false;
+        pagesRead = null;
         writes.clear();
     }
 
     /** Lets this call leave a value {@link Unencoded}. */
     public void expectMoreEvents() {
         keyIsHot = true;
+    }
+
+    /** Has this call note the pages that it reads, so that they can be {@linkplain KeptPages kept}. */
+    public void notePages() {
+        pagesRead = new ArrayList<>();
     }
 
     /** What the call needed and memory lacked. If there is any such thing, nothing else that the call did counts. */
@@ -101,7 +110,7 @@ public final class StateAccess implements KeyState {
         }
         CachedPage known = key.pageOfValue(name);
         if (known != null) {
-            known.use(eventOffset);
+            use(known);
             return decode(codec, known.cells, key.valueStart, key.valueLength);
         }
         int index = key.find(name);
@@ -109,7 +118,7 @@ public final class StateAccess implements KeyState {
             throw miss(name, inMap ? CellNames.endOfState(name) : CellNames.after(name), GET_READ_AHEAD_BYTES);
         }
         CachedPage page = key.page(index);
-        page.use(eventOffset);
+        use(page);
         bytesRead += name.length;
         boolean found = reader.reset(page.cells).seek(name) && reader.compareTo(name) == 0;
         if (found && !inMap) {
@@ -159,12 +168,23 @@ public final class StateAccess implements KeyState {
         }
     }
 
+    List<CachedPage> pagesRead() {
+        return pagesRead == null ? List.of() : pagesRead;
+    }
+
     /** Stored bytes that a codec refuses are a fault of the job, and must not pass for a bad input record. */
     static <T> T decode(Codec<T> codec, byte[] bytes, int offset, int length) {
         try {
             return codec.decode(bytes, offset, length);
         } catch (BadRecordException e) {
             throw new IllegalStateException("stored state does not suit its codec: " + e.getMessage(), e);
+        }
+    }
+
+    private void use(CachedPage page) {
+        page.use(eventOffset);
+        if (pagesRead != null) {
+            pagesRead.add(page);
         }
     }
 
@@ -177,7 +197,7 @@ public final class StateAccess implements KeyState {
                 throw miss(knownUntil, until, SCAN_BYTES);
             }
             CachedPage page = key.page(index++);
-            page.use(eventOffset);
+            use(page);
             bytesRead += page.cells.length;
             knownUntil = page.until;
         }

@@ -7,16 +7,18 @@ import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.state.RangeCache;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** One range's timers of one domain, earliest first. It must hear of every change to their cells. */
 public final class Agenda {
-    private static final int FORESEEN_AT_ONCE = 512;
-
     /** A grain with its bound, as it was when it last changed. */
     private record Place(byte[] bound, int grain, long millis) implements Comparable<Place> {
         @Override
@@ -76,9 +78,24 @@ public final class Agenda {
         reorder(grain - firstGrain);
     }
 
-    /** Shows some more of the timers that are due, so that their keys can be loaded together. */
-    public void foresee(long limitMillis, Consumer<KeyedTimer> lookout) {
-        grains.forEach(grain -> grain.foresee(limitMillis, FORESEEN_AT_ONCE / grains.size(), lookout));
+    /** The next timers up to a time, in order, as far as they are known without a load. */
+    public List<KeyedTimer> upcoming(long limitMillis, int most) {
+        record Cursor(byte[] name, Iterator<byte[]> rest) {}
+        Queue<Cursor> cursors = new PriorityQueue<>(Comparator.comparing(Cursor::name, CellNames::compare));
+        Consumer<Iterator<byte[]>> advance = names -> {
+            if (names.hasNext()) {
+                cursors.add(new Cursor(names.next(), names));
+            }
+        };
+        readOn(limitMillis);
+        grains.forEach(grain -> advance.accept(grain.known()));
+        List<KeyedTimer> timers = new ArrayList<>();
+        while (timers.size() < most && !cursors.isEmpty() && KeyedTimer.timeOf(cursors.element().name) <= limitMillis) {
+            Cursor next = cursors.remove();
+            timers.add(KeyedTimer.named(next.name));
+            advance.accept(next.rest);
+        }
+        return timers;
     }
 
     /** For every grain that may have something due, so that their loads go together. */

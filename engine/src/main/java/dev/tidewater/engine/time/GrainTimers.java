@@ -10,7 +10,6 @@ import dev.tidewater.engine.state.CachedKey;
 import dev.tidewater.engine.state.RangeCache;
 import java.util.Iterator;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 
 /**
  * The first few timers of one grain and domain, copied from its cells.
@@ -27,7 +26,6 @@ final class GrainTimers {
     private final byte[] end;
     private final TreeSet<byte[]> near = new TreeSet<>(CellNames::compare);
     private byte[] horizon;
-    private byte[] foreseenThrough = CellNames.FIRST;
     private boolean loading;
 
     GrainTimers(RangeCache cache, int grain, Timer.Domain domain) {
@@ -74,17 +72,9 @@ final class GrainTimers {
         }
     }
 
-    /** Shows the next few timers that are due, each once. */
-    void foresee(long limitMillis, int most, Consumer<KeyedTimer> lookout) {
-        Iterator<byte[]> names = near.tailSet(foreseenThrough, false).iterator();
-        for (int i = 0; i < most && names.hasNext(); i++) {
-            byte[] name = names.next();
-            if (KeyedTimer.timeOf(name) > limitMillis) {
-                return;
-            }
-            foreseenThrough = name;
-            lookout.accept(KeyedTimer.named(name));
-        }
+    /** The names of the timers that it knows of, in order. */
+    Iterator<byte[]> known() {
+        return near.iterator();
     }
 
     private void load(CachedKey cached, Runnable onLoaded) {

@@ -125,25 +125,19 @@ final class JobCall<K, V> implements Context {
         return call(key, records, index, watermark);
     }
 
-    Outcome fire(CachedKey key, Timer timer, long watermark, boolean onlyRehearse) {
-        TimerFunction<K> function = stage.onTimer();
-        rehearsing = onlyRehearse;
-        keyIsHot = false;
-        begin(key, RangeCache.NO_EVENT, watermark);
-        boolean ownTime = timer.domain() == Timer.Domain.EVENT_TIME || !hasEventTime;
-        timestampMillis = ownTime ? timer.atMillis() : watermark + 1;
-        try {
-            if (function == null) {
-                throw new IllegalStateException("a timer is due, but stage " + stage.name() + " has no onTimer(...)");
-            }
-            function.onTimer(stage.keyCodec().decode(key.bytes(), 0, key.bytes().length), timer, this);
-            if (isTooLarge(key)) {
-                throw tooLarge();
-            }
-            return unlessMissed(Outcome.DONE);
-        } catch (Exception | StateAccess.Miss | AssertionError | LinkageError | StackOverflowError e) {
-            return outcomeOf(e);
-        }
+    Outcome fire(CachedKey key, Timer timer, long watermark) {
+        rehearsing = false;
+        return call(key, timer, watermark);
+    }
+
+    /** Fires a timer only to see whether it misses, and which pages it reads. */
+    Outcome rehearse(CachedKey key, Timer timer, long watermark) {
+        rehearsing = true;
+        return call(key, timer, watermark);
+    }
+
+    StateAccess access() {
+        return access;
     }
 
     /** Runs the job's view. If it is done, {@code then} has had the answer. */
@@ -238,11 +232,33 @@ final class JobCall<K, V> implements Context {
             if (!keyIsHot) {
                 throw tooLarge();
             }
-            // Unencoded values were counted at their most. Only real sizes may fail an event, or its outcome would
-            // depend
-            // on where a commit happened to begin.
+            // Unencoded values were counted at their most. Only real sizes may fail an event, or its outcome
+            // would depend on where a commit happened to begin.
             keyIsHot = false;
             return call(key, records, index, watermark);
+        } catch (Exception | StateAccess.Miss | AssertionError | LinkageError | StackOverflowError e) {
+            return outcomeOf(e);
+        }
+    }
+
+    private Outcome call(CachedKey key, Timer timer, long watermark) {
+        TimerFunction<K> function = stage.onTimer();
+        keyIsHot = false;
+        begin(key, RangeCache.NO_EVENT, watermark);
+        if (rehearsing) {
+            access.notePages();
+        }
+        boolean ownTime = timer.domain() == Timer.Domain.EVENT_TIME || !hasEventTime;
+        timestampMillis = ownTime ? timer.atMillis() : watermark + 1;
+        try {
+            if (function == null) {
+                throw new IllegalStateException("a timer is due, but stage " + stage.name() + " has no onTimer(...)");
+            }
+            function.onTimer(stage.keyCodec().decode(key.bytes(), 0, key.bytes().length), timer, this);
+            if (isTooLarge(key)) {
+                throw tooLarge();
+            }
+            return unlessMissed(Outcome.DONE);
         } catch (Exception | StateAccess.Miss | AssertionError | LinkageError | StackOverflowError e) {
             return outcomeOf(e);
         }

@@ -5,9 +5,9 @@ import dev.tidewater.engine.input.InputBatch;
 import dev.tidewater.engine.input.InputQueue;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Rare;
+import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.state.CachedKey;
 import dev.tidewater.engine.state.RangeCache;
-import dev.tidewater.engine.time.KeyedTimer;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -47,29 +47,18 @@ final class LookAhead {
         return loop.nanos() > deadlineNanos;
     }
 
-    /** Does the same for the timers that are due behind one that has missed. */
-    void run(RangeTimers timers) {
-        if (cache.loadsInFlight() < MOST_LOADS) {
-            timers.foresee(input.watermark(), loop.wallMillis(), this::rehearse);
-        }
-    }
-
     void stop() {
         stopped = true;
     }
 
-    private boolean hasRoom() {
-        return cache.loadsInFlight() < MOST_LOADS && cache.hasRoomAhead();
+    static CachedKey keyOf(RangeCache cache, InputBatch batch, int index) {
+        Records records = batch.records();
+        return cache.key(
+                batch.hashes()[index], records.data(), records.keyStarts()[index], records.keyLengths()[index]);
     }
 
-    private void rehearse(KeyedTimer due) {
-        if (stopped) {
-            return;
-        }
-        CachedKey key = cache.key(due.key());
-        if (call.fire(key, due.timer(), input.watermark(), true) instanceof JobCall.Outcome.Missed(PageQuery miss)) {
-            cache.load(key, miss, () -> rehearse(due));
-        }
+    private boolean hasRoom() {
+        return cache.loadsInFlight() < MOST_LOADS && cache.hasRoomAhead();
     }
 
     /** Runs an event again after each load, until it has no more misses. */
@@ -77,10 +66,9 @@ final class LookAhead {
         if (stopped || batch.records().offsets()[index] < input.position()) {
             return;
         }
-        CachedKey key = Processor.keyOf(cache, batch, index);
+        CachedKey key = keyOf(cache, batch, index);
         if (key.isLoading()) {
-            // Its own miss may be a different one, and any that is left until its turn costs the whole range a round
-            // trip.
+            // Its own miss may be another, and one that is left until its turn costs the range a round trip.
             cache.whenLoaded(key, () -> rehearse(batch, index, missesSoFar));
             return;
         }

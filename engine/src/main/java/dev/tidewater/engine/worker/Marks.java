@@ -7,8 +7,10 @@ import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.Mark;
 import dev.tidewater.engine.time.WatermarkRule;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Passes a term's watermarks on to later stages, in one record for each partition of each internal topic. A mark is an
@@ -28,13 +30,15 @@ final class Marks {
 
     /** One internal topic, with what it was last told. */
     private static final class Feed {
-        final Stage<?, ?> reader;
+        /** The partitions of the stages that write to it. */
+        final BitSet senders = new BitSet();
+
         final Layout.Input input;
         List<Mark> sent = List.of();
         long sentNanos;
 
-        Feed(Stage<?, ?> reader, Layout.Input input, long nowNanos) {
-            this.reader = reader;
+        Feed(IntStream senders, Layout.Input input, long nowNanos) {
+            senders.forEach(this.senders::set);
             this.input = input;
             this.sentNanos = nowNanos;
         }
@@ -48,7 +52,8 @@ final class Marks {
         for (int i = 0; i < job.stages().size(); i++) {
             Stage<?, ?> stage = job.stages().get(i);
             if (stage.isInternal() && job.hasEventTime(stage)) {
-                feeds.add(new Feed(stage, layout.inputs().get(i), nanos()));
+                feeds.add(new Feed(
+                        workshop.stages().sendersTo(stage), layout.inputs().get(i), nanos()));
             }
         }
     }
@@ -68,13 +73,17 @@ final class Marks {
 
     private List<Mark> marksFor(Feed feed) {
         // A savepoint must not find a later stage's time ahead of this one's cut.
-        return ranges.stream()
-                .filter(range -> !cuts.isPaused(range))
-                .filter(range ->
-                        workshop.stages().of(range.range().partition()).stage().sendsTo(feed.reader.input()))
-                .flatMap(range -> range.whileOpen().map(open -> new Mark(range.range(), open.firedThrough())).stream())
-                .filter(mark -> mark.watermark() != WatermarkRule.NONE)
-                .toList();
+        List<Mark> marks = new ArrayList<>();
+        // Asked at every step while nothing changes, so without a stream.
+        for (HeldRange range : ranges) {
+            if (feed.senders.get(range.range().partition()) && !cuts.isPaused(range)) {
+                long through = range.whileOpen().map(Processor::firedThrough).orElse(WatermarkRule.NONE);
+                if (through != WatermarkRule.NONE) {
+                    marks.add(new Mark(range.range(), through));
+                }
+            }
+        }
+        return marks;
     }
 
     private void send(Feed feed, List<Mark> marks) {

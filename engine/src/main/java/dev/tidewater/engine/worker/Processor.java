@@ -19,7 +19,6 @@ import dev.tidewater.engine.state.CachedKey;
 import dev.tidewater.engine.state.RangeCache;
 import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.time.WatermarkRule;
-import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -38,11 +37,6 @@ final class Processor {
     private static final int EVENTS_PER_TURN = 1024;
     private static final int EVENTS_PER_CLOCK_READING = 16;
 
-    /** Rehearsing doubles an event's cost. It pays at once if misses are this close together, and else only in a long wait. */
-    private static final int DENSE_MISS_EVENTS = 32;
-
-    private static final long LONG_WAIT_NANOS = Duration.ofMillis(1).toNanos();
-
     /** Stands for every key of a stage that keeps no state. */
     private static final byte[] NO_KEY = {};
 
@@ -55,7 +49,7 @@ final class Processor {
     private final InputQueue input;
     private final RangeState state;
     private final RangeCache cache;
-    private final LookAhead lookAhead;
+    private final Stall stall;
     private final LoadMeter load;
     private final ChangedCells changes;
     private final @Nullable RangeTimers timers;
@@ -66,10 +60,6 @@ final class Processor {
     private long stopOffset;
     private long stopWatermark;
 
-    private boolean waiting;
-    private long lookAheadAtNanos;
-    private long eventsSinceMiss;
-    private long loadsAtMiss = -1;
     private String hold = "";
     private long holdUntilNanos;
 
@@ -89,7 +79,7 @@ final class Processor {
         this.timers = layout.hasTimers(partition)
                 ? new RangeTimers(workshop, start.range().slice(), cache, changes)
                 : null;
-        this.lookAhead = new LookAhead(workshop, call, input, cache);
+        this.stall = new Stall(workshop, call, input, cache, timers);
         this.load = new LoadMeter(start.range().slice(), loop.nanos());
         this.sealed = start;
         this.counted = start;
@@ -113,14 +103,12 @@ final class Processor {
         if (input.position() != sealed.offset() || !changes.isEmpty()) {
             workshop.committer().commitSoon();
         }
-        if (waiting && loop.nanos() >= lookAheadAtNanos) {
-            more = lookAhead.run(deadlineNanos);
-        }
-        return more;
+        return stall.lookAhead(deadlineNanos) || more;
     }
 
     void tick() {
         state.tick();
+        stall.tick();
         load.tick(loop.nanos());
         if (!input.isEmpty() && hold.isEmpty()) {
             workshop.facilities()
@@ -133,7 +121,7 @@ final class Processor {
         stopOffset = position();
         stopWatermark = watermark();
         stopped = true;
-        lookAhead.stop();
+        stall.stop();
         cache.advanceTo(Long.MAX_VALUE);
     }
 
@@ -202,7 +190,7 @@ final class Processor {
             return false;
         }
         long nowMillis = timers == null ? 0 : loop.wallMillis();
-        for (int events = 0; !waiting; events++) {
+        for (int events = 0; !stall.isWaiting(); events++) {
             boolean timersFirst = timers != null && timers.mayBeDue(input.watermark(), nowMillis);
             if (!timersFirst && input.isEmpty()) {
                 break;
@@ -232,7 +220,7 @@ final class Processor {
             sampler.sample(sealed.range(), input.headBatch(), input.headIndex());
         }
         input.removeHead();
-        eventsSinceMiss++;
+        stall.onEventApplied();
         tally.events++;
         return true;
     }
@@ -251,13 +239,13 @@ final class Processor {
             hold = check.problem().orElse("");
             return check.isUnchangedAfter(batch) && reject(records, index, rejects.misplaced());
         } else {
-            key = keyOf(cache, batch, index);
+            key = LookAhead.keyOf(cache, batch, index);
         }
         return switch (call.run(
                 key, records, index, input.watermark(), workshop.draft().mayPutOffEncoding(key))) {
             case JobCall.Outcome.Done _ -> accept(key);
             case JobCall.Outcome.Missed(PageQuery query) -> {
-                await(key, query);
+                stall.onEventMissed(key, query);
                 yield false;
             }
             case JobCall.Outcome.Late _ ->
@@ -282,14 +270,14 @@ final class Processor {
         }
         Timer timer = due.get().timer();
         CachedKey key = cache.key(due.get().key());
-        switch (call.fire(key, timer, Math.max(input.watermark(), sealed.watermarkOf(key.hash())), false)) {
+        switch (call.fire(key, timer, Math.max(input.watermark(), sealed.watermarkOf(key.hash())))) {
             case JobCall.Outcome.Done _, JobCall.Outcome.Late _ -> {
                 // First, since the call may have set the same timer again.
                 own.write(key, timer, false);
                 accept(key);
             }
             case JobCall.Outcome.Missed(PageQuery query) -> {
-                awaitForTimer(own, key, query);
+                stall.onTimerMissed(due.get(), key, query);
                 return false;
             }
             case JobCall.Outcome.Rejected(String reason) -> {
@@ -337,39 +325,5 @@ final class Processor {
         holdUntilNanos =
                 loop.nanos() + workshop.facilities().settings().failureTimeout().toNanos();
         return false;
-    }
-
-    private void awaitForTimer(RangeTimers own, CachedKey key, PageQuery query) {
-        waiting = true;
-        tally.misses++;
-        cache.load(key, query, () -> {
-            waiting = false;
-            workshop.wake().run();
-        });
-        lookAhead.run(own);
-    }
-
-    private void await(CachedKey key, PageQuery query) {
-        waiting = true;
-        tally.misses++;
-        boolean dense = eventsSinceMiss < DENSE_MISS_EVENTS * (cache.loadsStarted() - loadsAtMiss);
-        eventsSinceMiss = 0;
-        loadsAtMiss = cache.loadsStarted();
-        long missedNanos = loop.nanos();
-        lookAheadAtNanos = missedNanos + (dense ? 0 : LONG_WAIT_NANOS);
-        if (!dense) {
-            loop.schedule(LONG_WAIT_NANOS, workshop.wake());
-        }
-        cache.loadForEvent(input.position(), key, query, workshop.habits().followersOf(query), () -> {
-            waiting = false;
-            workshop.pulse().waited(Pulse.Stage.MISS, loop.nanos() - missedNanos);
-            workshop.wake().run();
-        });
-    }
-
-    static CachedKey keyOf(RangeCache cache, InputBatch batch, int index) {
-        Records records = batch.records();
-        return cache.key(
-                batch.hashes()[index], records.data(), records.keyStarts()[index], records.keyLengths()[index]);
     }
 }

@@ -9,8 +9,8 @@ import dev.tidewater.engine.state.WriteSet;
 import dev.tidewater.engine.time.Agenda;
 import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.time.WatermarkRule;
+import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 
 /** One epoch's timers: writes their cells, and says which is to fire next. */
 final class RangeTimers {
@@ -47,9 +47,13 @@ final class RangeTimers {
         return isPending(watermark) ? Math.max(eventTime.earliestMillis(), WatermarkRule.NONE + 1) - 1 : watermark;
     }
 
-    void foresee(long watermark, long nowMillis, Consumer<KeyedTimer> lookout) {
-        eventTime.foresee(watermark, lookout);
-        processingTime.foresee(nowMillis, lookout);
+    /** Whether every timer up to this one's time has. */
+    boolean hasFired(Timer timer) {
+        return agendaOf(timer.domain()).earliestMillis() > timer.atMillis();
+    }
+
+    List<KeyedTimer> upcoming(Timer.Domain domain, long limitMillis, int most) {
+        return agendaOf(domain).upcoming(limitMillis, most);
     }
 
     void write(CachedKey key, TimerChanges ofOneCall) {
@@ -65,12 +69,16 @@ final class RangeTimers {
         writes.clear();
         writes.put(name, set ? EMPTY : null);
         holder.mark(draft.number(), changes.add(holder, writes), holder.upsertPosition(draft.number()));
-        Agenda agenda = timer.domain() == Timer.Domain.EVENT_TIME ? eventTime : processingTime;
+        Agenda agenda = agendaOf(timer.domain());
         if (set) {
             agenda.onSet(grain, name);
         } else {
             agenda.onRemoved(grain, name);
         }
+    }
+
+    private Agenda agendaOf(Timer.Domain domain) {
+        return domain == Timer.Domain.EVENT_TIME ? eventTime : processingTime;
     }
 
     private boolean isPending(long watermark) {

@@ -32,7 +32,7 @@ final class Reads {
 
     void serve(Request.Read read, Consumer<Response> reply) {
         int partition = workshop.stages()
-                .answering(read.stage())
+                .named(read.stage())
                 .map(call -> call.partitionOf(read.key()))
                 .orElse(-1);
         int hash = Keys.hash(read.key());

@@ -10,6 +10,7 @@ import dev.tidewater.engine.time.WatermarkRule;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** The job's stages as one term runs them. */
 final class Stages {
@@ -37,7 +38,7 @@ final class Stages {
     }
 
     /** The stage that a read goes to, unless there is no such stage with keys. */
-    Optional<JobCall<?, ?>> answering(String name) {
+    Optional<JobCall<?, ?>> named(String name) {
         return Layout.stageNamed(job, name).stream()
                 .<JobCall<?, ?>>mapToObj(calls::get)
                 .filter(JobCall::isKeyed)
@@ -50,10 +51,13 @@ final class Stages {
         if (!stage.isInternal()) {
             return boundedLateness(stage);
         }
-        return Optional.of(new Frontier(job.sendersTo(stage).stream()
-                .flatMap(sender ->
-                        layout.partitionsOf(job.stages().indexOf(sender)).boxed())
-                .toList()));
+        return Optional.of(new Frontier(sendersTo(stage).boxed().toList()));
+    }
+
+    /** The partitions of the stages that write to a stage's internal topic. */
+    IntStream sendersTo(Stage<?, ?> stage) {
+        return job.sendersTo(stage).stream()
+                .flatMapToInt(sender -> layout.partitionsOf(job.stages().indexOf(sender)));
     }
 
     private static <V> Optional<WatermarkRule> boundedLateness(Stage<?, V> stage) {

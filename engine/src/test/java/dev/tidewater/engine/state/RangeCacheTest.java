@@ -144,6 +144,45 @@ class RangeCacheTest {
     }
 
     @Test
+    void whatIsKeptForTimersOutlastsAnyPressureUntilItIsReleased() {
+        byte[] name = CellNames.startOf("value");
+        PageQuery query = new PageQuery(new byte[] {0}, name, CellNames.after(name), 100);
+        cache.load(keyOf(0), query, () -> {});
+        answers.removeFirst().run();
+        access.begin(keyOf(0), RangeCache.NO_EVENT);
+        access.notePages();
+        assertThat(access.state(VALUE).get()).isNull();
+        cache.kept().add(access);
+
+        for (int key = 1; key < KEYS; key++) {
+            call(key, state -> set(state, "x".repeat(2_000)));
+        }
+        assertThat(memory.pressure()).isGreaterThan(2);
+        assertThat(cache.knows(keyOf(0), query)).isTrue();
+
+        cache.kept().release();
+        memory.sweep();
+        assertThat(cache.knows(keyOf(0), query)).isFalse();
+    }
+
+    @Test
+    void aMapThatIsUsedAsAQueueLeavesNoTrailOfEmptyPages() {
+        int length = 50;
+        for (long tail = 0; tail < 5_000; tail++) {
+            long at = tail;
+            int left = call(0, state -> {
+                MapState<Long, String> queue = state.state(MAP);
+                queue.put(at, "x".repeat(50));
+                queue.remove(at - length);
+                return queue.entries().size();
+            });
+            assertThat(left).isEqualTo(Math.min(tail + 1, length));
+        }
+
+        assertThat(keyOf(0).pageCount()).isLessThan(12);
+    }
+
+    @Test
     void aCallThatSwallowsItsMissHasStillMissed() {
         access.begin(keyOf(0), RangeCache.NO_EVENT);
         try {
