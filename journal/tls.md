@@ -45,4 +45,4 @@ certificate, so there is nothing for another site to ride on. The loopback defau
 - The test of re-authentication first failed with sessions of 800 ms, and looked like our bug. A broker allows a connection one re-authentication a second and closes it
   on the next, so no client could pass: beside each other for 7 s, Kafka's own producer with no retries lost 6 of 1,271 sends and ours 4 of 1,277. With 1.5 s, neither loses any.
 
-What it costs the main job is in [docs/security.md](../docs/security.md#what-tls-costs).
+What it costs the metering job is in [docs/security.md](../docs/security.md#what-tls-costs).

@@ -71,7 +71,7 @@ final class Load {
         return acknowledgements;
     }
 
-    /** The main job's rules, for readings that are steady, on time and span under 35 days. */
+    /** The metering job's rules, for readings that are steady, on time and span under 35 days. */
     private static final class Meter {
         private final int wh;
         private final List<String> digests = new ArrayList<>();

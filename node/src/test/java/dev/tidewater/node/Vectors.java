@@ -19,7 +19,7 @@ import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 
-/** The main job's test vectors: sends them, and holds a running job to what they expect. */
+/** The metering job's test vectors: sends them, and holds a running job to what they expect. */
 final class Vectors {
     static final int PARTITIONS = 4;
 

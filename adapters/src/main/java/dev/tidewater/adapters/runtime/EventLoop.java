@@ -26,9 +26,6 @@ public final class EventLoop implements Loop, Executor, AutoCloseable {
     private static final long LONGEST_DELAY_NANOS = Long.MAX_VALUE / 2;
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
 
-    /** Actions that held the thread for over 200 ms, for whatever reason: their own work, the collector or the OS. */
-    public record Stalls(long count, long longestNanos) {}
-
     private record Timer(long dueNanos, long number, Runnable action) implements Comparable<Timer> {
         @Override
         public int compareTo(Timer other) {
@@ -46,7 +43,6 @@ public final class EventLoop implements Loop, Executor, AutoCloseable {
     private long actionStartNanos;
     private volatile boolean parked;
     private volatile boolean stopped;
-    private volatile Stalls stalls = new Stalls(0, 0);
 
     /** Starts the thread. If an action throws, nothing further runs, and {@code onCrash} hears of it on that thread. */
     public EventLoop(String threadName, Consumer<Throwable> onCrash) {
@@ -85,10 +81,6 @@ public final class EventLoop implements Loop, Executor, AutoCloseable {
         if (parked) {
             LockSupport.unpark(thread);
         }
-    }
-
-    public Stalls stalls() {
-        return stalls;
     }
 
     /** Stops after the action in hand. Waiting mail and timers never run. */
@@ -153,8 +145,6 @@ public final class EventLoop implements Loop, Executor, AutoCloseable {
         long tookNanos = endNanos - actionStartNanos;
         actionStartNanos = endNanos;
         if (tookNanos > STALL_NANOS) {
-            Stalls before = stalls;
-            stalls = new Stalls(before.count() + 1, Math.max(before.longestNanos(), tookNanos));
             LOG.warn(
                     "Thread {} stalled for {} ms in {}; look for a slow job function, a long GC pause or a starved CPU",
                     thread.getName(),

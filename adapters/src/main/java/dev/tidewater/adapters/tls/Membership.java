@@ -64,10 +64,6 @@ public final class Membership implements X509TrustManager {
         return store;
     }
 
-    public String name() {
-        return name;
-    }
-
     @Override
     public void checkClientTrusted(X509Certificate[] chain, String keyExchange) throws CertificateException {
         authorities.checkClientTrusted(chain, ANY_KEY_EXCHANGE);

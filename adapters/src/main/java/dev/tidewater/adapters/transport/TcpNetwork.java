@@ -40,11 +40,6 @@ public final class TcpNetwork implements Network, AutoCloseable {
                 .scheduleWithFixedDelay(this::closeUnusedLinks, IDLE_MINUTES, IDLE_MINUTES, TimeUnit.MINUTES);
     }
 
-    /** Starts listening, without TLS. */
-    public static TcpNetwork bind(InetSocketAddress listen, String advertisedHost, Executor loop) throws IOException {
-        return bind(listen, advertisedHost, Optional.empty(), loop);
-    }
-
     /**
      * Starts listening. Messages are dropped until there is a listener.
      *

@@ -3,6 +3,9 @@ package dev.tidewater.adapters.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.read.ListAppender;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -13,6 +16,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.slf4j.LoggerFactory;
 
 @Timeout(60)
 class EventLoopTest {
@@ -79,15 +83,22 @@ class EventLoopTest {
     }
 
     @Test
-    void countsAnActionThatHoldsTheThread() {
+    void warnsOfAnActionThatHoldsTheThreadAndSaysWhoseItIs() {
+        ListAppender<ILoggingEvent> log = new ListAppender<>();
+        log.list = new CopyOnWriteArrayList<>();
+        log.start();
+        ((Logger) LoggerFactory.getLogger(EventLoop.class)).addAppender(log);
+
         loop.execute(() -> {
             long until = loop.nanos() + 250_000_000;
             while (loop.nanos() < until) {
                 Thread.onSpinWait();
             }
         });
-        await().until(() -> loop.stalls().count() == 1);
-        assertThat(loop.stalls().longestNanos()).isGreaterThanOrEqualTo(250_000_000);
+        await().untilAsserted(() -> assertThat(log.list)
+                .extracting(ILoggingEvent::getFormattedMessage)
+                .anyMatch(line -> line.matches(".* stalled for \\d{3,} ms in EventLoopTest;.*")));
+        log.stop();
     }
 
     private static void repeat(Consumer<Runnable> post, CountDownLatch turns) {

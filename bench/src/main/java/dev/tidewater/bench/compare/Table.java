@@ -90,7 +90,7 @@ record Table(List<String> engines, List<Outcome> outcomes) {
         return outcomes.stream().filter(run -> run.engine().equals(engine)).toList();
     }
 
-    /** Sorted. One wrong answer voids all of an engine's figures, as the main job's rules say. */
+    /** Sorted. One wrong answer voids all of an engine's figures. */
     private double[] values(Row row, String engine) {
         if (runsOf(engine).stream().anyMatch(Outcome::wrong)) {
             return new double[0];

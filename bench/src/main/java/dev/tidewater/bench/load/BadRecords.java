@@ -47,7 +47,7 @@ final class BadRecords {
         this.findings = findings;
         this.random = new SplittableRandom(spec.seed());
         this.producer = kafka.producer(Duration.ZERO);
-        // The specification does not say which partition a reject goes to, so every shard reads them all.
+        // An engine may put a reject in any partition, so every shard reads them all.
         this.consumer = kafka.consumer(
                 Kafka.partitions(IntStream.range(0, partitions).boxed().toList(), Kafka.REJECTS));
     }

@@ -17,7 +17,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
-/** The main job's topics, and stock clients set up as its specification demands. */
+/** The metering job's topics, and stock clients that write each record once and read only what is committed. */
 record Kafka(String bootstrap, Credentials credentials) {
     static final String READINGS = "readings";
     static final String USAGE = "usage";

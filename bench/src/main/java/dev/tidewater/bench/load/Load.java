@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 
 /**
- * One shard of the main job's load, and the checking of its answers. Orders return at once and are carried out by the
+ * One shard of the metering job's load, and the checking of its answers. Orders return at once and are carried out by the
  * lanes; {@link #idle} says when they are done. Rates and counts are those of the whole run, of which the shard sends
  * its part. One thread gives the orders, and the first shard's {@link Cue}s reach all the others.
  */

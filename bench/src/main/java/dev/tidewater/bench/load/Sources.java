@@ -7,7 +7,7 @@ import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 
-/** The kinds of event stream that the main job's load is made of, for one lane. */
+/** The kinds of event stream that the metering job's load is made of, for one lane. */
 final class Sources {
     private static final int ONE_BILL_IN = 10_000;
     private static final int ONE_ANOMALY_IN = 1_000;

@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.function.ToDoubleFunction;
 
 /**
- * The main job's figures for one run. Each is also a line {@code name: number unit}, with no separators in the number,
+ * The metering job's figures for one run. Each is also a line {@code name: number unit}, with no separators in the number,
  * for scripts to pick out.
  */
 public final class Figures {

@@ -26,7 +26,7 @@ final class Throughput extends Scenario {
     @Option(
             names = "--hold",
             defaultValue = "60s",
-            description = "How long a rate must be held; the main job asks for 5m.")
+            description = "How long a rate must be held; 5m for figures to publish.")
     Duration hold;
 
     @Option(names = "--hold-rate", description = "The first rate to try. Default: 80%% of the rate of draining.")

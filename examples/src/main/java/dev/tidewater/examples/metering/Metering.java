@@ -59,7 +59,7 @@ public final class Metering implements JobProvider {
         } else if (event instanceof Profile profile) {
             history.addAll(Slot.of(profile.ts()), profile.wh());
         } else {
-            context.emit(NOTICES, id, Results.bill(meter, history.kept()));
+            context.emit(NOTICES, id, Notices.bill(meter, history.kept()));
         }
         state.set(meter);
         context.emit(USAGE, id, meter);
@@ -73,16 +73,16 @@ public final class Metering implements JobProvider {
         history.lookAhead(reading.ts());
         if (reading.ts() < meter.lastTs) {
             meter.late++;
-            context.emit(NOTICES, id, Results.anomaly("late", meter));
+            context.emit(NOTICES, id, Notices.anomaly("late", meter));
         }
         meter.lastTs = Math.max(meter.lastTs, reading.ts());
         if (reading.volts() < MIN_VOLTS || reading.volts() > MAX_VOLTS) {
             meter.voltage++;
-            context.emit(NOTICES, id, Results.anomaly("voltage", meter));
+            context.emit(NOTICES, id, Notices.anomaly("voltage", meter));
         }
         if (spikeWh > 0 && before <= spikeWh && spikeWh < before + reading.wh()) {
             meter.spike++;
-            context.emit(NOTICES, id, Results.anomaly("spike", meter));
+            context.emit(NOTICES, id, Notices.anomaly("spike", meter));
         }
     }
 

@@ -8,12 +8,11 @@ final class Samples {
     private static final int METERS = 4000;
     private static final int METERS_WITH_HISTORY = 40;
     private static final int DAYS = 35;
-    private static final long SLOT_MILLIS = 900_000;
-    private static final long DAY_MILLIS = Slot.PER_DAY * SLOT_MILLIS;
+    private static final long DAY_MILLIS = Slot.PER_DAY * Slot.MILLIS;
     private static final long START = 20_000 * DAY_MILLIS;
 
     /** Each meter reports about five times a quarter hour. */
-    private static final long MILLIS_PER_EVENT = SLOT_MILLIS / (5 * METERS);
+    private static final long MILLIS_PER_EVENT = Slot.MILLIS / (5 * METERS);
 
     private Samples() {}
 

@@ -1,6 +1,6 @@
 package dev.tidewater.node.cli;
 
-import dev.tidewater.node.host.Nodes;
+import dev.tidewater.node.host.Node;
 import dev.tidewater.node.problem.ProblemException;
 import dev.tidewater.node.setup.Endpoint;
 import java.util.Optional;
@@ -38,6 +38,6 @@ final class ControllerCommand implements Runnable {
         if (partitions != null && partitions < 1) {
             throw new ProblemException("--partitions must be at least 1, not " + partitions);
         }
-        Nodes.runController(node.toConfig(listen), Optional.ofNullable(partitions), scaling.toScaling());
+        Node.runController(node.toConfig(listen), Optional.ofNullable(partitions), scaling.toScaling());
     }
 }

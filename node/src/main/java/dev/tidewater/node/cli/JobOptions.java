@@ -4,25 +4,18 @@ import dev.tidewater.engine.savepoint.SavepointId;
 import dev.tidewater.node.problem.ProblemException;
 import dev.tidewater.node.setup.Inheritance;
 import dev.tidewater.node.setup.JobChoice;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** The options that say which job to run. */
+/** The options that say which job to run: its code, its name, and the state that it takes over. */
 final class JobOptions {
-    @Option(names = "--jar", paramLabel = "FILE", description = "Holds the job. Repeat it for each of its libraries.")
-    private List<Path> jars = List.of();
+    static final String ABANDON_STATE = "Accepts that this code leaves a state of earlier code unread.";
 
-    @Option(
-            names = "--job",
-            paramLabel = "JOB",
-            description = "Which job of the jar, if it has several. With no --jar, an example such as metering.")
-    private @Nullable String provider;
-
-    @Option(names = "--param", paramLabel = "NAME=VALUE", description = "Gives the job a parameter.")
-    private List<String> parameters = List.of();
+    @Mixin
+    private CodeOptions code;
 
     @Option(
             names = "--name",
@@ -41,10 +34,7 @@ final class JobOptions {
             description = "With --from-savepoint: reads the input from its start, not from the saved offsets.")
     private boolean freshInput;
 
-    @Option(
-            names = "--abandon-state",
-            paramLabel = "NAME",
-            description = "Accepts that this code leaves a state of earlier code unread.")
+    @Option(names = "--abandon-state", paramLabel = "NAME", description = ABANDON_STATE)
     private List<String> abandoned = List.of();
 
     static SavepointId savepointId(String text) {
@@ -59,12 +49,7 @@ final class JobOptions {
         if (freshInput && savepoint == null) {
             throw new ProblemException("--fresh-input is only for a job that starts --from-savepoint");
         }
-        return new JobChoice(
-                Optional.ofNullable(provider),
-                jars.stream()
-                        .map(jar -> jar.toAbsolutePath().normalize().toString())
-                        .toList(),
-                parameters,
+        return code.toChoice(
                 Optional.ofNullable(name),
                 new Inheritance(
                         Optional.ofNullable(savepoint).map(id -> savepointId(id).text()), freshInput, abandoned));

@@ -7,7 +7,7 @@ import dev.tidewater.node.host.Services;
 import dev.tidewater.node.problem.ProblemException;
 import dev.tidewater.node.remote.Poll;
 import dev.tidewater.node.remote.RemoteSavepoints;
-import dev.tidewater.node.remote.UnavailableException;
+import dev.tidewater.node.setup.Inheritance;
 import dev.tidewater.node.setup.Jobs;
 import dev.tidewater.node.state.StoredSavepoints;
 import java.io.BufferedOutputStream;
@@ -64,6 +64,7 @@ final class SavepointCommand {
             @Mixin Output output) {
         RemoteSavepoints savepoints = new RemoteSavepoints(target.job());
         SavepointInfo info = savepoints.take(label);
+        String id = info.id();
         Poll untilReport = new Poll(REPORT_INTERVAL);
         while (!noWait && info.isUnderWay()) {
             if (!untilReport.again()) {
@@ -75,13 +76,13 @@ final class SavepointCommand {
                         Words.bytes(info.bytes()),
                         info.problem().map(why -> ": " + why).orElse("."));
             }
-            info = follow(savepoints, info.id());
+            // The savepoint goes on while a standby controller takes over.
+            info = Poll.whileUnavailable(TAKEOVER_PATIENCE, () -> savepoints.find(id));
         }
         if (!info.isUnderWay() && !info.isComplete()) {
             throw new ProblemException(
                     "savepoint " + info.id() + " has failed: " + info.problem().orElse(info.status()));
         }
-        String id = info.id();
         output.print(info, () -> id + "\n");
     }
 
@@ -137,13 +138,13 @@ final class SavepointCommand {
     void export(
             @Parameters(paramLabel = "ID") String id,
             @ArgGroup(multiplicity = "1") Where where,
-            @Mixin JobOptions job) {
+            @Mixin CodeOptions code) {
         SavepointId checked = JobOptions.savepointId(id);
         Optional<StoredSavepoints> stored = where.stored();
         // Unlike System.out, this says when its reader has gone or its disk is full.
         try (OutputStream out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out))) {
             if (stored.isPresent()) {
-                Optional<Job> codecs = Optional.of(job.toChoice())
+                Optional<Job> codecs = Optional.of(code.toChoice(Optional.empty(), Inheritance.NONE))
                         .filter(choice ->
                                 choice.provider().isPresent() || !choice.jars().isEmpty())
                         .map(choice -> Jobs.load(choice, Path.of("")).job());
@@ -153,20 +154,6 @@ final class SavepointCommand {
             }
         } catch (IOException e) {
             throw new ProblemException("the export was cut short: " + e.getMessage(), e);
-        }
-    }
-
-    /** The savepoint goes on while a standby controller takes over. */
-    private static SavepointInfo follow(RemoteSavepoints savepoints, String id) {
-        Poll poll = new Poll(TAKEOVER_PATIENCE);
-        while (true) {
-            try {
-                return savepoints.find(id);
-            } catch (UnavailableException e) {
-                if (!poll.again()) {
-                    throw e;
-                }
-            }
         }
     }
 }

@@ -2,8 +2,12 @@ package dev.tidewater.node.cli;
 
 import dev.tidewater.node.document.Done;
 import dev.tidewater.node.local.LocalCluster;
+import dev.tidewater.node.setup.Inheritance;
+import dev.tidewater.node.setup.JobChoice;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -19,7 +23,10 @@ final class UpgradeCommand implements Runnable {
     private Path directory;
 
     @Mixin
-    private JobOptions job;
+    private CodeOptions code;
+
+    @Option(names = "--abandon-state", paramLabel = "NAME", description = JobOptions.ABANDON_STATE)
+    private List<String> abandoned = List.of();
 
     @Mixin
     private Output output;
@@ -27,7 +34,8 @@ final class UpgradeCommand implements Runnable {
     @Override
     public void run() {
         long startNanos = System.nanoTime();
-        new LocalCluster(directory).upgrade(job.toChoice(), output.remarks()::println);
+        JobChoice choice = code.toChoice(Optional.empty(), new Inheritance(Optional.empty(), false, abandoned));
+        new LocalCluster(directory).upgrade(choice, output.remarks()::println);
         long millis = (System.nanoTime() - startNanos) / 1_000_000;
         output.print(
                 new Done.Upgraded(millis), () -> String.format(Locale.ROOT, "Upgraded in %.1f s.%n", millis / 1e3));

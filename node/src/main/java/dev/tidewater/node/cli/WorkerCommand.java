@@ -1,6 +1,6 @@
 package dev.tidewater.node.cli;
 
-import dev.tidewater.node.host.Nodes;
+import dev.tidewater.node.host.Node;
 import dev.tidewater.node.setup.Endpoint;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -49,12 +49,12 @@ final class WorkerCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        Nodes.runWorker(
+        Node.runWorker(
                 node.toConfig(listen),
                 id,
                 directory.toAbsolutePath().normalize(),
                 Duration.ofSeconds(Math.max(0, warmUpSeconds)),
                 drainTimeout);
-        return 0;
+        return Exit.DONE.code();
     }
 }

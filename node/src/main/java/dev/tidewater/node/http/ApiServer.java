@@ -55,10 +55,6 @@ public final class ApiServer implements AutoCloseable {
                 + server.getAddress().getPort();
     }
 
-    public static ApiServer bind(InetSocketAddress address, String advertisedHost, Guard guard) throws IOException {
-        return bind(address, advertisedHost, Optional.empty(), guard);
-    }
-
     public static ApiServer bind(
             InetSocketAddress address, String advertisedHost, Optional<SSLContext> tls, Guard guard)
             throws IOException {

@@ -4,8 +4,6 @@ import java.util.Optional;
 
 /** Sees every request before its handler does. */
 public interface Guard {
-    Guard NONE = (_, _) -> Optional.empty();
-
     /**
      * The answer to a request that may not go on.
      *

@@ -23,7 +23,6 @@ import dev.tidewater.node.document.Rescale;
 import dev.tidewater.node.document.Status;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /** Reads, the status and commands. Only an owner's word that a key is absent is a 404. */
 final class JobRoutes {
@@ -52,7 +51,7 @@ final class JobRoutes {
         if (key.length == 0) {
             return Response.error(HTTP_BAD_REQUEST, "name a key after " + KeyPath.PREFIX);
         }
-        boolean allowStale = request.parameter("stale").equals(Optional.of("true"));
+        boolean allowStale = request.isSet("stale");
         return unlessFailed(job.read(key, allowStale), JobRoutes::view);
     }
 

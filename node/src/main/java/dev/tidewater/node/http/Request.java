@@ -1,11 +1,13 @@
 package dev.tidewater.node.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.Headers;
 import dev.tidewater.node.document.Json;
 import java.net.URI;
 import java.net.URLDecoder;
+import java.nio.charset.Charset;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -22,15 +24,28 @@ public record Request(String method, URI uri, Headers headers, byte[] body) {
 
     /** The first value of a parameter in the query. */
     public Optional<String> parameter(String name) {
-        return Stream.ofNullable(uri.getRawQuery())
-                .flatMap(query -> Stream.of(query.split("&", -1)))
-                .filter(pair -> pair.startsWith(name + "="))
-                .map(pair -> URLDecoder.decode(pair.substring(name.length() + 1), UTF_8))
-                .findFirst();
+        return parameters(name, UTF_8).findFirst();
+    }
+
+    /** Whether the query has {@code name=true}. */
+    public boolean isSet(String name) {
+        return parameter(name).equals(Optional.of("true"));
+    }
+
+    /** Every value of a parameter that need not be text. In Latin-1 each escape is one character. */
+    public Stream<byte[]> bytesOf(String name) {
+        return parameters(name, ISO_8859_1).map(text -> text.getBytes(ISO_8859_1));
     }
 
     /** Throws {@link IllegalArgumentException} if the body is not such a document. */
     public <T extends Record> T bodyAs(Class<T> type) {
         return Json.readCommand(body, type);
+    }
+
+    private Stream<String> parameters(String name, Charset charset) {
+        return Stream.ofNullable(uri.getRawQuery())
+                .flatMap(query -> Stream.of(query.split("&", -1)))
+                .filter(pair -> pair.startsWith(name + "="))
+                .map(pair -> URLDecoder.decode(pair.substring(name.length() + 1), charset));
     }
 }

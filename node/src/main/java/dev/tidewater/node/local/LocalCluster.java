@@ -74,16 +74,7 @@ public final class LocalCluster {
         directory.locked(() -> {
             ClusterRecord record = directory.read();
             Blueprint blueprint = record.blueprint();
-            JobChoice before = blueprint.job();
-            LoadedJob loaded = Jobs.load(choice.over(before), directory.root());
-            if (!loaded.choice().name().equals(before.name())
-                    || !loaded.choice()
-                            .inheritance()
-                            .savepoint()
-                            .equals(before.inheritance().savepoint())) {
-                throw new ProblemException(
-                        "an upgrade keeps the job's name and its state; for a new job, use 'tidewater up' with a new --dir");
-            }
+            LoadedJob loaded = Jobs.load(choice.over(blueprint.job()), directory.root());
             Services.requireKafka(
                     blueprint.security().accessTo(record, directory),
                     loaded.name(),

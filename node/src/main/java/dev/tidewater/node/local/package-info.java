@@ -4,6 +4,7 @@
  *
  * <pre>
  * cluster.json   how it was set up, and its processes
+ * jars/          copies of the job's jars, which its nodes run
  * logs/ID.log    what each process printed
  * kafka/         the broker's data, unless the cluster uses another Kafka
  * store/         snapshots, unless it uses another store

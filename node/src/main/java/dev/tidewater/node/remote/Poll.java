@@ -4,6 +4,7 @@ import dev.tidewater.node.problem.ProblemException;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** Paces a loop that waits for a condition, and gives it a deadline. */
 public final class Poll {
@@ -24,6 +25,20 @@ public final class Poll {
             }
         }
         return true;
+    }
+
+    /** Repeats a call until a node can answer it. If none can in time, it throws the last failure. */
+    public static <T> T whileUnavailable(Duration patience, Supplier<T> call) {
+        Poll poll = new Poll(patience);
+        while (true) {
+            try {
+                return call.get();
+            } catch (UnavailableException e) {
+                if (!poll.again()) {
+                    throw e;
+                }
+            }
+        }
     }
 
     /** Pauses, and returns whether there is time for another try. */

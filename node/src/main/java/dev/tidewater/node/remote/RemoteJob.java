@@ -55,16 +55,7 @@ public final class RemoteJob {
 
     /** Keeps asking while the job is unavailable, as it is when a standby controller takes over. */
     public Status status(Duration patience) {
-        Poll poll = new Poll(patience);
-        while (true) {
-            try {
-                return status();
-            } catch (UnavailableException e) {
-                if (!poll.again()) {
-                    throw e;
-                }
-            }
-        }
+        return Poll.whileUnavailable(patience, this::status);
     }
 
     public Optional<byte[]> read(byte[] key, boolean allowStale) {

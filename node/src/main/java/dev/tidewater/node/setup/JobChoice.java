@@ -18,11 +18,8 @@ public record JobChoice(
         List<String> parameters,
         Optional<String> name,
         Inheritance inheritance) {
-    public static final JobChoice NONE = new JobChoice(Optional.empty(), List.of(), List.of(), Optional.empty());
-
-    public JobChoice(Optional<String> provider, List<String> jars, List<String> parameters, Optional<String> name) {
-        this(provider, jars, parameters, name, Inheritance.NONE);
-    }
+    public static final JobChoice NONE =
+            new JobChoice(Optional.empty(), List.of(), List.of(), Optional.empty(), Inheritance.NONE);
 
     /** Whatever this leaves out stays as it was. */
     public JobChoice over(JobChoice before) {

@@ -102,7 +102,7 @@ public final class SavepointRoutes {
             if (stored.find(id).isEmpty()) {
                 return Response.error(HTTP_NOT_FOUND, StoredSavepoints.unknown(id));
             }
-            stored.delete(id, request.parameter("force").equals(Optional.of("true")));
+            stored.delete(id, request.isSet("force"));
         }
         return Response.unlessFailed(
                 answer,

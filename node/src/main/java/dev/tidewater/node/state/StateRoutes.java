@@ -20,12 +20,9 @@ import dev.tidewater.node.http.Route;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.URLDecoder;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Reads a named state, or a stage's view, for some keys. Each key is read as it would be alone. */
 public final class StateRoutes {
@@ -51,11 +48,11 @@ public final class StateRoutes {
         Stage<?, ?> stage = stageFor(request.parameter("stage"), name);
         Optional<NamedState> state = name.map(it -> NamedState.of(stage, it));
         Optional<Selection> cells = state.map(it -> it.select(
-                bytesOf(request, "from").findFirst(),
-                bytesOf(request, "until").findFirst(),
+                request.bytesOf("from").findFirst(),
+                request.bytesOf("until").findFirst(),
                 request.parameter("limit").map(StateRoutes::limit).orElse(DEFAULT_LIMIT)));
-        boolean allowStale = request.parameter("stale").equals(Optional.of("true"));
-        List<Read> reads = bytesOf(request, "key")
+        boolean allowStale = request.isSet("stale");
+        List<Read> reads = request.bytesOf("key")
                 .map(key -> new Read(stage.name(), KeyText.toBytes(stage.keyCodec(), key), cells, allowStale))
                 .toList();
         if (reads.isEmpty() || reads.size() > MOST_KEYS) {
@@ -175,14 +172,5 @@ public final class StateRoutes {
             throw new IllegalArgumentException("the limit must be a number, not '" + text + "'");
         }
         return Integer.parseInt(text);
-    }
-
-    /** Keys are bytes, and in Latin-1 each escape is one character. */
-    private static Stream<byte[]> bytesOf(Request request, String parameter) {
-        return Stream.ofNullable(request.uri().getRawQuery())
-                .flatMap(query -> Stream.of(query.split("&", -1)))
-                .filter(pair -> pair.startsWith(parameter + "="))
-                .map(pair -> URLDecoder.decode(pair.substring(parameter.length() + 1), StandardCharsets.ISO_8859_1))
-                .map(text -> text.getBytes(StandardCharsets.ISO_8859_1));
     }
 }

@@ -46,7 +46,11 @@ class ConsolePageIT {
 
     @BeforeEach
     void serve() throws IOException {
-        server = ApiServer.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), "127.0.0.1", this::refusal);
+        server = ApiServer.bind(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                "127.0.0.1",
+                Optional.empty(),
+                this::refusal);
         server.add(Console.routes(samples -> job.map(it -> Result.ok(it.observe(samples)))
                 .orElseGet(() -> Result.failed(Result.Fault.UNAVAILABLE, "no controller leads"))));
         server.add(List.of(

@@ -46,7 +46,8 @@ class ApiServerTest {
 
     @BeforeEach
     void serve() throws IOException {
-        server = ApiServer.bind(new InetSocketAddress("127.0.0.1", 0), "127.0.0.1", Guard.NONE);
+        server = ApiServer.bind(
+                new InetSocketAddress("127.0.0.1", 0), "127.0.0.1", Optional.empty(), (_, _) -> Optional.empty());
         server.serve(new ScriptedJob(), "kafka:9092");
         remote = new RemoteJob(List.of(server.url()));
     }

@@ -46,7 +46,7 @@ class HostilePageIT {
                 .guard();
         try (Browser browser = new Browser();
                 ApiServer node = serve(recording(guard));
-                ApiServer elsewhere = serve(Guard.NONE)) {
+                ApiServer elsewhere = serve((_, _) -> Optional.empty())) {
             String attack = ATTACK.formatted(node.url());
             // Browsers send every *.localhost to loopback, as they would a name that its owner had pointed there.
             String rebound = node.url().replace(Endpoint.LOOPBACK, "evil.localhost");
@@ -80,7 +80,7 @@ class HostilePageIT {
     }
 
     private ApiServer serve(Guard guard) throws IOException {
-        ApiServer server = ApiServer.bind(LOOPBACK.resolve(), LOOPBACK.host(), guard);
+        ApiServer server = ApiServer.bind(LOOPBACK.resolve(), LOOPBACK.host(), Optional.empty(), guard);
         server.add(List.of(
                 Route.get("/", Access.OPEN, this::page),
                 Route.get("/read", Access.READ, this::page),

@@ -114,7 +114,8 @@ class JobsTest {
                         Optional.ofNullable(provider),
                         List.of(jars.split(" ")),
                         assignments,
-                        Optional.ofNullable(name)),
+                        Optional.ofNullable(name),
+                        Inheritance.NONE),
                 directory);
     }
 

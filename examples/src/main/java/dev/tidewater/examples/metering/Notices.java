@@ -5,10 +5,10 @@ import java.util.HexFormat;
 import java.util.List;
 
 /** The JSON of notices. Nothing in it needs escaping, and they are rare enough for plain concatenation. */
-final class Results {
+final class Notices {
     private static final HexFormat HEX = HexFormat.of();
 
-    private Results() {}
+    private Notices() {}
 
     static byte[] anomaly(String kind, Meter meter) {
         return Codecs.STRING.encode("{\"kind\":\"" + kind + "\",\"event\":" + meter.events + "}");

@@ -44,8 +44,8 @@ import org.slf4j.LoggerFactory;
  * Makes this process a worker or a controller. A worker drains on SIGTERM, but nothing is ever closed, because a node must be
  * safe to kill at any moment anyway: it holds its threads, sockets and files until the process ends.
  */
-public final class Nodes {
-    private static final Logger LOG = LoggerFactory.getLogger(Nodes.class);
+public final class Node {
+    private static final Logger LOG = LoggerFactory.getLogger(Node.class);
     private static final int EXIT_CRASHED = 70;
 
     private final NodeConfig config;
@@ -57,7 +57,7 @@ public final class Nodes {
     private final Shutdown shutdown = Shutdown.install();
     private final CompletableFuture<Boolean> dismissed = new CompletableFuture<>();
 
-    private Nodes(NodeConfig config) {
+    private Node(NodeConfig config) {
         Logs.start();
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> crash(failure));
         this.config = config;
@@ -67,7 +67,7 @@ public final class Nodes {
         }
         this.store = Services.openStore(config.store());
         this.api = bindApi(config, defences);
-        this.loop = new EventLoop("engine", Nodes::crash);
+        this.loop = new EventLoop("engine", Node::crash);
         loop.execute(config.loaded()::claimThread);
         this.monitor = new Monitor(loop, System::nanoTime);
         api.add(monitor.routes());
@@ -79,7 +79,7 @@ public final class Nodes {
             throws IOException {
         try (var _ = DirectoryLock.take(directory)) {
             // The worker empties its disk, so that must not be a directory in which anybody keeps anything else.
-            Nodes node = new Nodes(config);
+            Node node = new Node(config);
             Optional<Drill> drill = warmUp.isZero()
                     ? Optional.empty()
                     : Optional.of(Drill.begin(
@@ -94,7 +94,7 @@ public final class Nodes {
 
     /** Never returns. */
     public static void runController(NodeConfig config, Optional<Integer> partitionsOfNewTopics, Scaling scaling) {
-        new Nodes(config).control(partitionsOfNewTopics, scaling);
+        new Node(config).control(partitionsOfNewTopics, scaling);
     }
 
     private void work(String id, Path directory, Disk disk, Optional<Drill> drill, Duration drainTimeout) {
