@@ -5,13 +5,35 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.node.problem.ProblemException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class OverridesTest {
+    @Test
+    void theDocumentationListsEverySettingWithItsDefault() throws IOException {
+        String section = Files.readString(Path.of("../docs/commands.md")).split("## Settings|## One config", -1)[1];
+        List<String> rows = Pattern.compile("\\| `(.+?)` \\| (.+?) \\|")
+                .matcher(section)
+                .results()
+                .map(row -> row.group(1) + "=" + row.group(2))
+                .toList();
+
+        assertThat(rows).hasSameSizeAs(Settings.class.getRecordComponents());
+        assertThat(Overrides.apply(
+                        Settings.DEFAULTS,
+                        rows.stream()
+                                .filter(row -> !row.startsWith("cache-bytes="))
+                                .toList()))
+                .isEqualTo(Settings.DEFAULTS);
+    }
+
     @Test
     void readsUnitsAndLetsTheLaterAssignmentWin() {
         Settings settings = Overrides.apply(
