@@ -33,8 +33,8 @@ public final class Compare implements Callable<Integer> {
             RESCALE, "--meters=20000 --rate=25000 --warm-up=20s --steady=20s --window=15s --tail=5s --control=0s",
             THROUGHPUT, "--meters=20000 --warm-up=15s --drain=15s --hold=0s --bill=1000");
 
-    /** Kafka's own default. A flush for each of a transaction's markers would cost the peers more than Tidewater. */
-    private static final String NO_FSYNC = "--set=log.flush.interval.messages=" + Long.MAX_VALUE;
+    /** Every engine's broker leaves flushing to the system otherwise. The launcher puts this last, so it wins. */
+    private static final String FSYNC = "--set=log.flush.interval.messages=1";
 
     /** Options that are for one scenario only. */
     private static final Map<String, Set<String>> NOT_FOR = Map.of(
@@ -59,7 +59,7 @@ public final class Compare implements Callable<Integer> {
     @Nullable
     Path out;
 
-    @Option(names = "--fsync", description = "Have the broker flush every write, as it does outside a comparison.")
+    @Option(names = "--fsync", description = "Have the broker flush every write.")
     boolean fsync;
 
     @Option(names = "--resume", description = "Keep the runs that --out already has, good or bad, and make the rest.")
@@ -131,8 +131,8 @@ public final class Compare implements Callable<Integer> {
                 .forEach(setting -> command.add("--set=" + setting.substring(engine.length() + 1)));
         System.out.println("\n$ " + String.join(" ", command));
         ProcessBuilder builder = new ProcessBuilder(command).inheritIO();
-        if (!fsync) {
-            builder.environment().merge("TIDEWATER_BROKER_ARGS", NO_FSYNC, (theirs, ours) -> ours + " " + theirs);
+        if (fsync) {
+            builder.environment().merge("TIDEWATER_BROKER_ARGS", FSYNC, (theirs, ours) -> ours + " " + theirs);
         }
         Process process = builder.start();
         Runtime.getRuntime().addShutdownHook(new Thread(process::destroy));

@@ -110,7 +110,9 @@ final class Testbed {
                     BROKER,
                     "--dir=" + directory(BROKER),
                     "--port=" + brokerPort,
-                    "--controller-port=" + freePort()));
+                    "--controller-port=" + freePort(),
+                    // As Tidewater's is started. A flush for each of a transaction's markers would cost the peers most.
+                    "--set=log.flush.interval.messages=" + Long.MAX_VALUE));
             read("broker.properties").forEach((name, value) -> {
                 if (name.startsWith(BROKER_SETTING)) {
                     command.add("--set=" + name.substring(BROKER_SETTING.length()) + "=" + value);
