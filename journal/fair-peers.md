@@ -17,3 +17,5 @@ that showed. The runs were single and small, on a busy machine: they show a dire
 - **Flink's spares** run the job once before the load begins, as a spare that had never loaded a class would not be warm.
 - **ForSt** stopped within seconds: the JobManager deleted a file that the database still listed, and every later checkpoint
   failed. Retaining 300 checkpoints avoided it in every run since.
+- **The same flushing.** A plain `compare` always gave every engine a broker that does not flush. But a peer that was run by itself got one
+  that did, and `compare --fsync` turned flushing on for the peers alone. Both favoured Tidewater, and were found by reading the code.
