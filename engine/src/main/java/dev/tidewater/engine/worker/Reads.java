@@ -10,6 +10,11 @@ import dev.tidewater.engine.schema.JobSchema;
 import dev.tidewater.engine.state.CachedKey;
 import dev.tidewater.engine.state.CellRange;
 import dev.tidewater.engine.state.RangeCache;
+import dev.tidewater.engine.worker.call.JobCall;
+import dev.tidewater.engine.worker.call.Outcome;
+import dev.tidewater.engine.worker.processing.HeldRange;
+import dev.tidewater.engine.worker.processing.Processor;
+import dev.tidewater.engine.worker.processing.Workshop;
 import java.util.Collection;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -70,10 +75,10 @@ final class Reads {
         }
         switch (call.view(key, view -> answer(owner, key, view, read.allowStale(), reply))) {
             // Ownership is looked up afresh after the load, since the range may have been released meanwhile.
-            case JobCall.Outcome.Missed(PageQuery query) -> cache.load(key, query, () -> serve(read, reply));
-            case JobCall.Outcome.Failed(Throwable error) ->
+            case Outcome.Missed(PageQuery query) -> cache.load(key, query, () -> serve(read, reply));
+            case Outcome.Failed(Throwable error) ->
                 reply.accept(new Response.Declined("the job's view threw " + error));
-            case JobCall.Outcome.Done _, JobCall.Outcome.Rejected _, JobCall.Outcome.Late _ -> {}
+            case Outcome.Done _, Outcome.Rejected _, Outcome.Late _ -> {}
         }
     }
 

@@ -3,6 +3,8 @@ package dev.tidewater.engine.worker;
 import dev.tidewater.engine.migration.Facilities;
 import dev.tidewater.engine.migration.RangeState;
 import dev.tidewater.engine.run.Family;
+import dev.tidewater.engine.worker.processing.HeldRange;
+import dev.tidewater.engine.worker.processing.Processor;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;

@@ -1,8 +1,10 @@
 /**
- * A worker: from an input record to its commit and its outputs.
+ * A worker: one process, living one term after another.
  *
- * <p>An event comes from an {@code InputQueue} to its range's {@code Processor}, which has the {@code JobCall} run the
- * job's function and adds the effects to the {@code CommitDraft}. The {@code Committer} appends the draft to the journal
- * and hands it to the publisher. {@code HeldRange} is one epoch's life, and {@code WorkerTerm} holds them all.
+ * <p>{@code Worker} joins the job ({@code Applicant}, {@code Trial}) and leaves it ({@code Farewell}). {@code WorkerTerm} holds a
+ * term's ranges, gives each its turn on the loop, and hands requests to those that serve them: {@code Reads}, {@code Cuts}, {@code PartCopies}, {@code Greetings}.
+ *
+ * <p>An event's way leads through the packages below, which import in this order: {@code processing} takes it from its
+ * queue, {@code committing} makes its effects durable, and {@code call} runs the job's code. {@code vitals} watches them.
  */
 package dev.tidewater.engine.worker;

@@ -1,0 +1,10 @@
+package dev.tidewater.engine.worker.call;
+
+import dev.tidewater.engine.state.Unencoded;
+
+/** A record for the output with this place among the job's. */
+public sealed interface Emitted {
+    record Encoded(int output, byte[] key, byte[] value) implements Emitted {}
+
+    record LateUpsert(int output, Unencoded<?> value) implements Emitted {}
+}

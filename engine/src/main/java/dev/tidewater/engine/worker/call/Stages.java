@@ -1,0 +1,67 @@
+package dev.tidewater.engine.worker.call;
+
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Stage;
+import dev.tidewater.engine.port.Loop;
+import dev.tidewater.engine.protocol.Layout;
+import dev.tidewater.engine.time.BoundedLateness;
+import dev.tidewater.engine.time.Frontier;
+import dev.tidewater.engine.time.WatermarkRule;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** The job's stages as one term runs them. */
+public final class Stages {
+    private final Job job;
+    private final Layout layout;
+    private final List<JobCall<?, ?>> calls = new ArrayList<>();
+
+    public Stages(Job job, Layout layout, Loop loop) {
+        this.job = job;
+        this.layout = layout;
+        List<String> names = job.stages().stream().map(Stage::name).toList();
+        if (!names.equals(layout.inputs().stream().map(Layout.Input::stage).toList())) {
+            throw new IllegalStateException("this worker's job has the stages " + names
+                    + ", which are not those of the running job. Run the same job on every node");
+        }
+        job.stages().forEach(stage -> calls.add(new JobCall<>(job, stage, layout, loop::wallMillis)));
+    }
+
+    public Layout layout() {
+        return layout;
+    }
+
+    public JobCall<?, ?> of(int partition) {
+        return calls.get(layout.stageOf(partition));
+    }
+
+    /** The stage that a read goes to, unless there is no such stage with keys. */
+    public Optional<JobCall<?, ?>> named(String name) {
+        return Layout.stageNamed(job, name).stream()
+                .<JobCall<?, ?>>mapToObj(calls::get)
+                .filter(JobCall::isKeyed)
+                .findFirst();
+    }
+
+    /** Empty for a stage that reads a Kafka topic without event time. */
+    public Optional<WatermarkRule> newWatermarkRule(int partition) {
+        Stage<?, ?> stage = of(partition).stage();
+        if (!stage.isInternal()) {
+            return boundedLateness(stage);
+        }
+        return Optional.of(new Frontier(sendersTo(stage).boxed().toList()));
+    }
+
+    /** The partitions of the stages that write to a stage's internal topic. */
+    public IntStream sendersTo(Stage<?, ?> stage) {
+        return job.sendersTo(stage).stream()
+                .flatMapToInt(sender -> layout.partitionsOf(job.stages().indexOf(sender)));
+    }
+
+    private static <V> Optional<WatermarkRule> boundedLateness(Stage<?, V> stage) {
+        return Optional.ofNullable(stage.eventTime())
+                .map(time -> new BoundedLateness<>(time, stage.valueCodec(), stage.takesTombstones()));
+    }
+}

@@ -1,0 +1,243 @@
+package dev.tidewater.engine.worker.committing;
+
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Output;
+import dev.tidewater.api.Partitioner;
+import dev.tidewater.api.Stage;
+import dev.tidewater.engine.commit.JournalRecord.OutputBatch;
+import dev.tidewater.engine.commit.OutputBuffer;
+import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.port.OutputRecords;
+import dev.tidewater.engine.port.OutputRecords.Header;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.protocol.Layout;
+import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.protocol.Topics;
+import dev.tidewater.engine.state.CachedKey;
+import dev.tidewater.engine.state.Unencoded;
+import dev.tidewater.engine.worker.call.Emitted;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The commit that has not been sealed yet: its number, its size, and the outputs of all ranges. */
+public final class CommitDraft {
+    private static final int LONGEST_REASON = 1000;
+
+    private static final int RESERVED_OVERHEAD_BYTES = 16;
+
+    /** An upsert's place is its buffer and position; or -1 for none; or, from here downwards, its index among the held. */
+    private static final long FIRST_HELD = -2;
+
+    /** A key's latest upsert, not encoded yet, with the place of the one before. */
+    private record Held(int output, Unencoded<?> value, long previous) {}
+
+    /** One topic's buffers, made when first used. They last for the term, because they count its sequences. */
+    private record Topic(int id, String name, @Nullable OutputBuffer[] buffers) {}
+
+    private final List<Output<?, ?>> outputs;
+    private final Map<String, Topic> topics = new HashMap<>();
+    private final List<Topic> topicOfOutput;
+    private final List<OutputBuffer> used = new ArrayList<>();
+    private final List<@Nullable Held> held = new ArrayList<>();
+    private long number = 1;
+    private long reservedBytes;
+    private long bytes;
+
+    public CommitDraft(Job job, Layout layout) {
+        this.outputs = job.outputs();
+        for (Layout.Topic topic : layout.outputs()) {
+            topics.put(topic.name(), new Topic(topics.size(), topic.name(), new OutputBuffer[topic.partitions()]));
+        }
+        job.outputTopics().forEach(this::topic);
+        this.topicOfOutput = outputs.stream()
+                .map(output -> topic(nameOf(output, job, layout)))
+                .toList();
+    }
+
+    public long number() {
+        return number;
+    }
+
+    long bytes() {
+        return bytes;
+    }
+
+    void grow(int moreBytes) {
+        bytes += moreBytes;
+    }
+
+    /** Whether a key has already written in this commit, and there is room to set aside for what it leaves unencoded. */
+    public boolean mayPutOffEncoding(CachedKey key) {
+        return key.groupPosition(number) >= 0 && reservedBytes < Settings.MOST_RESERVED_BYTES;
+    }
+
+    void reserve(int mostBytes) {
+        reservedBytes += mostBytes + RESERVED_OVERHEAD_BYTES;
+    }
+
+    /**
+     * Adds one call's outputs. An upsert replaces the last record that its event's key emitted to an upsert output in
+     * this commit, if that has the same key and either the same size or none yet.
+     *
+     * @param lastUpsert what the previous call for the same key in this commit returned, or -1
+     */
+    public long addOutputs(List<Emitted> emitted, long lastUpsert) {
+        long upsert = lastUpsert;
+        for (int i = 0; i < emitted.size(); i++) {
+            upsert = switch (emitted.get(i)) {
+                case Emitted.LateUpsert record -> hold(record, upsert);
+                case Emitted.Encoded(int output, byte[] key, byte[] value) ->
+                    add(output, key, value, mayOvertake(output, upsert) ? upsert : settle(upsert));
+            };
+        }
+        return upsert;
+    }
+
+    /**
+     * Adds a record that the job did not process, saying why and where it came from. Returns false if it is too large.
+     */
+    boolean addDeadLetter(
+            String topicName,
+            int partition,
+            long offset,
+            byte @Nullable [] key,
+            byte @Nullable [] value,
+            String reason) {
+        if ((key == null ? 0 : key.length) + (value == null ? 0 : value.length)
+                > Topics.MAX_JOB_RECORD_BYTES - 8 * LONGEST_REASON) {
+            return false;
+        }
+        Topic topic = topic(topicName);
+        List<Header> headers = List.of(
+                new Header("reason", reason.substring(0, Math.min(reason.length(), LONGEST_REASON))),
+                new Header("partition", Integer.toString(partition)),
+                new Header("offset", Long.toString(offset)));
+        add(topic, partition % topic.buffers().length, new OutputRecords.Entry(key, value, headers));
+        return true;
+    }
+
+    public void addToEveryPartition(String topicName, byte[] value) {
+        Topic topic = topic(topicName);
+        for (int partition = 0; partition < topic.buffers().length; partition++) {
+            add(topic, partition, new OutputRecords.Entry(null, value, List.of()));
+        }
+    }
+
+    /** Takes the outputs, and becomes the draft of the next commit. */
+    List<OutputBatch> seal() {
+        for (int index = 0; index < held.size(); index++) {
+            settle(FIRST_HELD - index);
+        }
+        held.clear();
+        reservedBytes = 0;
+        List<OutputBatch> batches = new ArrayList<>();
+        used.forEach(buffer -> buffer.drainTo(batches));
+        used.clear();
+        number++;
+        bytes = 0;
+        return batches;
+    }
+
+    private long add(int output, byte[] key, byte[] value, long upsert) {
+        Topic topic = topicOfOutput.get(output);
+        boolean upserts = outputs.get(output).upserts();
+        if (upserts && upsert >= 0 && replace(topic, upsert, key, value)) {
+            return upsert;
+        }
+        int partition = Keys.partition(Partitioner.MURMUR2, key, 0, key.length, topic.buffers().length);
+        OutputBuffer buffer = buffer(topic, partition);
+        long place = ((long) partition * topics.size() + topic.id()) << Integer.SIZE;
+        int position = buffer.add(key, value);
+        bytes += buffer.size() - position;
+        if (upserts) {
+            return place | position;
+        }
+        return upsert >>> Integer.SIZE == place >>> Integer.SIZE ? -1 : upsert;
+    }
+
+    private void add(Topic topic, int partition, OutputRecords.Entry entry) {
+        OutputBuffer buffer = buffer(topic, partition);
+        int before = buffer.size();
+        buffer.add(entry);
+        bytes += buffer.size() - before;
+    }
+
+    private boolean replace(Topic topic, long upsert, byte[] key, byte[] value) {
+        int place = (int) (upsert >>> Integer.SIZE);
+        return place % topics.size() == topic.id()
+                && Objects.requireNonNull(topic.buffers()[place / topics.size()])
+                        .replace((int) upsert, key, value);
+    }
+
+    private long hold(Emitted.LateUpsert record, long upsert) {
+        Held earlier = heldAt(upsert);
+        if (earlier != null
+                && earlier.output() == record.output()
+                && earlier.value().replaceWith(record.value())) {
+            return upsert;
+        }
+        long index = held.size();
+        held.add(new Held(record.output(), record.value(), settle(upsert)));
+        reserve(record.value().mostBytes());
+        return FIRST_HELD - index;
+    }
+
+    /** Whether a record can be added while the key's upsert is still held, without changing what a reader sees. */
+    private boolean mayOvertake(int output, long upsert) {
+        Held earlier = heldAt(upsert);
+        return earlier == null
+                || (!outputs.get(output).upserts()
+                        && topicOfOutput.get(output).id()
+                                != topicOfOutput.get(earlier.output()).id());
+    }
+
+    /** Encodes and adds an upsert if it is held, and returns where it is then. */
+    private long settle(long upsert) {
+        Held late = heldAt(upsert);
+        if (late == null) {
+            return upsert;
+        }
+        held.set((int) (FIRST_HELD - upsert), null);
+        return add(late.output(), late.value().name(), late.value().encode(), late.previous());
+    }
+
+    private @Nullable Held heldAt(long upsert) {
+        return upsert <= FIRST_HELD ? held.get((int) (FIRST_HELD - upsert)) : null;
+    }
+
+    private Topic topic(String name) {
+        Topic topic = topics.get(name);
+        if (topic == null) {
+            throw new IllegalStateException("this worker's job writes " + name
+                    + ", which the controller's job does not. Run the same job on both");
+        }
+        return topic;
+    }
+
+    /** The caller must add to it. */
+    private OutputBuffer buffer(Topic topic, int partition) {
+        OutputBuffer buffer = topic.buffers()[partition];
+        if (buffer == null) {
+            buffer = new OutputBuffer(new Partition(topic.name(), partition));
+            topic.buffers()[partition] = buffer;
+        }
+        if (buffer.isEmpty()) {
+            used.add(buffer);
+        }
+        return buffer;
+    }
+
+    private static String nameOf(Output<?, ?> output, Job job, Layout layout) {
+        for (int i = 0; output.isInternal() && i < job.stages().size(); i++) {
+            Stage<?, ?> stage = job.stages().get(i);
+            if (stage.isInternal() && stage.input().equals(output.topic())) {
+                return layout.inputs().get(i).topic();
+            }
+        }
+        return output.topic();
+    }
+}

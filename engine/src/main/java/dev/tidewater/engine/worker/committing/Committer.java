@@ -1,0 +1,270 @@
+package dev.tidewater.engine.worker.committing;
+
+import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.checkpoint.RecoveryPoint;
+import dev.tidewater.engine.checkpoint.Restatement;
+import dev.tidewater.engine.commit.FencedAppender;
+import dev.tidewater.engine.commit.JournalRecord;
+import dev.tidewater.engine.commit.JournalRecord.Commit;
+import dev.tidewater.engine.commit.Publisher;
+import dev.tidewater.engine.migration.Facilities;
+import dev.tidewater.engine.port.BrokerClock;
+import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.Loop;
+import dev.tidewater.engine.port.Moment;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Rare;
+import dev.tidewater.engine.protocol.Admission;
+import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.protocol.Topics;
+import dev.tidewater.engine.worker.vitals.Pulse;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Commits all of a term's ranges with one append, one commit at a time, and publishes each commit's outputs after it. */
+public final class Committer {
+    /** Processing waits when this many full commits' worth of outputs are unpublished. */
+    private static final int MOST_UNPUBLISHED_COMMITS = 4;
+
+    private static final int PART_OVERHEAD_BYTES = 64;
+
+    private final Facilities facilities;
+    private final Pulse pulse;
+    private final Loop loop;
+    private final Settings settings;
+    private final CommitDraft draft;
+    private final Collection<? extends Participant> ranges;
+    private final Runnable wake;
+    private final FencedAppender<JournalRecord> journal;
+    private final Publisher publisher;
+    private final Cadence cadence;
+
+    private final Deque<Long> releasedNanos = new ArrayDeque<>();
+    private List<Runnable> waiters = new ArrayList<>();
+    private boolean wanted = true;
+    private boolean urgent;
+    private boolean mustRestate;
+    private long timerNanos = Long.MAX_VALUE;
+    private long restatedNanos;
+
+    private long counted;
+    private Restatement restatement = Restatement.NONE;
+    private RecoveryPoint recoveryPoint;
+
+    public Committer(
+            Facilities facilities,
+            Pulse pulse,
+            Topics topics,
+            CommitDraft draft,
+            Collection<? extends Participant> ranges,
+            Runnable wake,
+            Runnable onFenced) {
+        this.facilities = facilities;
+        this.pulse = pulse;
+        this.loop = facilities.ports().loop();
+        this.settings = facilities.settings();
+        this.draft = draft;
+        this.ranges = ranges;
+        this.wake = wake;
+        Admission admission = facilities.admission();
+        Partition partition = new Partition(topics.journal(), admission.journal());
+        this.journal = new FencedAppender<>(
+                facilities.ports(),
+                partition,
+                JournalRecord.FORMAT,
+                admission.startOffset(),
+                new JournalRecord.Fence(admission.term())::equals,
+                onFenced);
+        this.publisher = Publisher.ofOwnTerm(facilities.ports(), partition, admission.producerId(), wake);
+        this.recoveryPoint = new RecoveryPoint(1, admission.startOffset());
+        this.cadence = new Cadence(settings.commitInterval(), loop.nanos());
+        this.restatedNanos = loop.nanos();
+    }
+
+    /** The first commit has no outputs: it is sealed before the log has learnt the brokers' time, and teaches it that. */
+    public boolean hasRoom() {
+        return counted > 0
+                && draft.bytes() < settings.commitBytes()
+                && publisher.backlogBytes() < (long) MOST_UNPUBLISHED_COMMITS * settings.commitBytes();
+    }
+
+    public void commitSoon() {
+        cadence.onAdvanced(loop.nanos());
+        wanted = true;
+    }
+
+    public void restateSoon() {
+        mustRestate = true;
+        wanted = true;
+        wake.run();
+    }
+
+    /** A release does not wait for the commit interval, since another range's events are waiting for it. */
+    public void restateNow() {
+        urgent = true;
+        restateSoon();
+    }
+
+    /** Runs an action when the commit that is now a draft counts, which also shows that the term is not yet fenced. */
+    public void afterNextCommit(Runnable action) {
+        waiters.add(action);
+        wanted = true;
+    }
+
+    /** Runs an action once the outputs of all commits that count by now are in their topics. */
+    public void whenPublished(Runnable action) {
+        publisher.whenPublished(action);
+    }
+
+    public void sealIfDue(Cadence.Intake intake) {
+        long now = loop.nanos();
+        // Even an idle term commits now and then, which is how it would find that it cannot.
+        boolean overdue = now - restatedNanos >= 2 * settings.failureTimeout().toNanos();
+        if (journal.isBusy() || !(wanted || overdue)) {
+            return;
+        }
+        long dueNanos = cadence.dueNanos(intake, facilities.tally().events);
+        if (dueNanos <= now || urgent || draft.bytes() >= settings.commitBytes()) {
+            seal(now);
+        } else if (dueNanos < timerNanos) {
+            timerNanos = dueNanos;
+            loop.schedule(dueNanos - now, () -> {
+                if (timerNanos == dueNanos) {
+                    timerNanos = Long.MAX_VALUE;
+                    wake.run();
+                }
+            });
+        }
+    }
+
+    public long roundNanos() {
+        return cadence.roundNanos();
+    }
+
+    /**
+     * A time of day that has surely passed. An idle watermark can never be taken back, so it goes by the brokers' clocks,
+     * which only a commit can tell, and allows for how roughly they are known.
+     */
+    public long earliestMillis() {
+        Log log = facilities.ports().log();
+        return counted == 0 ? 0 : log.nowMillis() - BrokerClock.TOLERANCE_MILLIS;
+    }
+
+    /** The number of the last commit that counts. */
+    public long counted() {
+        return counted;
+    }
+
+    /** The last one that counts. */
+    public Restatement restatement() {
+        return restatement;
+    }
+
+    public RecoveryPoint recoveryPoint() {
+        return recoveryPoint;
+    }
+
+    /** How long the commit in flight, or the oldest release that is not finished, has taken. */
+    public long stalledNanos() {
+        return Math.max(journal.stalledNanos(), releasedNanos.isEmpty() ? 0 : loop.nanos() - releasedNanos.getFirst());
+    }
+
+    public List<String> problems() {
+        return Stream.concat(journal.problem().stream(), publisher.problem().stream())
+                .toList();
+    }
+
+    private void seal(long now) {
+        RecoveryPoint here = new RecoveryPoint(draft.number(), journal.expectedOffset());
+        List<JournalRecord.Section> sections = new ArrayList<>();
+        List<Participant> released = new ArrayList<>();
+        for (Participant range : ranges) {
+            range.seal(here.commit(), here.seekOffset()).ifPresent(sections::add);
+            if (range.sealRelease()) {
+                released.add(range);
+            }
+        }
+        Commit commit = new Commit(
+                facilities.admission().term(),
+                here.commit(),
+                facilities.ports().log().nowMillis(),
+                publisher.publishedThrough(),
+                restateIfDue(now),
+                sections,
+                draft.seal());
+        pulse.sampler().onSealed();
+        List<Runnable> waiting = waiters;
+        waiters = new ArrayList<>();
+        wanted = false;
+        urgent = false;
+        timerNanos = Long.MAX_VALUE;
+        cadence.onSealed(now, facilities.tally().events);
+
+        byte[] record = JournalRecord.FORMAT.encode(commit, payloadBytes(commit));
+        facilities.tally().journalBytes += record.length;
+        Moment sent = Moment.now(loop);
+        journal.append(record, offset -> {
+            long latencyNanos = loop.nanos() - now;
+            cadence.onCounted(latencyNanos);
+            facilities.pacer().onCommit(latencyNanos);
+            pulse.waited(Pulse.Stage.COMMIT, latencyNanos);
+            pulse.sampler().onCounted(latencyNanos);
+            publisher.wasUnfencedAt(sent);
+            onCounted(commit, here, released);
+            waiting.forEach(Runnable::run);
+            wake.run();
+        });
+        wake.run();
+    }
+
+    private static int payloadBytes(Commit commit) {
+        int bytes = 0;
+        for (JournalRecord.Section section : commit.sections()) {
+            bytes += PART_OVERHEAD_BYTES + section.groups().length;
+        }
+        for (JournalRecord.OutputBatch batch : commit.outputs()) {
+            bytes += PART_OVERHEAD_BYTES + batch.records().length;
+        }
+        return bytes;
+    }
+
+    private Optional<Restatement> restateIfDue(long now) {
+        if (!mustRestate && now - restatedNanos < settings.failureTimeout().toNanos() / 2) {
+            return Optional.empty();
+        }
+        mustRestate = false;
+        restatedNanos = now;
+        List<Checkpoint> checkpoints =
+                ranges.stream().flatMap(range -> range.restate().stream()).toList();
+        return Optional.of(new Restatement(checkpoints, facilities.shelf().settledBelow()));
+    }
+
+    private void onCounted(Commit commit, RecoveryPoint here, List<Participant> released) {
+        counted = commit.number();
+        facilities.tally().commits++;
+        publisher.add(commit);
+        long countedNanos = loop.nanos();
+        publisher.whenPublished(() -> pulse.waited(Pulse.Stage.PUBLISH, loop.nanos() - countedNanos));
+        publisher.whenPublished(pulse.sampler()::onPublished);
+        commit.restatement().ifPresent(restated -> {
+            restatement = restated;
+            if (!released.isEmpty() && publisher.backlogBytes() > 0) {
+                facilities.ports().witness().saw(Rare.RELEASE_WAITED_FOR_OUTPUTS);
+            }
+            released.forEach(range -> releasedNanos.add(loop.nanos()));
+            // A successor that began any sooner could publish a key's newer results ahead of these.
+            publisher.whenPublished(() -> {
+                recoveryPoint = here;
+                for (Participant range : released) {
+                    releasedNanos.removeFirst();
+                    range.close();
+                }
+            });
+        });
+    }
+}

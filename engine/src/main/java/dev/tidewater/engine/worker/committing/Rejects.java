@@ -1,0 +1,75 @@
+package dev.tidewater.engine.worker.committing;
+
+import dev.tidewater.api.Stage;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.protocol.Tally;
+import dev.tidewater.engine.time.Envelope;
+import dev.tidewater.engine.time.KeyedTimer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Passes on what one range could not process. Each method returns false if the stage has nowhere to put it. */
+public final class Rejects {
+    private final Stage<?, ?> stage;
+    private final Partition partition;
+    private final CommitDraft draft;
+    private final Tally tally;
+
+    public Rejects(Stage<?, ?> stage, Partition partition, CommitDraft draft, Tally tally) {
+        this.stage = stage;
+        this.partition = partition;
+        this.draft = draft;
+        this.tally = tally;
+    }
+
+    /** The usual cause is a producer built on librdkafka, whose default is not the Java client's. */
+    public String misplaced() {
+        return "its key belongs in another partition by " + stage.partitioner()
+                + "; partitionedBy(...) must name the producer's partitioner";
+    }
+
+    public boolean add(Records records, int index, String reason) {
+        return count(add(stage.deadLetterTopic(), records, index, reason));
+    }
+
+    /** A timer that failed becomes a record with its key and no value. */
+    public boolean add(KeyedTimer failed, long offset, String reason) {
+        String topic = stage.deadLetterTopic();
+        return count(topic != null
+                && draft.addDeadLetter(
+                        topic, partition.index(), offset, failed.key(), null, failed.timer() + ": " + reason));
+    }
+
+    public boolean addLate(Records records, int index, long watermark) {
+        boolean added = add(stage.lateTopic(), records, index, "late: the watermark was " + watermark);
+        if (added) {
+            tally.countLate(stage.name());
+        }
+        return added;
+    }
+
+    private boolean add(@Nullable String topic, Records records, int index, String reason) {
+        int header = stage.isInternal() && Envelope.holdsEvent(records, index) ? Envelope.HEADER_BYTES : 0;
+        return topic != null
+                && draft.addDeadLetter(
+                        topic,
+                        partition.index(),
+                        records.offsets()[index],
+                        copy(records.data(), records.keyStarts()[index], records.keyLengths()[index]),
+                        copy(
+                                records.data(),
+                                records.valueStarts()[index] + header,
+                                records.valueLengths()[index] - header),
+                        reason);
+    }
+
+    private boolean count(boolean added) {
+        tally.deadLetters += added ? 1 : 0;
+        return added;
+    }
+
+    private static byte @Nullable [] copy(byte[] data, int start, int length) {
+        return length < 0 ? null : Arrays.copyOfRange(data, start, start + length);
+    }
+}

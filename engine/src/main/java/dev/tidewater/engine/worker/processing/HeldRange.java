@@ -1,0 +1,249 @@
+package dev.tidewater.engine.worker.processing;
+
+import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.commit.JournalRecord;
+import dev.tidewater.engine.input.InputQueue;
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.migration.RangeState;
+import dev.tidewater.engine.port.Network;
+import dev.tidewater.engine.port.Rare;
+import dev.tidewater.engine.protocol.Grant;
+import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.RangeStatus;
+import dev.tidewater.engine.worker.committing.Participant;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One epoch, from its grant until its frozen copy is dropped.
+ *
+ * <pre>
+ * WAITING   → OPEN       every predecessor is closed
+ * OPEN      → RELEASING  the grant names successors; it processes nothing more
+ * RELEASING → RELEASED   its last checkpoint is sealed in a commit
+ * RELEASED  → CLOSED     that commit counts and the outputs up to it are published; successors are told
+ * </pre>
+ */
+public final class HeldRange implements Participant {
+
+    private static final int LAG_OF_A_BACKLOG = 4096;
+
+    private enum Phase {
+        WAITING,
+        OPEN,
+        RELEASING,
+        RELEASED,
+        CLOSED
+    }
+
+    private final Workshop workshop;
+    private final InputQueue input;
+    private final EpochLog log;
+    private Grant grant;
+    private Phase phase = Phase.WAITING;
+    private @Nullable Processor processor;
+    private boolean reportedLanded;
+
+    public HeldRange(Workshop workshop, Grant grant) {
+        this.workshop = workshop;
+        this.grant = grant;
+        this.log = new EpochLog(workshop.facilities().ports().loop(), grant);
+        this.input = workshop.inputs().open(grant.range(), grant.offsetHint());
+        Network network = workshop.facilities().ports().network();
+        grant.sources().forEach(source -> network.connect(source.address()));
+    }
+
+    public void update(Grant newGrant) {
+        if (grant.successors().isEmpty()) {
+            Network network = workshop.facilities().ports().network();
+            newGrant.successors().forEach(successor -> successor.address().ifPresent(network::connect));
+        }
+        grant = newGrant;
+        if (processor != null) {
+            processor.state().update(grant);
+        }
+        releaseIfSucceeded();
+    }
+
+    public void beginIfReady(Map<Epoch, Checkpoint> handovers) {
+        if (phase != Phase.WAITING) {
+            return;
+        }
+        List<Checkpoint> closings = grant.predecessors().stream()
+                .flatMap(predecessor ->
+                        predecessor
+                                .closing()
+                                .or(() -> Optional.ofNullable(handovers.get(predecessor.epoch())))
+                                .stream())
+                .toList();
+        if (closings.size() == grant.predecessors().size()) {
+            if (grant.sources().stream().anyMatch(source -> !handovers.containsKey(source.epoch()))) {
+                witness(Rare.CLOSING_CAME_BY_CONTROLLER);
+            }
+            begin(Checkpoint.inherit(grant.epoch(), grant.range(), closings));
+        }
+    }
+
+    /** Returns whether it could go on at once. */
+    public boolean process(long deadlineNanos) {
+        return phase == Phase.OPEN && processor().process(deadlineNanos);
+    }
+
+    /**
+     * Ranges that keep up come first. The others go in the order of their reads, each to the end of its read, so that a
+     * commit holds many events of few keys rather than few of many.
+     */
+    public long placeInBacklog() {
+        return input.isEmpty() || input.lag() <= LAG_OF_A_BACKLOG
+                ? 0
+                : input.headBatch().serial();
+    }
+
+    /** The age of the record that is next in turn. */
+    public long behindMillis(long nowMillis) {
+        if (phase != Phase.OPEN || input.isEmpty()) {
+            return 0;
+        }
+        long timestamp = input.headBatch().records().timestamps()[input.headIndex()];
+        return timestamp < 0 ? 0 : Math.max(0, nowMillis - timestamp);
+    }
+
+    public void tick() {
+        if (processor != null) {
+            processor.tick();
+            if (processor.state().hasLanded() && !reportedLanded && phase == Phase.OPEN) {
+                reportedLanded = true;
+                log.landed(processor.state().lineage().bytes());
+                workshop.reportSoon().run();
+            }
+        }
+    }
+
+    @Override
+    public Optional<JournalRecord.Section> seal(long commit, long seekOffset) {
+        return phase == Phase.OPEN || phase == Phase.RELEASING
+                ? processor().seal(commit, seekOffset)
+                : Optional.empty();
+    }
+
+    @Override
+    public boolean sealRelease() {
+        boolean releases = phase == Phase.RELEASING;
+        if (releases) {
+            phase = Phase.RELEASED;
+        }
+        return releases;
+    }
+
+    @Override
+    public Optional<Checkpoint> restate() {
+        return processor == null || grant.closed() ? Optional.empty() : Optional.of(processor.checkpoint());
+    }
+
+    @Override
+    public void close() {
+        phase = Phase.CLOSED;
+        Checkpoint closing = processor().checkpoint();
+        log.released(grant, closing);
+        grant.successors().stream()
+                .flatMap(successor -> successor.address().stream())
+                .distinct()
+                .forEach(address -> workshop.facilities()
+                        .exchange()
+                        .send(
+                                address,
+                                new Message.Handover(workshop.facilities().instance(), closing)));
+        workshop.reportSoon().run();
+    }
+
+    /** The controller has no more use for it. */
+    public void retire() {
+        log.retired();
+        drop();
+    }
+
+    public void drop() {
+        workshop.inputs().close(input);
+        if (processor != null) {
+            processor.stop();
+            processor.state().close();
+        }
+    }
+
+    /** Only an open epoch may answer reads: a released one would answer from the past. */
+    public Optional<Processor> whileOpen() {
+        return phase == Phase.OPEN ? Optional.of(processor()) : Optional.empty();
+    }
+
+    public Optional<RangeState> frozenCopy() {
+        return phase == Phase.CLOSED ? Optional.of(processor().state()) : Optional.empty();
+    }
+
+    public Optional<Checkpoint> unloggedClosing() {
+        return phase == Phase.CLOSED ? restate() : Optional.empty();
+    }
+
+    public Epoch epoch() {
+        return grant.epoch();
+    }
+
+    public Range range() {
+        return grant.range();
+    }
+
+    public long bytesToMove() {
+        return switch (phase) {
+            case WAITING -> 0;
+            case OPEN -> processor().state().bytesLeft();
+            case RELEASING, RELEASED, CLOSED -> processor().state().lineage().bytes();
+        };
+    }
+
+    public Optional<RangeStatus> status() {
+        return switch (phase) {
+            case WAITING -> Optional.of(RangeStatus.waiting(grant.range(), grant.epoch()));
+            case OPEN -> Optional.of(processor().status());
+            case RELEASING, RELEASED, CLOSED -> Optional.empty();
+        };
+    }
+
+    private void begin(Checkpoint start) {
+        if (!start.leads().isEmpty()) {
+            witness(Rare.JOINED_AT_DIFFERENT_OFFSETS);
+        }
+        input.start(start, workshop.stages().newWatermarkRule(start.range().partition()));
+        RangeState state = new RangeState(workshop.facilities(), start, grant, workshop.committer()::restateSoon);
+        processor = new Processor(workshop, start, input, state);
+        phase = Phase.OPEN;
+        log.begins(grant, start, state.bytesLeft());
+        // Whoever closes this term needs the epoch's checkpoint before any of its sections.
+        workshop.committer().restateSoon();
+        workshop.wake().run();
+        if (!grant.successors().isEmpty()) {
+            witness(Rare.EMPTY_EPOCH_RELEASED);
+        }
+        releaseIfSucceeded();
+    }
+
+    private void releaseIfSucceeded() {
+        if (phase == Phase.OPEN && !grant.successors().isEmpty()) {
+            phase = Phase.RELEASING;
+            processor().stop();
+            processor().state().freeze();
+            workshop.inputs().close(input);
+            workshop.committer().restateNow();
+        }
+    }
+
+    private Processor processor() {
+        return Objects.requireNonNull(processor);
+    }
+
+    private void witness(Rare rare) {
+        workshop.facilities().ports().witness().saw(rare);
+    }
+}

@@ -1,0 +1,336 @@
+package dev.tidewater.engine.worker.processing;
+
+import dev.tidewater.api.Timer;
+import dev.tidewater.engine.cell.PageQuery;
+import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.commit.JournalRecord;
+import dev.tidewater.engine.input.InputBatch;
+import dev.tidewater.engine.input.InputQueue;
+import dev.tidewater.engine.input.PartitionCheck;
+import dev.tidewater.engine.lineage.Lineage;
+import dev.tidewater.engine.migration.RangeState;
+import dev.tidewater.engine.port.Loop;
+import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.protocol.Layout;
+import dev.tidewater.engine.protocol.RangeStatus;
+import dev.tidewater.engine.protocol.ReadAnswer;
+import dev.tidewater.engine.protocol.Tally;
+import dev.tidewater.engine.state.CachedKey;
+import dev.tidewater.engine.state.RangeCache;
+import dev.tidewater.engine.time.KeyedTimer;
+import dev.tidewater.engine.time.WatermarkRule;
+import dev.tidewater.engine.worker.call.JobCall;
+import dev.tidewater.engine.worker.call.Outcome;
+import dev.tidewater.engine.worker.committing.ChangedCells;
+import dev.tidewater.engine.worker.committing.CommitDraft;
+import dev.tidewater.engine.worker.committing.Rejects;
+import dev.tidewater.engine.worker.vitals.Pulse;
+import dev.tidewater.engine.worker.vitals.Sampler;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies one epoch's events, strictly in order. When the next one misses, the range waits and the loop runs the others;
+ * meanwhile the events behind it are rehearsed, so that their misses are loaded together rather than one by one. Timers
+ * that are due go before the next event, and wait and are rehearsed in the same way.
+ */
+public final class Processor {
+    private static final Logger LOG = LoggerFactory.getLogger(Processor.class);
+
+    private static final int EVENTS_PER_TURN = 1024;
+    private static final int EVENTS_PER_CLOCK_READING = 16;
+
+    /** Stands for every key of a stage that keeps no state. */
+    private static final byte[] NO_KEY = {};
+
+    private final Workshop workshop;
+    private final Loop loop;
+    private final Tally tally;
+    private final Sampler sampler;
+    private final JobCall<?, ?> call;
+    private final Rejects rejects;
+    private final InputQueue input;
+    private final RangeState state;
+    private final RangeCache cache;
+    private final Stall stall;
+    private final LoadMeter load;
+    private final ChangedCells changes;
+    private final @Nullable RangeTimers timers;
+    private final int[] nextHashes = new int[EVENTS_PER_CLOCK_READING];
+    private Checkpoint sealed;
+    private Checkpoint counted;
+    private boolean stopped;
+    private long stopOffset;
+    private long stopWatermark;
+
+    private String hold = "";
+    private long holdUntilNanos;
+
+    Processor(Workshop workshop, Checkpoint start, InputQueue input, RangeState state) {
+        this.workshop = workshop;
+        this.loop = workshop.facilities().ports().loop();
+        this.tally = workshop.facilities().tally();
+        this.sampler = workshop.pulse().sampler();
+        int partition = start.range().partition();
+        Layout layout = workshop.stages().layout();
+        this.call = workshop.stages().of(partition);
+        this.rejects = new Rejects(call.stage(), layout.locate(partition), workshop.draft(), tally);
+        this.input = input;
+        this.state = state;
+        this.cache = state.cache();
+        this.changes = new ChangedCells(cache, workshop.draft());
+        this.timers = layout.hasTimers(partition)
+                ? new RangeTimers(workshop, start.range().slice(), cache, changes)
+                : null;
+        this.stall = new Stall(workshop, call, input, cache, timers);
+        this.load = new LoadMeter(start.range().slice(), loop.nanos());
+        this.sealed = start;
+        this.counted = start;
+        this.holdUntilNanos = loop.nanos();
+    }
+
+    public RangeState state() {
+        return state;
+    }
+
+    /** Returns whether it could go on at once. */
+    boolean process(long deadlineNanos) {
+        if (!input.isEmpty()) {
+            InputBatch batch = input.headBatch();
+            long ageMillis = loop.wallMillis() - batch.records().timestamps()[input.headIndex()];
+            workshop.pulse().waited(Pulse.Stage.INPUT, TimeUnit.MILLISECONDS.toNanos(ageMillis));
+            workshop.pulse().waited(Pulse.Stage.QUEUE, loop.nanos() - batch.readNanos());
+        }
+        boolean more = applyEvents(deadlineNanos);
+        cache.advanceTo(input.position());
+        if (input.position() != sealed.offset() || !changes.isEmpty()) {
+            workshop.committer().commitSoon();
+        }
+        return stall.lookAhead(deadlineNanos) || more;
+    }
+
+    void tick() {
+        state.tick();
+        stall.tick();
+        load.tick(loop.nanos());
+        if (!input.isEmpty() && hold.isEmpty()) {
+            workshop.facilities()
+                    .pacer()
+                    .onQueueing(loop.nanos() - input.headBatch().readNanos(), state.isServed());
+        }
+    }
+
+    void stop() {
+        stopOffset = position();
+        stopWatermark = watermark();
+        stopped = true;
+        stall.stop();
+        cache.advanceTo(Long.MAX_VALUE);
+    }
+
+    Optional<JournalRecord.Section> seal(long commit, long seekOffset) {
+        long offset = position();
+        long watermark = watermark();
+        if (offset == sealed.offset() && watermark == sealed.watermark() && changes.isEmpty()) {
+            return Optional.empty();
+        }
+        sealed = sealed.advancedTo(offset, watermark);
+        byte[] groups = changes.drain();
+        if (groups.length > 0) {
+            workshop.facilities().shelf().uploadPace().onChanges(groups.length);
+            state.lineage().add(new Lineage.Change(commit, seekOffset, tally.journalBytes, loop.nanos(), groups));
+        }
+        boolean beforeLanding = groups.length > 0 && !state.hasLanded();
+        workshop.committer().afterNextCommit(() -> {
+            counted = counted.advancedTo(offset, watermark);
+            tally.commitsBeforeLanding += beforeLanding ? 1 : 0;
+        });
+        return Optional.of(new JournalRecord.Section(sealed.epoch(), offset, watermark, groups));
+    }
+
+    /** As of the last commit sealed. */
+    Checkpoint checkpoint() {
+        return sealed.withLineage(state.lineage().layers(), state.lineage().spans());
+    }
+
+    /** Nothing that it emits from now on will have a timestamp at or before this, unless the job asks for it. */
+    public long firedThrough() {
+        return timers == null ? watermark() : timers.firedThrough(watermark());
+    }
+
+    /** Labels what a key's state gives now with the input that it reflects, or with the part of that which counts. */
+    public ReadAnswer answer(Optional<byte[]> view, int hash, boolean countedOnly) {
+        return new ReadAnswer(
+                view,
+                sealed.epoch(),
+                countedOnly ? counted.offsetOf(hash) : Math.max(position(), sealed.offsetOf(hash)));
+    }
+
+    RangeStatus status() {
+        return new RangeStatus(
+                sealed.range(),
+                sealed.epoch(),
+                state.hasLanded() ? RangeStatus.Phase.SETTLED : RangeStatus.Phase.LANDING,
+                counted.offset(),
+                input.reportedLag(),
+                Optional.of(firedThrough()).filter(millis -> millis != WatermarkRule.NONE),
+                load.rates(),
+                state.lineage().bytes(),
+                state.bytesLeft(),
+                (hold.isEmpty() ? input.problem() : Optional.of(hold)).or(state::problem));
+    }
+
+    private long position() {
+        return stopped ? stopOffset : input.position();
+    }
+
+    private long watermark() {
+        return stopped ? stopWatermark : input.watermark();
+    }
+
+    private boolean applyEvents(long deadlineNanos) {
+        if (!hold.isEmpty() && loop.nanos() < holdUntilNanos) {
+            return false;
+        }
+        long nowMillis = timers == null ? 0 : loop.wallMillis();
+        for (int events = 0; !stall.isWaiting(); events++) {
+            boolean timersFirst = timers != null && timers.mayBeDue(input.watermark(), nowMillis);
+            if (!timersFirst && input.isEmpty()) {
+                break;
+            }
+            boolean turnIsOver = events == EVENTS_PER_TURN
+                    || (events % EVENTS_PER_CLOCK_READING == 0 && loop.nanos() > deadlineNanos);
+            if (turnIsOver || !workshop.committer().hasRoom()) {
+                return turnIsOver;
+            }
+            if (events % EVENTS_PER_CLOCK_READING == 0 && !input.isEmpty()) {
+                cache.warm(nextHashes, input.peekHashes(nextHashes));
+            }
+            if (!(timersFirst ? fireNext(nowMillis) : applyNext())) {
+                return false;
+            }
+            hold = "";
+        }
+        return false;
+    }
+
+    private boolean applyNext() {
+        if (!apply(input.headBatch(), input.headIndex())) {
+            return false;
+        }
+        load.count(input.headBatch().hashes()[input.headIndex()]);
+        if (sampler.wantsThisEvent()) {
+            sampler.sample(sealed.range(), input.headBatch(), input.headIndex());
+        }
+        input.removeHead();
+        stall.onEventApplied();
+        tally.events++;
+        return true;
+    }
+
+    /** Returns whether the event is done with. */
+    private boolean apply(InputBatch batch, int index) {
+        Records records = batch.records();
+        CachedKey key;
+        if (!call.isKeyed()) {
+            key = cache.key(NO_KEY);
+        } else if (records.keyLengths()[index] < (call.stage().isInternal() ? 0 : 1)) {
+            return reject(records, index, "no key");
+        } else if (isMisplaced(records, index)) {
+            PartitionCheck check =
+                    workshop.inputs().partitionCheck(sealed.range().partition());
+            hold = check.problem().orElse("");
+            return check.isUnchangedAfter(batch) && reject(records, index, rejects.misplaced());
+        } else {
+            key = LookAhead.keyOf(cache, batch, index);
+        }
+        return switch (call.run(
+                key, records, index, input.watermark(), workshop.draft().mayPutOffEncoding(key))) {
+            case Outcome.Done _ -> accept(key);
+            case Outcome.Missed(PageQuery query) -> {
+                stall.onEventMissed(key, query);
+                yield false;
+            }
+            case Outcome.Late _ ->
+                rejects.addLate(records, index, input.watermark())
+                        || hold("a late event is too large to be passed on", null);
+            case Outcome.Rejected(String reason) -> reject(records, index, reason);
+            case Outcome.Failed(Throwable error) -> hold("the function threw " + error, error);
+        };
+    }
+
+    private boolean isMisplaced(Records records, int index) {
+        return call.partitionOf(records.data(), records.keyStarts()[index], records.keyLengths()[index])
+                != sealed.range().partition();
+    }
+
+    /** Returns whether to go on. */
+    private boolean fireNext(long nowMillis) {
+        RangeTimers own = Objects.requireNonNull(timers);
+        Optional<KeyedTimer> due = own.firstDue(input.watermark(), nowMillis);
+        if (due.isEmpty()) {
+            return !own.mayBeDue(input.watermark(), nowMillis);
+        }
+        Timer timer = due.get().timer();
+        CachedKey key = cache.key(due.get().key());
+        switch (call.fire(key, timer, Math.max(input.watermark(), sealed.watermarkOf(key.hash())))) {
+            case Outcome.Done _, Outcome.Late _ -> {
+                // First, since the call may have set the same timer again.
+                own.write(key, timer, false);
+                accept(key);
+            }
+            case Outcome.Missed(PageQuery query) -> {
+                stall.onTimerMissed(due.get(), key, query);
+                return false;
+            }
+            case Outcome.Rejected(String reason) -> {
+                if (!rejects.add(due.get(), input.position(), reason)) {
+                    return hold(timer + " failed (" + reason + ") and no dead-letter topic can take it", null);
+                }
+                own.write(key, timer, false);
+            }
+            case Outcome.Failed(Throwable error) -> {
+                return hold("for " + timer + " the function threw " + error, error);
+            }
+        }
+        load.count(key.hash());
+        return true;
+    }
+
+    private boolean accept(CachedKey key) {
+        CommitDraft draft = workshop.draft();
+        long commit = draft.number();
+        int group = changes.add(key, call.writes());
+        key.mark(commit, group, draft.addOutputs(call.emitted(), key.upsertPosition(commit)));
+        if (timers != null) {
+            timers.write(key, call.timers());
+        }
+        return true;
+    }
+
+    private boolean reject(Records records, int index, String reason) {
+        if (!rejects.add(records, index, reason)) {
+            return hold("a bad record (" + reason + ") has no dead-letter topic that can take it", null);
+        }
+        sampler.onRejected(sealed.range(), records, index, reason);
+        return true;
+    }
+
+    private boolean hold(String why, @Nullable Throwable error) {
+        String message = "held at offset " + input.position() + ": " + why;
+        if (hold.isEmpty()) {
+            LOG.error("{} {} is {}", sealed.range(), sealed.epoch(), message, error);
+        }
+        if (error != null) {
+            workshop.facilities().ports().witness().sawJobThrow(error);
+        }
+        hold = message;
+        holdUntilNanos =
+                loop.nanos() + workshop.facilities().settings().failureTimeout().toNanos();
+        return false;
+    }
+}

@@ -1,0 +1,90 @@
+package dev.tidewater.engine.worker.processing;
+
+import dev.tidewater.api.Timer;
+import dev.tidewater.engine.keyspace.Grains;
+import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.state.CachedKey;
+import dev.tidewater.engine.state.RangeCache;
+import dev.tidewater.engine.state.WriteSet;
+import dev.tidewater.engine.time.Agenda;
+import dev.tidewater.engine.time.KeyedTimer;
+import dev.tidewater.engine.time.WatermarkRule;
+import dev.tidewater.engine.worker.call.TimerChanges;
+import dev.tidewater.engine.worker.committing.ChangedCells;
+import dev.tidewater.engine.worker.committing.CommitDraft;
+import java.util.List;
+import java.util.Optional;
+
+/** One epoch's timers: writes their cells, and says which is to fire next. */
+final class RangeTimers {
+    private static final byte[] EMPTY = {};
+
+    private final RangeCache cache;
+    private final ChangedCells changes;
+    private final CommitDraft draft;
+    private final Agenda eventTime;
+    private final Agenda processingTime;
+    private final WriteSet writes = new WriteSet();
+
+    RangeTimers(Workshop workshop, Slice slice, RangeCache cache, ChangedCells changes) {
+        this.cache = cache;
+        this.changes = changes;
+        this.draft = workshop.draft();
+        this.eventTime = new Agenda(cache, slice, Timer.Domain.EVENT_TIME, workshop.wake());
+        this.processingTime = new Agenda(cache, slice, Timer.Domain.PROCESSING_TIME, workshop.wake());
+    }
+
+    /** While this is so, no event may be applied. */
+    boolean mayBeDue(long watermark, long nowMillis) {
+        return isPending(watermark) || processingTime.earliestMillis() <= nowMillis;
+    }
+
+    /** Empty if it has turned out that none is due, or if that is not known until a load has ended. */
+    Optional<KeyedTimer> firstDue(long watermark, long nowMillis) {
+        Optional<KeyedTimer> due = eventTime.firstDue(watermark);
+        return isPending(watermark) ? due : processingTime.firstDue(nowMillis);
+    }
+
+    /** The highest time, up to the watermark, through which every timer has fired. */
+    long firedThrough(long watermark) {
+        return isPending(watermark) ? Math.max(eventTime.earliestMillis(), WatermarkRule.NONE + 1) - 1 : watermark;
+    }
+
+    /** Whether every timer up to this one's time has. */
+    boolean hasFired(Timer timer) {
+        return agendaOf(timer.domain()).earliestMillis() > timer.atMillis();
+    }
+
+    List<KeyedTimer> upcoming(Timer.Domain domain, long limitMillis, int most) {
+        return agendaOf(domain).upcoming(limitMillis, most);
+    }
+
+    void write(CachedKey key, TimerChanges ofOneCall) {
+        if (!ofOneCall.isEmpty()) {
+            ofOneCall.forEach((timer, set) -> write(key, timer, set));
+        }
+    }
+
+    void write(CachedKey key, Timer timer, boolean set) {
+        byte[] name = new KeyedTimer(key.bytes(), timer).name();
+        int grain = Grains.of(key.hash());
+        CachedKey holder = cache.key(Grains.keyOf(grain));
+        writes.clear();
+        writes.put(name, set ? EMPTY : null);
+        holder.mark(draft.number(), changes.add(holder, writes), holder.upsertPosition(draft.number()));
+        Agenda agenda = agendaOf(timer.domain());
+        if (set) {
+            agenda.onSet(grain, name);
+        } else {
+            agenda.onRemoved(grain, name);
+        }
+    }
+
+    private Agenda agendaOf(Timer.Domain domain) {
+        return domain == Timer.Domain.EVENT_TIME ? eventTime : processingTime;
+    }
+
+    private boolean isPending(long watermark) {
+        return eventTime.earliestMillis() <= watermark;
+    }
+}

@@ -1,0 +1,64 @@
+package dev.tidewater.engine.worker.committing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Context;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Output;
+import dev.tidewater.engine.cell.CellNames;
+import dev.tidewater.engine.cell.KeyPages;
+import dev.tidewater.engine.cell.Page;
+import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.protocol.Layout;
+import dev.tidewater.engine.state.CachedKey;
+import dev.tidewater.engine.state.Memory;
+import dev.tidewater.engine.state.RangeCache;
+import dev.tidewater.engine.worker.call.JobCall;
+import dev.tidewater.engine.worker.call.Outcome;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** One range's way from a job's function into a commit, where a test gives the function anew for each event. */
+final class OneCommit {
+    final CommitDraft draft;
+    final ChangedCells changes;
+    private final JobCall<?, ?> call;
+    private final RangeCache cache = new RangeCache(new Memory(1 << 30), (_, _, _, _) -> {});
+    private Consumer<Context> function = _ -> {};
+
+    /** @param outputs all to the topic "out" */
+    OneCommit(Output<?, ?>... outputs) {
+        Job job = Job.reading("in", Codecs.STRING, Codecs.BYTES)
+                .writing(outputs)
+                .process((_, _, context) -> function.accept(context));
+        Layout layout = new Layout(
+                "test", List.of(new Layout.Input("in", "in", 1, false)), List.of(new Layout.Topic("out", 1)));
+        call = new JobCall<>(job, job.stages().getFirst(), layout, () -> 0);
+        draft = new CommitDraft(job, layout);
+        changes = new ChangedCells(cache, draft);
+    }
+
+    /** A key that is known to have no state yet, so that nothing misses. */
+    CachedKey newKey(String name) {
+        byte[] bytes = Codecs.STRING.encode(name);
+        cache.inherit(new KeyPages(bytes, List.of(new Page(CellNames.FIRST, CellNames.LAST, new byte[0]))));
+        return cache.key(bytes);
+    }
+
+    /** Runs an event, and takes its writes and outputs into the commit. */
+    void accept(CachedKey key, Consumer<Context> action) {
+        assertThat(run(key, draft.mayPutOffEncoding(key), action)).isEqualTo(Outcome.DONE);
+        int group = changes.add(key, call.writes());
+        key.mark(draft.number(), group, draft.addOutputs(call.emitted(), key.upsertPosition(draft.number())));
+    }
+
+    /** Runs an event and takes nothing from it. */
+    Outcome run(CachedKey key, boolean hot, Consumer<Context> action) {
+        function = action;
+        int[] zero = {0};
+        int[] keyLength = {key.bytes().length};
+        Records one = new Records(1, key.bytes(), new long[1], new long[1], zero, keyLength, zero, zero, 1, 1);
+        return call.run(key, one, 0, Long.MIN_VALUE, hot);
+    }
+}
