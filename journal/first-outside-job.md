@@ -18,5 +18,6 @@ What went wrong lay beside that path.
 **Watermarks in the status** cost a heartbeat one byte a range in a job without event time. Which range holds a stage back is worked
 out from the status, by following the lowest watermark upstream, so workers do not report their frontiers.
 
-**Left as it is:** one event that is stamped far in the future, but within range, makes the rest of its partition late, and no
-restart or savepoint lowers a watermark. The job's timestamp function has to refuse such an event.
+**Left at first:** one event that is stamped far in the future, but within range, makes the rest of its partition late, and no
+restart or savepoint lowers a watermark. A timestamp function could refuse such an event only by looking at a clock, and then a replay might decide
+otherwise. `aheadAtMost` now compares the event with its Kafka record's timestamp, which is in the log. It is not the default: a job may well go by times that lie ahead, such as deadlines.

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public record EventTime<V>(
         @Nullable ToLongFunction<V> timestamp,
         Duration lateness,
+        @Nullable Duration mostAhead,
         @Nullable Duration idleTimeout,
         @Nullable String lateTopic) {
 
@@ -26,16 +27,20 @@ public record EventTime<V>(
         if (lateness.isNegative() || (idleTimeout != null && idleTimeout.isNegative())) {
             throw new IllegalArgumentException("lateness and the idle timeout must not be negative");
         }
+        if (mostAhead != null && (mostAhead.isNegative() || timestamp == null)) {
+            throw new IllegalArgumentException(
+                    "aheadAtMost(...) needs a time that is a field of the event, and a duration that is not negative");
+        }
     }
 
     /** By a field of the event. One that is beyond ±2<sup>62</sup> makes a bad record, and moves no watermark. */
     public static <V> EventTime<V> of(ToLongFunction<V> timestamp, Duration lateness) {
-        return new EventTime<>(value -> inRange(timestamp.applyAsLong(value)), lateness, null, null);
+        return new EventTime<>(value -> inRange(timestamp.applyAsLong(value)), lateness, null, null, null);
     }
 
     /** By the timestamps of the Kafka records. */
     public static <V> EventTime<V> ofRecords(Duration lateness) {
-        return new EventTime<>(null, lateness, null, null);
+        return new EventTime<>(null, lateness, null, null, null);
     }
 
     /**
@@ -44,12 +49,34 @@ public record EventTime<V>(
      * timers and those of all later stages. With it, old events that are sent after a pause are late.
      */
     public EventTime<V> idleAfter(Duration timeout) {
-        return new EventTime<>(timestamp, lateness, timeout, lateTopic);
+        return new EventTime<>(timestamp, lateness, mostAhead, timeout, lateTopic);
     }
 
     /** Sends late events to a topic unchanged, with the headers of a dead letter, and not to the function. */
     public EventTime<V> lateTo(String topic) {
-        return new EventTime<>(timestamp, lateness, idleTimeout, topic);
+        return new EventTime<>(timestamp, lateness, mostAhead, idleTimeout, topic);
+    }
+
+    /**
+     * Makes a bad record of an event that is stamped further than this ahead of its Kafka record. It then moves no watermark.
+     * Without this, one event from a clock that is years ahead makes the rest of its partition late.
+     */
+    public EventTime<V> aheadAtMost(Duration limit) {
+        return new EventTime<>(timestamp, lateness, limit, idleTimeout, lateTopic);
+    }
+
+    /**
+     * The time of an event, given that of its Kafka record.
+     *
+     * @throws BadRecordException if it has none that can be believed
+     */
+    public long millisOf(V event, long recordMillis) {
+        long millis = timestamp == null ? recordMillis : timestamp.applyAsLong(event);
+        if (mostAhead != null && millis - mostAhead.toMillis() > recordMillis) {
+            throw new BadRecordException(
+                    "its time, " + millis + ", is more than " + mostAhead + " ahead of its record's, " + recordMillis);
+        }
+        return millis;
     }
 
     private static long inRange(long millis) {

@@ -95,6 +95,35 @@ class TimeAndStagesTest {
         assertThat(harness.take(RESULTS)).containsExactly(entry("/a", 2L));
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void anEventFromAClockFarAheadIsRejectedAndMakesNoOtherLate(Disruption disruption) {
+        EventTime<Long> time = EventTime.of(Long::longValue, Duration.ZERO)
+                .aheadAtMost(Duration.ofHours(1))
+                .lateTo("late");
+        JobHarness harness = JobHarness.start(
+                () -> Job.reading("readings", Codecs.STRING, Codecs.LONG)
+                        .eventTime(time)
+                        .deadLetters("bad")
+                        .writing(RESULTS)
+                        .process((meter, millis, context) -> context.emit(RESULTS, meter, millis)),
+                disruption,
+                1);
+
+        harness.input("readings", Codecs.STRING, Codecs.LONG)
+                .send("broken", HOUR + 101, 100)
+                .send("sound", 200L, 200)
+                .send("sound", HOUR + 300, 300);
+
+        assertThat(harness.take(RESULTS)).containsExactly(entry("sound", 200L), entry("sound", HOUR + 300));
+        assertThat(harness.takeRejects("late")).isEmpty();
+        assertThat(harness.takeRejects("bad"))
+                .singleElement()
+                .extracting(Reject::reason)
+                .asString()
+                .contains("ahead");
+    }
+
     @Test
     void throwsWhatATimerThrew() {
         IllegalStateException own = new IllegalStateException("mine");

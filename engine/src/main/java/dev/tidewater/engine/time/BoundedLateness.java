@@ -38,7 +38,8 @@ public final class BoundedLateness<V> implements WatermarkRule {
             return behind(records.timestamps()[index]);
         }
         try {
-            return behind(timestamp.applyAsLong(codec.decode(records.data(), records.valueStarts()[index], length)));
+            V event = codec.decode(records.data(), records.valueStarts()[index], length);
+            return behind(time.millisOf(event, records.timestamps()[index]));
         } catch (Exception | AssertionError | LinkageError | StackOverflowError _) {
             // The range that owns the record meets the same error, and rejects it or holds at it.
             return NONE;

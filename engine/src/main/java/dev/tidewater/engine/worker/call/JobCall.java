@@ -32,7 +32,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.function.ToLongFunction;
 
 /** Calls the job's code for one key and keeps what it did apart, so that a call takes effect whole or not at all. */
 public final class JobCall<K, V> implements Context {
@@ -240,8 +239,8 @@ public final class JobCall<K, V> implements Context {
         }
         V value = length < 0 ? null : stage.valueCodec().decode(records.data(), records.valueStarts()[index], length);
         EventTime<V> time = stage.eventTime();
-        ToLongFunction<V> timestamp = time == null || length < 0 ? null : time.timestamp();
-        timestampMillis = timestamp == null ? records.timestamps()[index] : timestamp.applyAsLong(value);
+        long recordMillis = records.timestamps()[index];
+        timestampMillis = time == null || length < 0 ? recordMillis : time.millisOf(value, recordMillis);
         return value;
     }
 
