@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.tidewater.adapters.tls.Membership;
 import dev.tidewater.adapters.tls.Pem;
+import dev.tidewater.adapters.transport.FreePorts;
 import dev.tidewater.adapters.transport.MutualTls;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.protocol.Command;
@@ -83,8 +84,8 @@ class DeploymentIT {
         forged = newSecrets("forged");
         kafka = closing(new GuardedKafka(directory.resolve("kafka"), secrets));
         S3Server s3 = closing(new S3Server(directory.resolve("s3")));
-        peerPort = GuardedKafka.freePort();
-        httpPort = GuardedKafka.freePort();
+        peerPort = FreePorts.reserve();
+        httpPort = FreePorts.reserve();
         Map<?, ?> config = Manifests.yaml("tidewater.yaml");
         String text = Files.readString(Manifests.DIRECTORY.resolve("tidewater.yaml"))
                 .replace(":7000", ":" + peerPort)

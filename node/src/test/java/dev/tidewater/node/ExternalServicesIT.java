@@ -3,12 +3,11 @@ package dev.tidewater.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.tidewater.adapters.transport.FreePorts;
 import dev.tidewater.node.document.Status;
 import dev.tidewater.node.local.LocalCluster;
 import dev.tidewater.node.remote.RemoteJob;
 import dev.tidewater.node.remote.RemoteSavepoints;
-import java.io.IOException;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -44,14 +43,20 @@ class ExternalServicesIT {
     /** The worker starts before there is any Kafka or controller. */
     @BeforeAll
     static void start() throws Exception {
-        int port = freePort();
+        int port = FreePorts.reserve();
         kafka = new StockKafka("127.0.0.1:" + port);
-        controller = "127.0.0.1:" + freePort();
+        controller = "127.0.0.1:" + FreePorts.reserve();
         s3 = closing(new S3Server(directory.resolve("s3")));
         earlyWorker = node("worker", "--id=early", "--dir=" + directory.resolve("early"));
         await().atMost(Run.PATIENCE).until(earlyWorker::output, text -> text.contains("Waiting: cannot reach Kafka"));
         closing(Run.tidewater(
-                "broker", "--dir", directory.resolve("kafka"), "--port", port, "--controller-port", freePort()));
+                "broker",
+                "--dir",
+                directory.resolve("kafka"),
+                "--port",
+                port,
+                "--controller-port",
+                FreePorts.reserve()));
         cluster = closing(new TestCluster(directory.resolve("cluster")));
         load = new Load(kafka);
     }
@@ -83,7 +88,7 @@ class ExternalServicesIT {
     @Test
     @Order(3)
     void nodesStartedByHandRunTheJob() throws Exception {
-        String http = "127.0.0.1:" + freePort();
+        String http = "127.0.0.1:" + FreePorts.reserve();
         RemoteJob job = new RemoteJob(List.of("http://" + http));
         try (Run _ = node("controller", "--listen=" + controller, "--http=" + http, "--partitions=2")) {
             await().atMost(Run.PATIENCE)
@@ -218,11 +223,5 @@ class ExternalServicesIT {
     private static <T extends AutoCloseable> T closing(T resource) {
         TO_CLOSE.push(resource);
         return resource;
-    }
-
-    private static int freePort() throws IOException {
-        try (ServerSocket socket = new ServerSocket(0)) {
-            return socket.getLocalPort();
-        }
     }
 }

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.tidewater.adapters.transport.FreePorts;
 import dev.tidewater.api.JobProvider;
 import dev.tidewater.codecs.JsonCodec;
 import dev.tidewater.node.document.Status;
 import java.io.IOException;
-import java.net.ServerSocket;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -59,7 +59,7 @@ class ForeignInputsIT {
         assumeTrue(
                 Stream.of(System.getenv("PATH").split(":")).anyMatch(bin -> Files.isExecutable(Path.of(bin, "kcat"))),
                 "kcat is not installed");
-        int port = freePort();
+        int port = FreePorts.reserve();
         kafka = new StockKafka("127.0.0.1:" + port);
         try (Run _ = startBroker(port);
                 Admin admin = kafka.admin();
@@ -235,7 +235,7 @@ class ForeignInputsIT {
                 "broker",
                 "--dir=" + directory.resolve("kafka"),
                 "--port=" + port,
-                "--controller-port=" + freePort(),
+                "--controller-port=" + FreePorts.reserve(),
                 "--set=log.flush.interval.messages=" + Long.MAX_VALUE,
                 "--set=log.cleaner.backoff.ms=50",
                 "--set=transaction.state.log.num.partitions=1");
@@ -297,11 +297,5 @@ class ForeignInputsIT {
                                 "--jar=" + codecs),
                         libraries.map(library -> "--jar=" + library))
                 .toArray();
-    }
-
-    private static int freePort() throws IOException {
-        try (ServerSocket socket = new ServerSocket(0)) {
-            return socket.getLocalPort();
-        }
     }
 }

@@ -2,10 +2,10 @@ package dev.tidewater.node;
 
 import static org.awaitility.Awaitility.await;
 
+import dev.tidewater.adapters.transport.FreePorts;
 import dev.tidewater.node.security.Secrets;
 import java.io.IOException;
 import java.io.Reader;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -32,8 +32,8 @@ final class GuardedKafka implements AutoCloseable {
 
     private static final Path RECOMMENDED = Manifests.DEPLOY.resolve("kafka");
 
-    private final int ownPort = freePort();
-    private final int jobPort = freePort();
+    private final int ownPort = FreePorts.reserve();
+    private final int jobPort = FreePorts.reserve();
     private final Run broker;
 
     GuardedKafka(Path directory, Secrets certificates) throws IOException {
@@ -41,7 +41,7 @@ final class GuardedKafka implements AutoCloseable {
         Path keys = Files.writeString(
                 Files.createDirectories(directory).resolve("keys.pem"),
                 Files.readString(files.resolve(Secrets.KEY)) + Files.readString(files.resolve(Secrets.CHAIN)));
-        int quorumPort = freePort();
+        int quorumPort = FreePorts.reserve();
         String listeners = "PLAINTEXT://127.0.0.1:%d,CONTROLLER://127.0.0.1:%d,SASL_SSL://127.0.0.1:%d"
                 .formatted(ownPort, quorumPort, jobPort);
         Properties settings = recommendedSettings();
@@ -76,12 +76,6 @@ final class GuardedKafka implements AutoCloseable {
 
     static String clientSettings() throws IOException {
         return Files.readString(RECOMMENDED.resolve("client.properties")).replace("CHANGE-ME", PASSWORD);
-    }
-
-    static int freePort() throws IOException {
-        try (ServerSocket socket = new ServerSocket(0)) {
-            return socket.getLocalPort();
-        }
     }
 
     void admitTheJob() throws Exception {

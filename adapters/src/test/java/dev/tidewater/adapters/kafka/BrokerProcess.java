@@ -2,9 +2,9 @@ package dev.tidewater.adapters.kafka;
 
 import static org.awaitility.Awaitility.await;
 
+import dev.tidewater.adapters.transport.FreePorts;
 import java.io.File;
 import java.io.IOException;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -68,15 +68,8 @@ final class BrokerProcess implements AutoCloseable {
         }
     }
 
-    static List<Integer> freePorts(int count) throws IOException {
-        List<ServerSocket> sockets = new ArrayList<>();
-        for (int index = 0; index < count; index++) {
-            sockets.add(new ServerSocket(0));
-        }
-        for (ServerSocket socket : sockets) {
-            socket.close();
-        }
-        return sockets.stream().map(ServerSocket::getLocalPort).toList();
+    static List<Integer> freePorts(int count) {
+        return Stream.generate(FreePorts::reserve).limit(count).toList();
     }
 
     String address() {

@@ -3,6 +3,7 @@ package dev.tidewater.adapters.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidewater.adapters.transport.FreePorts;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Topics;
@@ -105,7 +106,7 @@ class KafkaTopicsIT {
     @Test
     @Timeout(20)
     void saysInOneLineThatKafkaCannotBeReached() throws IOException {
-        String nowhere = "127.0.0.1:" + BrokerProcess.freePorts(1).getFirst();
+        String nowhere = "127.0.0.1:" + FreePorts.reserve();
         try (KafkaTopics unreachable = KafkaTopics.connect(Map.of("bootstrap.servers", nowhere))) {
             assertThatThrownBy(() -> unreachable.requirePresent(new Topics("job"), List.of("in")))
                     .isInstanceOf(KafkaSetupException.class)

@@ -28,9 +28,10 @@ public record ClusterRecord(
     static ClusterRecord lay(Blueprint blueprint, String lib, Optional<ClusterRecord> before) {
         String bootstrap = blueprint
                 .bootstrap()
-                .or(() -> before.map(ClusterRecord::bootstrap).filter(old -> FreePorts.isFree(Endpoint.parse(old))))
-                .orElseGet(() -> FreePorts.next().toString());
-        List<String> controllers = Stream.generate(() -> FreePorts.next().toString())
+                .or(() -> before.map(ClusterRecord::bootstrap)
+                        .filter(old -> Endpoint.parse(old).isFree()))
+                .orElseGet(() -> Endpoint.reserve().toString());
+        List<String> controllers = Stream.generate(() -> Endpoint.reserve().toString())
                 .limit(blueprint.controllers())
                 .toList();
         return new ClusterRecord(FORMAT, blueprint, lib, bootstrap, controllers, List.of());

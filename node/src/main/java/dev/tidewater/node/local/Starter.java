@@ -41,7 +41,7 @@ final class Starter {
     void startServices() {
         if (record.blueprint().bootstrap().isEmpty() && !record.isRunning(Member.BROKER)) {
             Endpoint clients = Endpoint.parse(record.bootstrap());
-            Endpoint quorum = FreePorts.next();
+            Endpoint quorum = Endpoint.reserve();
             List<String> arguments = new ArrayList<>(List.of(
                     "--dir=" + directory.kafka(),
                     "--port=" + clients.port(),
@@ -107,7 +107,7 @@ final class Starter {
 
     private void startNode(String id, String kind, String... own) {
         Endpoint http =
-                formerHttp(id).filter(_ -> kind.equals(Member.CONTROLLER)).orElseGet(FreePorts::next);
+                formerHttp(id).filter(_ -> kind.equals(Member.CONTROLLER)).orElseGet(Endpoint::reserve);
         List<String> arguments = new ArrayList<>(List.of(own));
         arguments.addAll(record.blueprint().job().toArguments());
         arguments.add("--bootstrap=" + record.bootstrap());
@@ -132,7 +132,7 @@ final class Starter {
                 .filter(member -> member.id().equals(id))
                 .flatMap(member -> member.http().stream())
                 .map(url -> Endpoint.parse(URI.create(url).getAuthority()))
-                .filter(FreePorts::isFree)
+                .filter(Endpoint::isFree)
                 .findFirst();
     }
 

@@ -1,8 +1,10 @@
 package dev.tidewater.node.setup;
 
+import dev.tidewater.adapters.transport.FreePorts;
 import dev.tidewater.node.problem.ProblemException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -25,6 +27,11 @@ public record Endpoint(String host, int port) {
         return new Endpoint(parts.group(parts.group(1) != null ? 1 : 2), Integer.parseInt(parts.group(3)));
     }
 
+    /** For a process that is about to be started on this machine. */
+    public static Endpoint reserve() {
+        return new Endpoint(LOOPBACK, FreePorts.reserve());
+    }
+
     public static List<Endpoint> parseAll(String commaSeparated) {
         return Stream.of(commaSeparated.split(",", -1)).map(Endpoint::parse).toList();
     }
@@ -39,6 +46,15 @@ public record Endpoint(String host, int port) {
             throw new ProblemException("there is no host named '" + host + "'");
         }
         return address;
+    }
+
+    public boolean isFree() {
+        try (ServerSocket socket = new ServerSocket()) {
+            socket.bind(resolve());
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
     }
 
     public boolean acceptsConnections() {

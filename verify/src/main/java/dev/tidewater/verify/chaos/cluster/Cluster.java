@@ -2,13 +2,13 @@ package dev.tidewater.verify.chaos.cluster;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.tidewater.adapters.transport.FreePorts;
 import dev.tidewater.verify.chaos.clients.Routine;
 import dev.tidewater.verify.chaos.record.Recorder;
 import dev.tidewater.verify.chaos.record.Resource;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,7 +16,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -60,9 +59,6 @@ public final class Cluster implements AutoCloseable {
     private final Recorder recorder;
     private final List<String> urls = new ArrayList<>();
     private final Routine supervisor;
-
-    /** Below the ports that the kernel hands out, so that no connection takes one while its node is down. */
-    private int lastPort = ThreadLocalRandom.current().nextInt(10_000, 30_000);
 
     public Cluster(Path launcher, Path directory, Shape shape, Recorder recorder) throws IOException {
         this.launcher = launcher;
@@ -244,18 +240,9 @@ public final class Cluster implements AutoCloseable {
         for (int number = 1; number <= count; number++) {
             String name = kind + number;
             String host = sandbox.isPresent() ? sandbox.get().addHost(name) : "127.0.0.1";
-            places.add(new Place(name, new Endpoint(host, freePort()), new Endpoint(host, freePort())));
+            places.add(
+                    new Place(name, new Endpoint(host, FreePorts.reserve()), new Endpoint(host, FreePorts.reserve())));
         }
         return places;
-    }
-
-    private int freePort() {
-        while (true) {
-            try (var _ = new ServerSocket(++lastPort)) {
-                return lastPort;
-            } catch (IOException _) {
-                // Taken; the next may not be.
-            }
-        }
     }
 }
