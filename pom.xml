@@ -196,6 +196,12 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <!-- `./tidewater test` runs the tests with this. -->
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-console</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
       <version>3.27.7</version>
@@ -238,7 +244,7 @@
     </pluginManagement>
     <plugins>
       <plugin>
-        <!-- Each module's target/classpath.txt lists the jars that it needs at run time. -->
+        <!-- Each module's target/classpath.txt lists the jars that it needs at run time, and test-classpath.txt in tests. -->
         <artifactId>maven-dependency-plugin</artifactId>
         <executions>
           <execution>
@@ -249,6 +255,16 @@
             <configuration>
               <includeScope>runtime</includeScope>
               <outputFile>${project.build.directory}/classpath.txt</outputFile>
+            </configuration>
+          </execution>
+          <execution>
+            <id>tests</id>
+            <phase>package</phase>
+            <goals>
+              <goal>build-classpath</goal>
+            </goals>
+            <configuration>
+              <outputFile>${project.build.directory}/test-classpath.txt</outputFile>
             </configuration>
           </execution>
         </executions>

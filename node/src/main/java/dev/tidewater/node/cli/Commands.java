@@ -32,7 +32,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             "  chaos        Runs real processes under real faults.",
             "  broker       Runs one Kafka node.",
             "  new          Writes a Maven project for a job of your own.",
-            "  test         Runs every test.",
+            "  test         Runs every test, or those named: 'test unit' is the quick ones.",
             "  format       Formats the sources.",
             "  maven        Runs Maven on a JDK 25, whatever the default JDK is.",
             "  dist         Writes a copy that needs only a JDK 25."

@@ -1,0 +1,72 @@
+package dev.tidewater.verify.suite;
+
+import static java.util.stream.Collectors.joining;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Prints a line for each batch that ends, a sign of life in between, and the total. Any thread may call it. */
+final class Progress {
+    private static final Duration LONGEST_SILENCE = Duration.ofMinutes(2);
+
+    private final int batches;
+    private final Instant start = Instant.now();
+    private final Map<Batch, Instant> running = new LinkedHashMap<>();
+    private final List<Outcome> outcomes = new ArrayList<>();
+    private final List<Path> logsOfFailures = new ArrayList<>();
+    private Instant lastLine = start;
+
+    Progress(int batches) {
+        this.batches = batches;
+    }
+
+    synchronized void began(Batch batch) {
+        running.put(batch, Instant.now());
+    }
+
+    synchronized void ended(Batch batch, Outcome outcome, Path log) {
+        outcomes.add(outcome);
+        String verdict = outcome.failed() == 0 ? "ok" : "FAILED";
+        String took = since(running.remove(batch));
+        print("%2d/%d  %-6s %-32s %6s  %s".formatted(outcomes.size(), batches, verdict, batch.name(), took, outcome));
+        outcome.remarks().forEach(remark -> System.out.println("        " + remark));
+        if (outcome.failed() > 0) {
+            logsOfFailures.add(log);
+        }
+    }
+
+    synchronized void breakALongSilence() {
+        if (lastLine.plus(LONGEST_SILENCE).isBefore(Instant.now())) {
+            print(running.entrySet().stream()
+                    .map(entry -> entry.getKey().name() + " for " + since(entry.getValue()))
+                    .collect(joining(", ", "       running ", "")));
+        }
+    }
+
+    /** Returns whether all passed. */
+    synchronized boolean sumUp() {
+        System.out.println("\nThe tests took " + since(start) + ".");
+        logsOfFailures.forEach(log -> System.out.println("FAILED: see " + log));
+        System.out.println(new Outcome(
+                outcomes.stream().mapToInt(Outcome::passed).sum(),
+                outcomes.stream().mapToInt(Outcome::failed).sum(),
+                outcomes.stream().mapToInt(Outcome::skipped).sum(),
+                List.of()));
+        return logsOfFailures.isEmpty() && outcomes.size() == batches;
+    }
+
+    private void print(String line) {
+        lastLine = Instant.now();
+        System.out.printf("%6s  %s%n", since(start), line);
+    }
+
+    private static String since(Instant then) {
+        Duration time = Duration.between(then, Instant.now());
+        return "%d:%02d".formatted(time.toMinutes(), time.toSecondsPart());
+    }
+}

@@ -1,0 +1,134 @@
+package dev.tidewater.verify.suite;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.tidewater.verify.suite.Batch.Kind;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/**
+ * Runs the tests of every module, once all are built. Maven would start a module's tests only when those of the modules
+ * below it had ended, and could not keep the simulator from starving a real cluster. See journal/running-the-tests.md.
+ */
+@Command(name = "tidewater test", description = "Builds strictly, and runs the tests.", sortOptions = false)
+public final class Suite implements Callable<Integer> {
+    /** A cluster needs two or three, but takes more while its JVMs start, and its failure detector is watching. */
+    private static final int CORES_PER_LANE = 8;
+
+    private static final long BYTES_PER_LANE = 12L << 30;
+    private static final int CORES = Runtime.getRuntime().availableProcessors();
+
+    private final Path home = Path.of(System.getProperty("tidewater.home"));
+    private final Path logs = home.resolve(".run/tests");
+
+    @Parameters(
+            paramLabel = "NAME",
+            description = "Only the classes that have this in their full name, such as ChaosIT or engine.state."
+                    + " 'unit' names those that start no cluster and search no seeds.")
+    private List<String> names = new ArrayList<>();
+
+    @Option(
+            names = "--lanes",
+            paramLabel = "N",
+            description = "How many tests run at once. With more than one, the simulator runs beside them."
+                    + " Here: ${DEFAULT-VALUE}.")
+    private int lanes = lanesThatFit();
+
+    @Option(
+            names = "--search-cores",
+            paramLabel = "N",
+            description = "The simulator's cores when it runs beside other tests. Here: ${DEFAULT-VALUE}.")
+    private int searchCores = Math.max(1, CORES / 2);
+
+    @Option(names = "-D", paramLabel = "NAME=VALUE", description = "A system property for the tests.")
+    private List<String> properties = new ArrayList<>();
+
+    @Option(names = "--help", usageHelp = true, hidden = true)
+    private boolean help;
+
+    public static void main(String[] arguments) {
+        Runtime.getRuntime()
+                .addShutdownHook(
+                        new Thread(() -> ProcessHandle.current().descendants().forEach(ProcessHandle::destroy)));
+        System.exit(new CommandLine(new Suite()).execute(arguments));
+    }
+
+    private static int lanesThatFit() {
+        long memory =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        return Math.clamp(memory / BYTES_PER_LANE, 1, Math.max(1, CORES / CORES_PER_LANE));
+    }
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        List<Batch> batches = Batch.findAll(home, this::isWanted);
+        if (batches.isEmpty()) {
+            System.err.println("tidewater: no test class has any of " + names + " in its name.");
+            return 2;
+        }
+        Files.createDirectories(logs);
+        System.out.printf("Testing on %d cores, %d at a time. Logs are in %s.%n", CORES, lanes, logs);
+
+        Progress progress = new Progress(batches.size());
+        ExecutorService ordinary = Executors.newFixedThreadPool(lanes);
+        ExecutorService searches = lanes == 1 ? ordinary : Executors.newSingleThreadExecutor();
+        boolean shared = lanes > 1 && batches.stream().anyMatch(batch -> batch.kind() != Kind.SEARCH);
+        for (Batch batch : batches) {
+            boolean isSearch = batch.kind() == Kind.SEARCH;
+            (isSearch ? searches : ordinary).execute(() -> run(batch, isSearch && shared, progress));
+        }
+        for (ExecutorService executor : List.of(ordinary, searches)) {
+            executor.shutdown();
+            while (!executor.awaitTermination(1, TimeUnit.SECONDS)) {
+                progress.breakALongSilence();
+            }
+        }
+        return progress.sumUp() ? 0 : 1;
+    }
+
+    private boolean isWanted(Kind kind, String className) {
+        return names.isEmpty()
+                || names.stream().anyMatch(name -> name.equals("unit") ? kind == Kind.UNIT : className.contains(name));
+    }
+
+    private void run(Batch batch, boolean givingWay, Progress progress) {
+        Path log = logs.resolve(batch.name() + ".log");
+        progress.began(batch);
+        try {
+            Process process = command(batch, givingWay)
+                    .redirectErrorStream(true)
+                    .redirectOutput(log.toFile())
+                    .start();
+            process.getOutputStream().close();
+            int exitCode = process.onExit().join().exitValue();
+            progress.ended(
+                    batch, Outcome.of(exitCode, new String(Files.readAllBytes(log), StandardCharsets.UTF_8)), log);
+        } catch (IOException e) {
+            progress.ended(batch, new Outcome(0, 1, 0, List.of(e.toString())), log);
+        }
+    }
+
+    private ProcessBuilder command(Batch batch, boolean givingWay) throws IOException {
+        List<String> options = new ArrayList<>();
+        properties.forEach(property -> options.add("-D" + property));
+        if (!givingWay) {
+            return batch.command(options);
+        }
+        options.add("-XX:ActiveProcessorCount=" + searchCores);
+        ProcessBuilder builder = batch.command(options);
+        builder.command().addAll(0, List.of("nice", "-n", "19"));
+        return builder;
+    }
+}
