@@ -46,5 +46,5 @@ one won. Figures here are as they were measured then; [docs/benchmarks.md](../do
 - [What the first job from outside ran into](first-outside-job.md)
 - [Planted bugs](planted-bugs.md)
 - [Faults on separate machines](faults-on-separate-machines.md)
-- [The long runs](long-runs.md)
+- [The long runs](long-runs.md), and [running the tests](running-the-tests.md)
 - [What grows with the fleet](scale.md)

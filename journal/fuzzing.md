@@ -4,8 +4,7 @@ Garbage must get a decoder's documented error: no other exception, no hang, no h
 inputs that once broke it, and then runs Jazzer for two seconds. Checksums are put right first, or no mutation would get
 past them, and each input's allocation is weighed, since a large heap would hide most bad ones. To fuzz for longer:
 
-    ./tidewater test -Dtest=none -Dsurefire.failIfNoSpecifiedTests=false -Dfailsafe.failIfNoSpecifiedTests=false \
-        -Dit.test='*FuzzIT' -Dfuzz.seconds=180
+    ./tidewater test FuzzIT -Dfuzz.seconds=180
 
 The corpus grows in `MODULE/target/fuzz/`. A finding belongs in `MODULE/src/test/resources/fuzz/CLASS/` once it is fixed.
 The tests start Jazzer themselves because its JUnit support either replays or fuzzes, and fuzzes one target in a JVM.

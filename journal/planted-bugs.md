@@ -7,8 +7,7 @@ The bugs are [text edits](../verify/src/test/resources/planted-bugs.txt), not sw
 Each is compiled from a copy of one file and put first on a new JVM's class path. A class loader would do too, but a
 process can be stopped when a bug spins or eats the heap. An edit that no longer applies fails the test.
 
-    ./tidewater test -pl verify -am -Dtest=none -Dsurefire.failIfNoSpecifiedTests=false \
-        -Dfailsafe.failIfNoSpecifiedTests=false -Dit.test=PlantedBugsIT -Dbugs=trim-early
+    ./tidewater test PlantedBugsIT -Dbugs=trim-early
 
 One run, which took 107 s on two cores. Any edit to the engine changes the last column.
 
