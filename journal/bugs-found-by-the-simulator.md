@@ -10,7 +10,7 @@ Where a bug was rarer than that, the entry says so. `git log --grep` finds each 
 control log had not admitted yet. The leader fenced a silent worker while its admission was still only in memory. Had the
 admission never counted, the next leader would have given the same number and journal to a term with another producer id,
 and the old leader would have finished that term's outputs under the wrong id. We saw the early fence and reasoned the rest.
-Fix: "Fence a term only once its admission is durable". `Chronicle` now fails on any such fence.
+Fix: "Fence a term only once its admission is durable". `FenceChecker` now fails on any such fence.
 
 **A stale read of a joined range had the wrong offset.** Seed 5, 78 of 1,000, P3. The state was right, but a slice that
 was ahead at the join was labelled with the offset of the slowest. Fix: "Label a stale read of a joined range with its own
@@ -68,7 +68,7 @@ copy of it has proved damaged". Regression test: `RunCopyTest`, which fails with
 ## Where the checker was wrong
 - It expected journals to be trimmed to nothing. The last fence stays, by design, and so does a stranger's record in a
   partition that no term has used. So does whatever follows that fence; a review found nothing that bounded it, and
-  `Chronicle` now allows a fenced term only the one commit that it had in flight.
+  `FenceChecker` now allows a fenced term only the one commit that it had in flight.
 - P5 allowed 60 s in all. Seeds 383 and 4167 drew a flood and a cache of under 3 KB, and were still working through it,
   correctly. For a while it allowed 60 s since the last new result, which let any crawl pass. The 60 s in all are back, and
   none of 32,000 seeds has exceeded them. We suspected that the looser bound had hidden the look-ahead bug that chaos found,

@@ -13,9 +13,9 @@ One run, which took 107 s on two cores. Any edit to the engine changes the last 
 
 | bug | caught by | at seed |
 | --- | --- | ---: |
-| skip the fence | `Chronicle` | 2 |
+| skip the fence | `FenceChecker` | 2 |
 | ignore a fence in the gap | `ReadChecker` | 6 |
-| take the last fence | `Chronicle` | 6 |
+| take the last fence | `FenceChecker` | 6 |
 | take another term's commit | `CommitSequence` (the engine) | 60 |
 | stale fetch overwrites | `ExactlyOnceChecker` | 4 |
 | ask the old owner after evicting writes | `ExactlyOnceChecker` | 11 |
@@ -58,7 +58,7 @@ catches up.
 Two bugs survived 300 seeds, so the simulator was changed:
 
 - **Take another term's commit.** It needs a late append, a fence, a join that reuses the journal, and then a second
-  failure. `Echoes` now lands copies of a term's last commit among its successor's.
+  failure. `LateCommits` now lands copies of a term's last commit among its successor's.
 - **Read without proof of ownership.** It needs a reader to reach a worker that is fenced and does not know it. The engine's
   client leaves an owner at its first failure, and few cuts left a worker deaf to Kafka and the controllers yet open to readers.
   Hence `StaleRouteReader` and the fault `KEEP_OWNER_IN_THE_DARK`. This is still the weakest spot: 3 seeds in 400 catch it.

@@ -47,6 +47,11 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>com.tngtech.archunit</groupId>
+      <artifactId>archunit</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <!-- ChaosIT runs this and the next as processes. Naming them here only makes Maven build them first. -->
       <groupId>dev.tidewater</groupId>
       <artifactId>tidewater-node</artifactId>

@@ -1,7 +1,13 @@
 package dev.tidewater.verify.sim;
 
-import dev.tidewater.verify.sim.Simulation.Outcome;
+import dev.tidewater.engine.port.Rare;
+import dev.tidewater.verify.sim.cluster.Fault;
+import dev.tidewater.verify.sim.cluster.Order;
+import dev.tidewater.verify.sim.world.Coverage;
+import dev.tidewater.verify.sim.world.Situation;
+import dev.tidewater.verify.sim.world.Weather;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -13,6 +19,12 @@ import java.util.stream.Stream;
 
 /** Many seeds, run side by side, and what they add up to. */
 final class Campaign {
+    /** Every mark that a few thousand seeds of the ledger should reach. */
+    static final List<Enum<?>> MARKS = Stream.<Enum<?>[]>of(
+                    Rare.values(), Situation.values(), Fault.values(), Weather.Mishap.values(), Order.values())
+            .flatMap(Arrays::stream)
+            .toList();
+
     private final Coverage coverage = new Coverage();
     private final List<Outcome> failures = new ArrayList<>();
     private long simulatedNanos;
@@ -21,12 +33,12 @@ final class Campaign {
     private Campaign() {}
 
     /** @param onFailure told of each failure as it is found, on one thread at a time */
-    static Campaign run(Plot plot, long firstSeed, long seeds, int threads, Consumer<Outcome> onFailure) {
+    static Campaign run(SimulatedJob job, long firstSeed, long seeds, int threads, Consumer<Outcome> onFailure) {
         Campaign campaign = new Campaign();
         AtomicLong next = new AtomicLong(firstSeed);
         Runnable runSeeds = () -> {
             for (long seed = next.getAndIncrement(); seed < firstSeed + seeds; seed = next.getAndIncrement()) {
-                campaign.add(plot.withSeed(seed).run(), onFailure);
+                campaign.add(job.withSeed(seed).run(), onFailure);
             }
         };
         List<? extends Future<?>> runners;
@@ -55,6 +67,10 @@ final class Campaign {
     /** How many seeds reached each mark. */
     Coverage coverage() {
         return coverage;
+    }
+
+    List<Enum<?>> missedMarks() {
+        return MARKS.stream().filter(mark -> coverage.count(mark) == 0).toList();
     }
 
     List<Outcome> failures() {

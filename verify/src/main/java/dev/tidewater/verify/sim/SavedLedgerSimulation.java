@@ -1,88 +1,79 @@
 package dev.tidewater.verify.sim;
 
 import dev.tidewater.api.Codecs;
-import dev.tidewater.engine.port.Result;
-import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.savepoint.Savepoint;
-import dev.tidewater.verify.sim.Oracle.History;
-import java.util.LinkedHashSet;
+import dev.tidewater.verify.sim.check.Audit;
+import dev.tidewater.verify.sim.check.ExactlyOnceChecker;
+import dev.tidewater.verify.sim.check.Patience;
+import dev.tidewater.verify.sim.check.ReadChecker;
+import dev.tidewater.verify.sim.check.SavepointChecker;
+import dev.tidewater.verify.sim.clients.LedgerSenders;
+import dev.tidewater.verify.sim.clients.StateReaders;
+import dev.tidewater.verify.sim.clients.Upgrader;
+import dev.tidewater.verify.sim.cluster.Cluster;
+import dev.tidewater.verify.sim.jobs.LedgerOracle;
+import dev.tidewater.verify.sim.jobs.LedgerOracle.History;
+import dev.tidewater.verify.sim.jobs.LedgerResult;
+import dev.tidewater.verify.sim.ports.SimLoop;
 import java.util.List;
-import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One seed's {@link Succession} of {@link Ledger} jobs, with reads by name and, in half of them, an upgrade. */
-final class SavedLedgerSimulation implements Plot.Run {
+/** One seed's {@link SaveAndRestore} of {@code Ledger} jobs, with reads by name and, in half of them, an upgrade. */
+final class SavedLedgerSimulation extends Simulation {
     private static final Logger LOG = LoggerFactory.getLogger(SavedLedgerSimulation.class);
 
-    private final long seed;
-    private final World world;
-    private final Scenario scenario;
     private final Cluster cluster;
     private final Patience patience;
-    private final Oracle oracle = new Oracle();
-    private final Workload workload;
+    private final LedgerOracle oracle = new LedgerOracle();
+    private final LedgerSenders senders;
     private final ReadChecker reads = new ReadChecker(oracle, this::committedOffset);
     private final SavepointChecker savepoints;
-    private final Succession succession;
+    private final SaveAndRestore saveAndRestore;
     private final Upgrader upgrader;
     private ExactlyOnceChecker exactlyOnce = new ExactlyOnceChecker(oracle);
     private boolean restored;
 
     SavedLedgerSimulation(long seed) {
-        this.seed = seed;
-        Dice dice = new Dice(seed).fork();
-        scenario = Scenario.draw(dice.fork());
-        world = World.create(dice);
+        super(seed);
         cluster = new Cluster(world, scenario);
-        patience = new Patience(world, cluster);
-        workload = new Workload(world, scenario, cluster.kafka(), oracle);
+        patience = Patience.forSavepoints(world, cluster);
+        senders = new LedgerSenders(world, scenario, cluster.kafka(), oracle);
         savepoints = new SavepointChecker(
                 oracle, reads, cluster.job().stages().getFirst().states());
-        succession = new Succession(world, scenario, cluster, savepoints);
+        saveAndRestore = new SaveAndRestore(world, scenario, cluster, savepoints);
         upgrader = new Upgrader(world, cluster, cluster.job());
     }
 
     @Override
-    public Timeline timeline() {
-        return world.timeline();
-    }
-
-    @Override
-    public Simulation.Outcome run() {
-        Throwable failure = null;
-        try {
-            LOG.info("seed {}: {}", seed, scenario);
-            cluster.kafka()
-                    .observe((partition, _, entry) ->
-                            Published.decode(partition, entry).ifPresent(this::check));
-            restore(succession.destroyAllButOneOf(save()));
-        } catch (RuntimeException | AssertionError | StackOverflowError e) {
-            failure = e;
-        }
-        return new Simulation.Outcome(seed, timeline().fingerprint(), timeline().now(), world.coverage(), failure);
+    void play() {
+        LOG.info("seed {}: {}", seed, scenario);
+        cluster.kafka()
+                .observe((partition, _, entry) ->
+                        LedgerResult.decode(partition, entry).ifPresent(this::check));
+        restore(saveAndRestore.destroyAllButOneOf(save()));
     }
 
     private List<Savepoint> save() {
         boolean upgrades = world.dice().chance(0.5);
-        succession.onDecision(upgrader::onDecision);
+        saveAndRestore.onDecision(upgrader::onDecision);
         if (upgrades) {
             SimLoop loop = new SimLoop(world, "upgrader");
             upgrader.start(cluster.connect(loop), loop, scenario.stormNanos());
         }
-        NamedReaders readers = new NamedReaders(world, cluster, workload, reads);
-        workload.start();
+        StateReaders readers = new StateReaders(world, cluster, senders, reads);
+        senders.start();
         readers.start();
-        succession.firstStorm();
-        workload.stop();
+        saveAndRestore.firstStorm();
+        senders.stop();
         if (upgrades) {
             upgrader.finish(patience);
         }
-        workload.touchEveryKey();
+        senders.touchEveryKey();
         patience.await("the job to catch up", exactlyOnce::missing);
         readers.stop();
-        List<Savepoint> complete = succession.savepoints();
-        complete.forEach(savepoint -> savepoints.check(savepoint, succession.store()));
+        List<Savepoint> complete = saveAndRestore.savepoints();
+        complete.forEach(savepoint -> savepoints.check(savepoint, saveAndRestore.store()));
         upgrader.tryBrokenCode(patience);
         upgrader.useOnlyNewCode();
         return complete;
@@ -93,30 +84,19 @@ final class SavedLedgerSimulation implements Plot.Run {
 
         exactlyOnce = new ExactlyOnceChecker(oracle);
         savepoints.resultsBefore(savepoint).forEach(exactlyOnce::check);
-        succession.secondStorm(savepoint, upgrader.newJob());
-        succession.awaitIndependence(savepoint);
-        workload.touchEveryKey();
+        saveAndRestore.secondStorm(savepoint, upgrader.newJob());
+        saveAndRestore.awaitIndependence(savepoint);
+        senders.touchEveryKey();
         patience.await("the restored job to catch up", exactlyOnce::missing);
-        Set<String> unread = new LinkedHashSet<>();
-        for (History key : oracle.histories()) {
-            unread.add(key.key());
-            audit(key, () -> unread.remove(key.key()));
-        }
-        patience.await("the audit", () -> unread.stream().findFirst().map(key -> "cannot read " + key));
+        Audit audit = Audit.begin(
+                timeline(),
+                oracle,
+                exactlyOnce,
+                (key, then) -> saveAndRestore.operator().client().read(Codecs.STRING.encode(key.key()), false, then));
+        patience.await("the audit", audit::missing);
     }
 
-    private void audit(History key, Runnable done) {
-        succession.operator().client().read(Codecs.STRING.encode(key.key()), false, result -> {
-            if (result instanceof Result.Ok<ReadAnswer>(ReadAnswer answer)) {
-                exactlyOnce.audit(key, answer.view());
-                done.run();
-            } else {
-                timeline().after(100 * Timeline.MILLIS, () -> audit(key, done));
-            }
-        });
-    }
-
-    private void check(Published result) {
+    private void check(LedgerResult result) {
         exactlyOnce.check(result);
         if (!restored) {
             reads.check(result);
@@ -125,6 +105,6 @@ final class SavedLedgerSimulation implements Plot.Run {
     }
 
     private long committedOffset(History key) {
-        return succession.ownership().committedOffset(key);
+        return saveAndRestore.ownership().committedOffset(key);
     }
 }

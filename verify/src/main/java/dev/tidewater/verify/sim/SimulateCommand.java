@@ -1,6 +1,10 @@
 package dev.tidewater.verify.sim;
 
-import dev.tidewater.verify.sim.Simulation.Outcome;
+import dev.tidewater.verify.sim.fleet.FleetSimulation;
+import dev.tidewater.verify.sim.fleet.FleetStage;
+import dev.tidewater.verify.sim.world.SaveSituation;
+import dev.tidewater.verify.sim.world.Trace;
+import dev.tidewater.verify.sim.world.Violation;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
@@ -28,7 +32,7 @@ public final class SimulateCommand implements Callable<Integer> {
             paramLabel = "JOB",
             description =
                     "LEDGER (the default), ALARMS for timers, windows and stages, or SAVED_LEDGER or SAVED_ALARMS for savepoints.")
-    private Plot plot = Plot.LEDGER;
+    private SimulatedJob job = SimulatedJob.LEDGER;
 
     @Option(names = "--from", paramLabel = "S", description = "The first of them (default: ${DEFAULT-VALUE}).")
     private long from = 1;
@@ -85,7 +89,7 @@ public final class SimulateCommand implements Callable<Integer> {
     }
 
     private boolean runOne(long only, PrintWriter out) {
-        Plot.Run simulation = plot.withSeed(only);
+        Simulation simulation = job.withSeed(only);
         if (trace) {
             Trace.follow(simulation.timeline(), out);
         }
@@ -101,14 +105,14 @@ public final class SimulateCommand implements Callable<Integer> {
     }
 
     private boolean runMany(PrintWriter out) {
-        Campaign campaign = Campaign.run(plot, from, seeds, threads, failed -> {
+        Campaign campaign = Campaign.run(job, from, seeds, threads, failed -> {
             String reason = String.valueOf(failed.failure()).lines().findFirst().orElse("");
             out.printf("seed %d FAILED: %s%n", failed.seed(), reason);
         });
         if (coverage) {
             Stream<Enum<?>> saving = Stream.<Enum<?>>of(SaveSituation.values())
                     .filter(mark -> campaign.coverage().count(mark) > 0);
-            for (Enum<?> mark : Stream.concat(Coverage.MARKS.stream(), saving).toList()) {
+            for (Enum<?> mark : Stream.concat(Campaign.MARKS.stream(), saving).toList()) {
                 String kind = mark.getDeclaringClass().getSimpleName();
                 out.printf("%8d  %-9s %s%n", campaign.coverage().count(mark), kind, mark);
             }
@@ -119,12 +123,12 @@ public final class SimulateCommand implements Callable<Integer> {
                 seeds - failed,
                 seeds,
                 campaign.simulatedNanos() / 3.6e12,
-                Coverage.MARKS.size() - campaign.coverage().missed().size(),
-                Coverage.MARKS.size(),
+                Campaign.MARKS.size() - campaign.missedMarks().size(),
+                Campaign.MARKS.size(),
                 campaign.fingerprint());
         if (failed > 0) {
             long first = campaign.failures().getFirst().seed();
-            out.printf("To see why: ./tidewater simulate --job %s --seed %d --trace%n", plot, first);
+            out.printf("To see why: ./tidewater simulate --job %s --seed %d --trace%n", job, first);
         }
         return failed == 0;
     }

@@ -1,14 +1,17 @@
 /**
  * The deterministic simulator: the shipped workers and controllers on simulated ports, in one thread, with all chance
- * drawn from one seed. Start reading at {@code Simulation}.
+ * drawn from one seed. Start reading at {@code LedgerSimulation}, which tells the story of one seed. Each {@code SimulatedJob}
+ * has such a {@code Simulation}, and a {@code Campaign} runs many seeds of one.
  *
- * <ul>
- *   <li>The world: {@code Timeline}, {@code Weather}, and a {@code Sim} class for each port, as unkind as the port's
- *       contract allows. {@code Cluster} wires them to the engine.
- *   <li>The actors: {@code Workload} feeds the {@code Ledger} job, {@code Readers} query it, the {@code Operator}
- *       rescales it and the {@code Nemesis} attacks it, all as the seed's {@code Scenario} says.
- *   <li>The judges: the {@code Oracle} knows the right answers, and each promise has its {@code Checker}. {@code
- *       Coverage} proves that the rare paths ran.
- * </ul>
+ * <p>The packages import downwards only:
+ *
+ * <pre>
+ * sim, fleet   the story of a run
+ * clients      send, read and give orders       faults   decide what breaks, and break it
+ * check        one checker a promise
+ * cluster      the engine's nodes on machines, and what a seed draws
+ * ports        Kafka, network, disks, store     jobs     what runs, and its right answers
+ * world        time, chance and coverage
+ * </pre>
  */
 package dev.tidewater.verify.sim;

@@ -1,6 +1,6 @@
 package dev.tidewater.verify.sim;
 
-import dev.tidewater.verify.sim.Simulation.Outcome;
+import dev.tidewater.verify.sim.world.Trace;
 
 /**
  * The main class of a JVM whose engine has a planted bug. It prints {@code SEED CHECKER MESSAGE} for each seed that
@@ -12,7 +12,7 @@ final class Hunt {
     /** Takes the checker, the number of seeds and the number of threads. */
     static void main(String[] arguments) {
         Trace.silence();
-        Campaign.run(plotFor(arguments[0]), 1, Long.parseLong(arguments[1]), Integer.parseInt(arguments[2]), failed -> {
+        Campaign.run(jobFor(arguments[0]), 1, Long.parseLong(arguments[1]), Integer.parseInt(arguments[2]), failed -> {
             String reason = String.valueOf(failed.failure()).lines().findFirst().orElse("");
             System.out.println(failed.seed() + " " + catcherOf(failed) + " " + reason);
             if (catcherOf(failed).equals(arguments[0])) {
@@ -21,12 +21,12 @@ final class Hunt {
         });
     }
 
-    static Plot plotFor(String checker) {
+    static SimulatedJob jobFor(String checker) {
         return switch (checker) {
-            case "AlarmChecker" -> Plot.ALARMS;
-            case "SavedAlarmsSimulation" -> Plot.SAVED_ALARMS;
-            case "SavepointChecker", "Upgrader", "NamedReaders", "Patience" -> Plot.SAVED_LEDGER;
-            default -> Plot.LEDGER;
+            case "AlarmChecker" -> SimulatedJob.ALARMS;
+            case "SavedAlarmsSimulation" -> SimulatedJob.SAVED_ALARMS;
+            case "SavepointChecker", "Upgrader", "StateReaders", "Patience" -> SimulatedJob.SAVED_LEDGER;
+            default -> SimulatedJob.LEDGER;
         };
     }
 

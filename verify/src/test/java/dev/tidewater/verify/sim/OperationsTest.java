@@ -1,7 +1,7 @@
 package dev.tidewater.verify.sim;
 
-import static dev.tidewater.verify.sim.Timeline.MILLIS;
-import static dev.tidewater.verify.sim.Timeline.SECONDS;
+import static dev.tidewater.verify.sim.world.Timeline.MILLIS;
+import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.engine.port.Result;
@@ -12,6 +12,10 @@ import dev.tidewater.engine.scaling.LoadPolicy;
 import dev.tidewater.engine.scaling.Scaling;
 import dev.tidewater.engine.scaling.Schedule;
 import dev.tidewater.engine.worker.Farewell.Outcome;
+import dev.tidewater.verify.sim.cluster.Machine;
+import dev.tidewater.verify.sim.jobs.LedgerResult;
+import dev.tidewater.verify.sim.world.Trace;
+import dev.tidewater.verify.sim.world.Weather;
 import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -19,28 +23,16 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** The real controller and workers as they stop, join and follow policies, under load and with every answer checked. */
-class OperationsTest {
+class OperationsTest extends StagedJob {
     private static final Duration WARM_UP = Duration.ofSeconds(10);
     private static final Duration PATIENCE = Duration.ofMinutes(3);
     private static final Duration WINDOW = Duration.ofSeconds(4);
 
-    /** Five workers and four spares, with 64 keys. The clock starts at midnight UTC. */
-    private final Scenario scenario = Scenario.ofFleet(8);
-
-    private final World world = World.create(new Dice(1).fork());
-    private final Cluster cluster = new Cluster(world, scenario);
-    private final Oracle oracle = new Oracle();
-    private final Workload workload = new Workload(world, scenario, cluster.kafka(), oracle);
-    private final Operator operator = new Operator(world, scenario, cluster, Optional::empty);
-    private final ProgressChecker progress = new ProgressChecker(world, scenario, cluster, operator);
-    private final ExactlyOnceChecker exactlyOnce = new ExactlyOnceChecker(oracle);
     private final List<Outcome> exits = new ArrayList<>();
     private int roundsPerSecond = 1;
 
@@ -200,7 +192,7 @@ class OperationsTest {
 
     @Test
     void theJobFollowsItsLoadWithinBounds() {
-        // With the gaps that the workload leaves, a round takes about 100 offsets.
+        // With the gaps that the senders leave, a round takes about 100 offsets.
         start(new Scaling(false, Optional.empty(), Optional.of(new LoadPolicy.Limits(3, 6, 60)), false, WINDOW));
         awaitRestOn(3);
 
@@ -239,10 +231,8 @@ class OperationsTest {
         startOn(9);
         List<JobStatus.Worker> before = status().workers();
         Machine leader = cluster.machineAt(status().controller()).orElseThrow();
-        Set<String> controllers =
-                cluster.controllers().stream().map(Machine::host).collect(Collectors.toSet());
         List<Runnable> handshakes = cluster.workers().stream()
-                .map(worker -> world.weather().cut(Set.of(worker.host()), controllers))
+                .map(worker -> world.weather().cut(Set.of(worker.host()), controllerHosts()))
                 .toList();
 
         leader.kill();
@@ -260,9 +250,7 @@ class OperationsTest {
     @Test
     void aStatusThatWaitsForKafkaSaysSo() {
         startOn(5);
-        Set<String> controllers =
-                cluster.controllers().stream().map(Machine::host).collect(Collectors.toSet());
-        Runnable mend = world.weather().cut(controllers, Set.of(Weather.KAFKA));
+        Runnable mend = world.weather().cut(controllerHosts(), Set.of(Weather.KAFKA));
         operator.client().command(new Command.Rescale(6), _ -> {});
         pass(10);
 
@@ -290,7 +278,7 @@ class OperationsTest {
         Trace.silence();
         cluster.kafka()
                 .observe((partition, _, entry) ->
-                        Published.decode(partition, entry).ifPresent(exactlyOnce::check));
+                        LedgerResult.decode(partition, entry).ifPresent(exactlyOnce::check));
         cluster.operate(scaling, WARM_UP);
         cluster.start();
         operator.watch();
@@ -300,7 +288,7 @@ class OperationsTest {
 
     private void send() {
         if (roundsPerSecond > 0) {
-            workload.touchEveryKey();
+            senders.touchEveryKey();
             world.timeline().after(SECONDS / roundsPerSecond, this::send);
         }
     }
@@ -365,10 +353,6 @@ class OperationsTest {
         await(
                 "rest on " + workers,
                 () -> active().size() == workers && status().plan().finished());
-    }
-
-    private void await(String goal, BooleanSupplier reached) {
-        progress.await(goal, () -> reached.getAsBoolean() ? Optional.empty() : Optional.of("it has not come"));
     }
 
     private void pass(long seconds) {

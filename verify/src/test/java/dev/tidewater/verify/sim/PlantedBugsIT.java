@@ -3,6 +3,7 @@ package dev.tidewater.verify.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
+import dev.tidewater.verify.sim.world.Trace;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -61,7 +62,7 @@ class PlantedBugsIT {
                         + " seeds. Aim the simulator's faults better; do not drop the bug. Other failures: "
                         + failures.stream().limit(5).toList()));
         long seed = Long.parseLong(caught.split(" ", 2)[0]);
-        assertThat(Hunt.plotFor(bug.checker()).withSeed(seed).run().failure())
+        assertThat(Hunt.jobFor(bug.checker()).withSeed(seed).run().failure())
                 .as("seed %d without %s", seed, bug.name())
                 .isNull();
         System.out.printf("%-42s %-20s seed %d%n", bug.name(), bug.checker(), seed);

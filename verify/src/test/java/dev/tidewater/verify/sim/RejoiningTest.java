@@ -4,35 +4,33 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.verify.sim.check.FenceChecker;
+import dev.tidewater.verify.sim.check.OwnershipChecker;
+import dev.tidewater.verify.sim.clients.Upgrader;
+import dev.tidewater.verify.sim.cluster.Machine;
+import dev.tidewater.verify.sim.jobs.LedgerResult;
+import dev.tidewater.verify.sim.world.SaveSituation;
+import dev.tidewater.verify.sim.world.Situation;
+import dev.tidewater.verify.sim.world.Trace;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A worker that has held ranges is fenced in the middle of an upgrade, and asks to join again. Few seeds meet this by chance. */
-class RejoiningTest {
-    private final Scenario scenario = Scenario.ofFleet(8);
-    private final World world = World.create(new Dice(1).fork());
-    private final Cluster cluster = new Cluster(world, scenario);
-    private final Oracle oracle = new Oracle();
-    private final Workload workload = new Workload(world, scenario, cluster.kafka(), oracle);
-    private final Operator operator = new Operator(world, scenario, cluster, Optional::empty);
-    private final ProgressChecker progress = new ProgressChecker(world, scenario, cluster, operator);
-    private final ExactlyOnceChecker exactlyOnce = new ExactlyOnceChecker(oracle);
+class RejoiningTest extends StagedJob {
     private final Upgrader upgrader = new Upgrader(world, cluster, cluster.job());
 
     @BeforeEach
     void putNewCodeToWorkBesideTheOld() {
         Trace.silence();
-        Chronicle chronicle = new Chronicle(world.coverage(), new OwnershipChecker(world.coverage(), _ -> {}));
-        chronicle.listen(upgrader::onDecision);
-        cluster.kafka().observe(chronicle);
+        FenceChecker fences = new FenceChecker(world.coverage(), new OwnershipChecker(world.coverage(), _ -> {}));
+        fences.listen(upgrader::onDecision);
+        cluster.kafka().observe(fences);
         cluster.kafka()
                 .observe((partition, _, entry) ->
-                        Published.decode(partition, entry).ifPresent(exactlyOnce::check));
+                        LedgerResult.decode(partition, entry).ifPresent(exactlyOnce::check));
         cluster.start();
         operator.watch();
         putAllToWork();
@@ -43,7 +41,7 @@ class RejoiningTest {
 
     @AfterEach
     void everyKeyIsStillServed() {
-        workload.touchEveryKey();
+        senders.touchEveryKey();
         progress.await("every result", exactlyOnce::missing);
     }
 
@@ -80,7 +78,7 @@ class RejoiningTest {
                 () -> cluster.workers().stream()
                         .allMatch(it ->
                                 statusOf(it).filter(RejoiningTest::holdsRanges).isPresent()));
-        workload.touchEveryKey();
+        senders.touchEveryKey();
         progress.await("every result", exactlyOnce::missing);
         await(
                 "the moves to end",
@@ -88,9 +86,7 @@ class RejoiningTest {
     }
 
     private void cutOffUntilFenced(Machine worker) {
-        Set<String> controllers =
-                cluster.controllers().stream().map(Machine::host).collect(Collectors.toSet());
-        Runnable mend = world.weather().cut(Set.of(worker.host()), controllers);
+        Runnable mend = world.weather().cut(Set.of(worker.host()), controllerHosts());
         await(
                 "the fence",
                 () -> operator.status().isPresent() && statusOf(worker).isEmpty());
@@ -106,9 +102,5 @@ class RejoiningTest {
 
     private static boolean holdsRanges(JobStatus.Worker worker) {
         return !worker.ranges().isEmpty();
-    }
-
-    private void await(String goal, BooleanSupplier reached) {
-        progress.await(goal, () -> reached.getAsBoolean() ? Optional.empty() : Optional.of("it has not come"));
     }
 }

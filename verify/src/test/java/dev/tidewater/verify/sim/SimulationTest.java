@@ -3,6 +3,8 @@ package dev.tidewater.verify.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.verify.Main;
+import dev.tidewater.verify.sim.world.SaveSituation;
+import dev.tidewater.verify.sim.world.Trace;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -22,18 +24,18 @@ class SimulationTest {
 
     @Test
     void twoThousandSeedsKeepEveryPromiseAndReachEveryRarePath() throws IOException {
-        Campaign campaign = Campaign.run(Plot.LEDGER, 1, 2_000, CORES, _ -> {});
+        Campaign campaign = Campaign.run(SimulatedJob.LEDGER, 1, 2_000, CORES, _ -> {});
 
         assertThat(campaign.failures())
                 .extracting(failed -> "seed " + failed.seed() + ": " + failed.failure())
                 .isEmpty();
-        assertThat(campaign.coverage().missed()).isEmpty();
-        assertThat(Coverage.MARKS.stream().map(Enum::name)).containsAll(countersOfTheTraps());
+        assertThat(campaign.missedMarks()).isEmpty();
+        assertThat(Campaign.MARKS.stream().map(Enum::name)).containsAll(countersOfTheTraps());
     }
 
     @Test
     void timersWindowsAndStagesGiveWhatOnePassOverTheLogGives() {
-        Campaign campaign = Campaign.run(Plot.ALARMS, 1, 600, CORES, _ -> {});
+        Campaign campaign = Campaign.run(SimulatedJob.ALARMS, 1, 600, CORES, _ -> {});
 
         assertThat(campaign.failures())
                 .extracting(failed -> "seed " + failed.seed() + ": " + failed.failure())
@@ -42,11 +44,11 @@ class SimulationTest {
 
     @Test
     void savepointsHoldExactlyTheirInputAndOutliveTheirJobs() {
-        for (Plot plot : List.of(Plot.SAVED_LEDGER, Plot.SAVED_ALARMS)) {
-            Campaign campaign = Campaign.run(plot, 1, 16, CORES, _ -> {});
+        for (SimulatedJob job : List.of(SimulatedJob.SAVED_LEDGER, SimulatedJob.SAVED_ALARMS)) {
+            Campaign campaign = Campaign.run(job, 1, 16, CORES, _ -> {});
 
             assertThat(campaign.failures())
-                    .extracting(failed -> plot + " seed " + failed.seed() + ": " + failed.failure())
+                    .extracting(failed -> job + " seed " + failed.seed() + ": " + failed.failure())
                     .isEmpty();
             assertThat(campaign.coverage().count(SaveSituation.RESTORED_FROM_THE_STORM))
                     .isPositive();
@@ -70,23 +72,24 @@ class SimulationTest {
 
     @Test
     void aSeedReplaysExactlyAndNoOtherRunsLikeIt() {
-        long fingerprint = new Simulation(7).run().fingerprint();
+        long fingerprint = new LedgerSimulation(7).run().fingerprint();
 
-        assertThat(new Simulation(7).run().fingerprint()).isEqualTo(fingerprint);
-        assertThat(new Simulation(8).run().fingerprint()).isNotEqualTo(fingerprint);
+        assertThat(new LedgerSimulation(7).run().fingerprint()).isEqualTo(fingerprint);
+        assertThat(new LedgerSimulation(8).run().fingerprint()).isNotEqualTo(fingerprint);
     }
 
     /** Identity hashes and the order of {@code Set.of} differ between JVMs, so a leak of either shows only here. */
     @Test
     void seedsReplayExactlyInAnotherJvm() throws Exception {
-        long fingerprint = Campaign.run(Plot.LEDGER, 1, 50, CORES, _ -> {}).fingerprint();
+        long fingerprint =
+                Campaign.run(SimulatedJob.LEDGER, 1, 50, CORES, _ -> {}).fingerprint();
 
         assertThat(simulateInNewJvm("--seeds=50", "--threads=1")).contains("fingerprint %016x".formatted(fingerprint));
     }
 
     @Test
     void tracingASeedDoesNotChangeIt() throws Exception {
-        long fingerprint = new Simulation(3).run().fingerprint();
+        long fingerprint = new LedgerSimulation(3).run().fingerprint();
 
         assertThat(simulateInNewJvm("--seed=3", "--trace"))
                 .containsPattern("\\d\\.\\d{6} c\\d +INFO ")

@@ -1,6 +1,6 @@
 package dev.tidewater.verify.sim;
 
-import static dev.tidewater.verify.sim.Timeline.SECONDS;
+import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
@@ -12,7 +12,14 @@ import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.wire.ByteWriter;
-import dev.tidewater.verify.sim.Weather.Mishap;
+import dev.tidewater.verify.sim.ports.SimKafka;
+import dev.tidewater.verify.sim.ports.SimLog;
+import dev.tidewater.verify.sim.ports.SimLoop;
+import dev.tidewater.verify.sim.ports.SimPartition;
+import dev.tidewater.verify.sim.world.Dice;
+import dev.tidewater.verify.sim.world.Timeline;
+import dev.tidewater.verify.sim.world.Weather.Mishap;
+import dev.tidewater.verify.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

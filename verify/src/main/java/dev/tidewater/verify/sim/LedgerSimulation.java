@@ -1,0 +1,192 @@
+package dev.tidewater.verify.sim;
+
+import dev.tidewater.engine.port.OutputRecords.Entry;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.verify.sim.check.Audit;
+import dev.tidewater.verify.sim.check.ExactlyOnceChecker;
+import dev.tidewater.verify.sim.check.FenceChecker;
+import dev.tidewater.verify.sim.check.OrderChecker;
+import dev.tidewater.verify.sim.check.OwnershipChecker;
+import dev.tidewater.verify.sim.check.ProgressChecker;
+import dev.tidewater.verify.sim.check.ReadChecker;
+import dev.tidewater.verify.sim.check.TwinChecker;
+import dev.tidewater.verify.sim.clients.LedgerSenders;
+import dev.tidewater.verify.sim.clients.Operator;
+import dev.tidewater.verify.sim.clients.Readers;
+import dev.tidewater.verify.sim.cluster.Cluster;
+import dev.tidewater.verify.sim.cluster.Machine;
+import dev.tidewater.verify.sim.cluster.Move;
+import dev.tidewater.verify.sim.faults.LongAbsence;
+import dev.tidewater.verify.sim.faults.Nemesis;
+import dev.tidewater.verify.sim.jobs.Ledger;
+import dev.tidewater.verify.sim.jobs.LedgerOracle;
+import dev.tidewater.verify.sim.jobs.LedgerResult;
+import dev.tidewater.verify.sim.ports.SimKafka;
+import dev.tidewater.verify.sim.world.Situation;
+import dev.tidewater.verify.sim.world.Timeline;
+import dev.tidewater.verify.sim.world.World;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One seed's run of the {@link Ledger}: a storm of load, orders and faults, then calm, in which the job must prove that it lost nothing. */
+final class LedgerSimulation extends Simulation {
+    private static final Logger LOG = LoggerFactory.getLogger(LedgerSimulation.class);
+
+    private final Cluster cluster;
+    private final LedgerOracle oracle = new LedgerOracle();
+    private final LedgerSenders senders;
+    private final Nemesis nemesis;
+    private final Operator operator;
+    private final Readers readers;
+    private final ExactlyOnceChecker exactlyOnce;
+    private final OrderChecker order;
+    private final ReadChecker reads;
+    private final OwnershipChecker ownership;
+    private final FenceChecker fences;
+    private final ProgressChecker progress;
+    private final TwinChecker twins;
+
+    LedgerSimulation(long seed) {
+        super(seed);
+        cluster = new Cluster(world, scenario);
+        senders = new LedgerSenders(world, scenario, cluster.kafka(), oracle);
+        nemesis = new Nemesis(world, scenario, cluster);
+        operator = new Operator(world, scenario, cluster, nemesis::lastMove);
+        exactlyOnce = new ExactlyOnceChecker(oracle);
+        order = new OrderChecker(scenario.outputPartitions());
+        ownership = new OwnershipChecker(world.coverage(), this::onMove);
+        fences = new FenceChecker(world.coverage(), ownership);
+        reads = new ReadChecker(oracle, ownership::committedOffset);
+        progress = new ProgressChecker(world, scenario, cluster, operator::status);
+        twins = new TwinChecker(world.timeline(), cluster, ownership);
+        readers = new Readers(world, cluster, senders, reads);
+    }
+
+    @Override
+    void play() {
+        LOG.info("seed {}: {}", seed, scenario);
+        cluster.kafka().observe(fences);
+        cluster.kafka().observe((partition, _, entry) -> checkOutput(partition, entry));
+        storm();
+        calm();
+        blackout();
+        if (world.dice().chance(0.05)) {
+            growInput();
+        }
+    }
+
+    private void onMove(Move move) {
+        nemesis.onMove(move);
+        senders.onMove();
+    }
+
+    private void checkOutput(Partition partition, Entry entry) {
+        LedgerResult.decode(partition, entry).ifPresent(result -> {
+            LOG.debug("{} has {}", partition, result);
+            exactlyOnce.check(result);
+            order.check(partition, result);
+            reads.check(result);
+        });
+    }
+
+    private void storm() {
+        cluster.start();
+        senders.start();
+        operator.start();
+        readers.start();
+        nemesis.start();
+        twins.start();
+        timeline().runFor(scenario.stormNanos());
+    }
+
+    private void calm() {
+        LOG.info("the faults stop");
+        operator.stop();
+        nemesis.stop();
+        timeline().runFor(world.dice().uniform(0, Timeline.SECONDS));
+        LongAbsence absence = new LongAbsence(world, cluster);
+        if (scenario.longAbsence() && !scenario.faults().isEmpty()) {
+            absence.begin();
+        }
+        senders.stop();
+        absence.sitOut();
+        settleAndAudit();
+        if (scenario.faults().isEmpty()) {
+            ownership.requireNoFailover("there were no faults");
+            sickenABroker();
+        }
+    }
+
+    /** The commits of healthy workers are stuck behind it, and fencing them would gain nothing. */
+    private void sickenABroker() {
+        // An order that was long delayed may yet begin a move, and a release that is stuck is a reason to fence.
+        timeline().runFor(World.LONGEST_DELAY_NANOS);
+        progress.await("the job to rest", progress::unrest);
+        LOG.info("a broker stops replicating");
+        world.coverage().reached(Situation.BROKER_SICK_UNDER_HEALTHY_WORKERS);
+        Runnable cure =
+                cluster.kafka().broker(world.dice().below(SimKafka.BROKERS)).stallReplication();
+        senders.touchEveryKey();
+        timeline().runFor(8 * scenario.settings().failureTimeout().toNanos());
+        cure.run();
+        settleAndAudit();
+        ownership.requireNoFailover("only a broker was sick");
+    }
+
+    /** With the committed input gone too, all state has to come from the journals and the store. */
+    private void blackout() {
+        // Half the runs lose everything while state is still in the journals, and half once it is all in runs.
+        if (world.dice().chance(0.5)) {
+            progress.awaitCollection(fences, twins::runsInUse);
+        }
+        if (world.dice().chance(0.2)) {
+            runWithoutControllers();
+        }
+        LOG.info("every machine loses its power and its disk");
+        operator.trimInput();
+        for (Machine machine : cluster.machines()) {
+            machine.losePower();
+            machine.disk().wipe();
+            cluster.boot(machine);
+        }
+        senders.touchEveryKey();
+        settleAndAudit();
+        progress.awaitCollection(fences, twins::runsInUse);
+    }
+
+    private void runWithoutControllers() {
+        // An order that was long delayed may yet begin a move, and that cannot end without a controller.
+        timeline().runFor(World.LONGEST_DELAY_NANOS);
+        progress.await("the job to rest", progress::unrest);
+        LOG.info("every controller is killed");
+        world.coverage().reached(Situation.RAN_WITHOUT_CONTROLLERS);
+        cluster.controllers().forEach(Machine::kill);
+        timeline().runFor(2 * scenario.settings().failureTimeout().toNanos());
+        senders.touchEveryKey();
+        progress.await("results while there is no controller", exactlyOnce::missing);
+    }
+
+    private void settleAndAudit() {
+        progress.await("the job to catch up", () -> progress.unrest().or(exactlyOnce::missing));
+        readers.stop();
+        Audit audit = Audit.begin(
+                timeline(), oracle, exactlyOnce, (key, then) -> readers.read(operator.client(), key, false, then));
+        progress.await("the audit", audit::missing);
+    }
+
+    /** Records that now look misplaced must be neither applied nor rejected, and the job must say why it has stopped. */
+    private void growInput() {
+        LOG.info("the input gains a partition");
+        world.coverage().reached(Situation.INPUT_GAINED_PARTITIONS);
+        cluster.kafka().grow(Ledger.INPUT, scenario.partitions() + 1);
+        senders.sendAfterGrowth(scenario.partitions() + 1);
+        progress.await("the job to notice", () -> {
+            boolean noticed = operator.status().stream()
+                    .flatMap(job -> job.problems().stream())
+                    .anyMatch(problem -> problem.contains("partitions"));
+            return noticed ? Optional.empty() : Optional.of("it reports no problem with its input's partitions");
+        });
+        timeline().runFor(Timeline.SECONDS);
+    }
+}

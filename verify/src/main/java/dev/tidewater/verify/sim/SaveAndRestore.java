@@ -1,0 +1,220 @@
+package dev.tidewater.verify.sim;
+
+import dev.tidewater.api.Job;
+import dev.tidewater.engine.control.log.ControlEvent;
+import dev.tidewater.engine.control.savepoints.Origin;
+import dev.tidewater.engine.port.Store;
+import dev.tidewater.engine.savepoint.Savepoint;
+import dev.tidewater.engine.savepoint.SavepointId;
+import dev.tidewater.engine.schema.JobSchema;
+import dev.tidewater.verify.sim.check.FenceChecker;
+import dev.tidewater.verify.sim.check.OwnershipChecker;
+import dev.tidewater.verify.sim.check.Patience;
+import dev.tidewater.verify.sim.check.SaveObserver;
+import dev.tidewater.verify.sim.check.TwinChecker;
+import dev.tidewater.verify.sim.clients.Operator;
+import dev.tidewater.verify.sim.clients.Saver;
+import dev.tidewater.verify.sim.cluster.Cluster;
+import dev.tidewater.verify.sim.cluster.Machine;
+import dev.tidewater.verify.sim.cluster.Scenario;
+import dev.tidewater.verify.sim.faults.Nemesis;
+import dev.tidewater.verify.sim.world.SaveSituation;
+import dev.tidewater.verify.sim.world.Timeline;
+import dev.tidewater.verify.sim.world.Violation;
+import dev.tidewater.verify.sim.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A job that is saved through a storm, and then a second that starts from one of its savepoints in another storm. Between
+ * the two, all else that the first had is destroyed: its nodes, its control log, its journals and its runs.
+ */
+final class SaveAndRestore {
+    private static final Logger LOG = LoggerFactory.getLogger(SaveAndRestore.class);
+
+    private final World world;
+    private final Scenario scenario;
+    private final Cluster cluster;
+    private final Patience patience;
+    private final Saver saver;
+    private final List<Consumer<ControlEvent>> listeners = new ArrayList<>();
+    private Life life;
+    private int damagedReadsSpent;
+
+    /** One job, with those who watch and harass it. */
+    private final class Life {
+        final Nemesis nemesis = new Nemesis(world, scenario, cluster);
+        final OwnershipChecker ownership = new OwnershipChecker(world.coverage(), move -> {
+            nemesis.onMove(move);
+            saver.onMove();
+        });
+        final FenceChecker fences = new FenceChecker(world.coverage(), ownership);
+        final TwinChecker twins = new TwinChecker(world.timeline(), cluster, ownership);
+        final Operator operator;
+
+        Life(String operatorsHost) {
+            operator = new Operator(world, scenario, cluster, nemesis::lastMove, operatorsHost);
+        }
+
+        void storm() {
+            operator.start();
+            nemesis.start();
+            twins.start();
+            world.timeline().runFor(scenario.stormNanos());
+            LOG.info("the faults stop");
+            operator.stop();
+            nemesis.stop();
+            cluster.machines().forEach(machine -> machine.loop().setWallSkewMillis(0));
+        }
+    }
+
+    SaveAndRestore(World world, Scenario scenario, Cluster cluster, SaveObserver observer) {
+        this.world = world;
+        this.scenario = scenario;
+        this.cluster = cluster;
+        this.patience = Patience.forSavepoints(world, cluster);
+        this.saver = new Saver(world, scenario, cluster, observer);
+        this.life = new Life("operator");
+        listeners.add(saver::onDecision);
+        life.fences.listen(event -> listeners.forEach(listener -> listener.accept(event)));
+        cluster.kafka().observe((partition, offset, entry) -> life.fences.onReplicated(partition, offset, entry));
+    }
+
+    /** Of the first job. */
+    void onDecision(Consumer<ControlEvent> listener) {
+        listeners.add(listener);
+    }
+
+    OwnershipChecker ownership() {
+        return life.ownership;
+    }
+
+    Operator operator() {
+        return life.operator;
+    }
+
+    Store store() {
+        return saver.store();
+    }
+
+    void firstStorm() {
+        cluster.start();
+        saver.start();
+        life.storm();
+        saver.stop();
+    }
+
+    /** Oldest first. The last was taken after the storm. */
+    List<Savepoint> savepoints() {
+        List<Savepoint> complete = saver.finish(patience);
+        if (world.dice().chance(0.1)) {
+            saver.awaitSweep(patience, complete);
+        }
+        return complete;
+    }
+
+    /** Ends the first job, and keeps only one of its savepoints. */
+    Savepoint destroyAllButOneOf(List<Savepoint> complete) {
+        List<Savepoint> usable = complete.stream().filter(this::hasItsInput).toList();
+        Savepoint kept = usable.get(world.dice().below(Math.max(1, usable.size() - 1)));
+        if (!kept.equals(complete.getLast())) {
+            world.coverage().reached(SaveSituation.RESTORED_FROM_THE_STORM);
+        }
+        if (kept.parts().stream().anyMatch(part -> !part.leads().isEmpty())) {
+            world.coverage().reached(SaveSituation.RESTORED_FROM_JOINED_RANGES);
+        }
+        LOG.info("the job is destroyed, all but {}", kept);
+        life.twins.stop();
+        cluster.machines().forEach(Machine::losePower);
+        world.timeline().runFor(2 * World.LONGEST_DELAY_NANOS);
+        cluster.machines().forEach(machine -> machine.disk().wipe());
+        cluster.kafka().empty(Cluster.TOPICS.control());
+        cluster.kafka().empty(Cluster.TOPICS.journal());
+        cluster.store().names().removeIf(name -> !name.startsWith("savepoint."));
+        for (Savepoint other : complete) {
+            if (!other.equals(kept)) {
+                saver.delete(other.id()).ifPresent(why -> {
+                    throw new Violation("P10", "an unused savepoint cannot be deleted: " + why);
+                });
+            }
+        }
+        return kept;
+    }
+
+    /** Starts the second job, at sizes of its own. An operator keeps trying to delete the savepoint from under it. */
+    void secondStorm(Savepoint savepoint, Job job) {
+        life = new Life("second-operator");
+        life.fences.listen(event -> {
+            if (event instanceof ControlEvent.Planned planned && planned.plan().number() == 1) {
+                world.timeline().after(0, () -> tryToDelete(savepoint.id()));
+            }
+        });
+        damagedReadsSpent = damagedReadsOfManifest(savepoint.id());
+        cluster.startFrom(
+                new Origin(savepoint.id(), JobSchema.of(job, List.of()), false, why -> onRefused(savepoint.id(), why)));
+        cluster.ensureWorkers(world.dice().between(1, 6));
+        life.storm();
+    }
+
+    /** The second job must come to need nothing of its savepoint. */
+    void awaitIndependence(Savepoint savepoint) {
+        patience.await(
+                "the job to let go of its savepoint",
+                () -> remainsOf(savepoint.id()).map(name -> "the store has " + name));
+    }
+
+    /** A controller must stop if it is served a damaged manifest, and for nothing else. An operator starts it again. */
+    private void onRefused(SavepointId id, String why) {
+        if (!why.contains("cannot be read") || damagedReadsSpent >= damagedReadsOfManifest(id)) {
+            throw new Violation("P10", why);
+        }
+        damagedReadsSpent++;
+        world.timeline()
+                .after(
+                        Timeline.SECONDS,
+                        () -> cluster.controllers().forEach(controller -> {
+                            controller.kill();
+                            cluster.boot(controller);
+                        }));
+    }
+
+    private int damagedReadsOfManifest(SavepointId id) {
+        return cluster.store().damagedReadsOf(id.instance() + ".manifest");
+    }
+
+    private void tryToDelete(SavepointId id) {
+        if (remainsOf(id).isPresent()) {
+            saver.delete(id)
+                    .filter(why -> why.contains("still read by"))
+                    .ifPresent(_ -> world.coverage().reached(SaveSituation.CLAIM_STOPPED_A_DELETION));
+            world.timeline()
+                    .after(world.dice().spread(20 * Timeline.MILLIS, 2 * Timeline.SECONDS), () -> tryToDelete(id));
+        } else {
+            // The mark of an attempt that the store did not answer may yet land, and takes one more deletion.
+            world.timeline().after(Timeline.SECONDS, () -> tryToDelete(id));
+        }
+    }
+
+    private Optional<String> remainsOf(SavepointId id) {
+        return cluster.store().names().stream()
+                .filter(name -> name.startsWith(id.instance() + ".") && !name.endsWith(".claim"))
+                .findFirst();
+    }
+
+    private boolean hasItsInput(Savepoint savepoint) {
+        return savepoint.parts().stream().allMatch(part -> {
+            Savepoint.Place place = savepoint.placeOf(part);
+            return place.input().isInternal()
+                    || cluster.kafka()
+                                    .partitions(place.input().topic())
+                                    .get(place.partition())
+                                    .extent()
+                                    .start()
+                            <= part.offset();
+        });
+    }
+}

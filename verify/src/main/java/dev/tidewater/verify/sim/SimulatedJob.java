@@ -1,0 +1,26 @@
+package dev.tidewater.verify.sim;
+
+import java.util.function.LongFunction;
+
+/** Which job a seed runs. */
+@SuppressWarnings("ImmutableEnumChecker") // A constructor has no state.
+enum SimulatedJob {
+    /** One stage, with every kind of state, and reads. */
+    LEDGER(LedgerSimulation::new),
+    /** Four stages, with timers, windows and re-keying. */
+    ALARMS(AlarmSimulation::new),
+    /** The ledger is saved, upgraded and read by name, and a second job starts from a savepoint. */
+    SAVED_LEDGER(SavedLedgerSimulation::new),
+    /** The four stages are saved, and a second job starts from a savepoint. */
+    SAVED_ALARMS(SavedAlarmsSimulation::new);
+
+    private final LongFunction<Simulation> ofSeed;
+
+    SimulatedJob(LongFunction<Simulation> ofSeed) {
+        this.ofSeed = ofSeed;
+    }
+
+    Simulation withSeed(long seed) {
+        return ofSeed.apply(seed);
+    }
+}

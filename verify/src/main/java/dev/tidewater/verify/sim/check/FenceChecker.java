@@ -1,0 +1,176 @@
+package dev.tidewater.verify.sim.check;
+
+import dev.tidewater.engine.commit.JournalRecord;
+import dev.tidewater.engine.control.log.ControlEvent;
+import dev.tidewater.engine.control.log.ControlRecord;
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.OutputRecords.Entry;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.protocol.Admission;
+import dev.tidewater.engine.schema.Code;
+import dev.tidewater.verify.sim.cluster.Cluster;
+import dev.tidewater.verify.sim.ports.SimPartition;
+import dev.tidewater.verify.sim.world.Coverage;
+import dev.tidewater.verify.sim.world.Situation;
+import dev.tidewater.verify.sim.world.Violation;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * P4: a term ends at its first fence, and what it writes later is void. This reads the control log and the journals as they are
+ * replicated, and passes on what counts. It applies the rules of
+ * docs/protocol.md itself, and shares only the decoders with the engine.
+ */
+public final class FenceChecker implements SimPartition.Observer {
+    private static final Logger LOG = LoggerFactory.getLogger(FenceChecker.class);
+
+    private static final class Life {
+        final Admission admission;
+        final Map<Long, Integer> commitHashes = new HashMap<>();
+        long firstFence = -1;
+        int commitsBeforeFence;
+        boolean wroteAfterFence;
+
+        Life(Admission admission) {
+            this.admission = admission;
+        }
+    }
+
+    private final Coverage coverage;
+    private final OwnershipChecker ownership;
+    private final Map<Term, Life> lives = new HashMap<>();
+    private final Map<Integer, Life> lastInJournal = new HashMap<>();
+    private Consumer<ControlEvent> listener = _ -> {};
+    private long generation;
+    private long nextBatch;
+
+    public FenceChecker(Coverage coverage, OwnershipChecker ownership) {
+        this.coverage = coverage;
+        this.ownership = ownership;
+    }
+
+    @Override
+    public void onReplicated(Partition partition, long offset, Entry entry) {
+        byte[] bytes = Objects.requireNonNullElse(entry.value(), new byte[0]);
+        if (partition.topic().equals(Cluster.TOPICS.control())) {
+            ControlRecord.FORMAT.decodeIfOurs(bytes, 0, bytes.length).ifPresent(record -> onControl(offset, record));
+        } else if (partition.topic().equals(Cluster.TOPICS.journal())) {
+            JournalRecord.FORMAT.decodeIfOurs(bytes, 0, bytes.length).ifPresent(record -> {
+                switch (record) {
+                    case JournalRecord.Commit commit ->
+                        onCommit(partition.index(), offset, commit, Arrays.hashCode(bytes));
+                    case JournalRecord.Fence(Term term) -> onFence(term, offset);
+                    case JournalRecord.Probe _ -> {}
+                }
+            });
+        }
+    }
+
+    /** Sets who else hears of each decision that counts. */
+    public void listen(Consumer<ControlEvent> newListener) {
+        listener = newListener;
+    }
+
+    /** Where the records that count end in a journal: nowhere, while a term is open in it. */
+    long endOf(int journal) {
+        Life life = lastInJournal.get(journal);
+        if (life == null) {
+            return 0;
+        }
+        return life.firstFence < 0 ? Long.MAX_VALUE : life.firstFence;
+    }
+
+    private void onControl(long offset, ControlRecord record) {
+        switch (record) {
+            case ControlRecord.Claim claim -> {
+                LOG.debug("control log at {}: {}", offset, claim);
+                generation = offset;
+                nextBatch = 1;
+            }
+            case ControlRecord.Batch batch
+            when batch.generation() != generation -> coverage.reached(Situation.DEPOSED_CONTROLLER_WROTE);
+            case ControlRecord.Batch batch -> {
+                if (batch.number() == nextBatch) {
+                    nextBatch++;
+                    batch.events().forEach(this::onDecision);
+                }
+            }
+        }
+    }
+
+    private void onDecision(ControlEvent event) {
+        LOG.debug("decided: {}", event);
+        if (event instanceof ControlEvent.Admitted(Admission admission, Code _)) {
+            Life life = new Life(admission);
+            Life before = lastInJournal.put(admission.journal(), life);
+            if (lives.put(admission.term(), life) != null || (before != null && before.firstFence < 0)) {
+                throw new Violation("P4", admission + " has the number or the journal of a term that is not fenced");
+            }
+        } else if (event instanceof ControlEvent.TermEnded(Term term, long fenceOffset)
+                && fenceOffset != life(term).firstFence) {
+            throw new Violation("P4", event + " is not at the term's first fence, " + life(term).firstFence);
+        }
+        ownership.onDecision(event);
+        listener.accept(event);
+    }
+
+    private void onFence(Term term, long offset) {
+        Life life = life(term);
+        LOG.debug("fence for {} at {}", term, offset);
+        if (life.firstFence < 0) {
+            life.firstFence = offset;
+            life.commitsBeforeFence = life.commitHashes.size();
+            ownership.onFence(term);
+        } else {
+            coverage.reached(life.wroteAfterFence ? Situation.COMMIT_BETWEEN_FENCES : Situation.FENCED_TWICE);
+        }
+    }
+
+    private void onCommit(int journal, long offset, JournalRecord.Commit commit, int hash) {
+        Life life = life(commit.term());
+        String what = "commit " + commit.number() + " of " + commit.term();
+        if (journal != life.admission.journal() || commit.number() > life.commitHashes.size() + 1) {
+            throw new Violation("P4", what + " is out of place at offset " + offset + " of journal " + journal);
+        }
+        Integer earlier = life.commitHashes.put(commit.number(), hash);
+        if (earlier != null && earlier != hash) {
+            throw new Violation("P4", what + " was written twice, with different contents");
+        }
+        if (life.firstFence >= 0) {
+            // What follows an unused journal's fence is never trimmed, so there may be only what was in flight.
+            if (commit.number() > life.commitsBeforeFence + 1) {
+                throw new Violation("P4", what + " was written although the one before it came after the fence");
+            }
+            life.wroteAfterFence = true;
+            boolean reused = !life.equals(lastInJournal.get(journal));
+            coverage.reached(reused ? Situation.RECORD_OF_AN_EARLIER_TERM : Situation.COMMIT_AFTER_FENCE);
+        } else if (earlier != null) {
+            coverage.reached(Situation.COMMIT_WRITTEN_TWICE);
+        } else {
+            if (LOG.isDebugEnabled()) {
+                LOG.debug(
+                        "{} at {}: {} {}",
+                        what,
+                        offset,
+                        commit.sections().stream()
+                                .map(section -> section.epoch() + "@" + section.offset())
+                                .toList(),
+                        commit.restatement().map(String::valueOf).orElse(""));
+            }
+            ownership.onCommit(commit);
+        }
+    }
+
+    private Life life(Term term) {
+        Life life = lives.get(term);
+        if (life == null) {
+            throw new Violation("P4", term + " is in a journal, but the control log has not admitted it");
+        }
+        return life;
+    }
+}

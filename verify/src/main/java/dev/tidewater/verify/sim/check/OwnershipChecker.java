@@ -1,0 +1,243 @@
+package dev.tidewater.verify.sim.check;
+
+import dev.tidewater.api.Codecs;
+import dev.tidewater.engine.cell.Groups;
+import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.commit.JournalRecord;
+import dev.tidewater.engine.control.log.ControlEvent;
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.protocol.Admission;
+import dev.tidewater.engine.protocol.WorkerInfo;
+import dev.tidewater.engine.schema.Code;
+import dev.tidewater.verify.sim.cluster.Move;
+import dev.tidewater.verify.sim.jobs.LedgerOracle.History;
+import dev.tidewater.verify.sim.world.Coverage;
+import dev.tidewater.verify.sim.world.Situation;
+import dev.tidewater.verify.sim.world.Violation;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * P4: no key has two owners in an epoch. The current ranges always tile the input, only an epoch's owner commits for it,
+ * and once a later epoch has begun it commits no more.
+ */
+public final class OwnershipChecker {
+    private static final Term NOBODY = new Term(0);
+
+    private static final class Tenure {
+        final Range range;
+        final Term owner;
+        final List<Tenure> predecessors;
+        boolean current = true;
+        boolean ended;
+        boolean retired;
+        long offset;
+
+        /** The latest that the journal or the control log has; null until it has begun. */
+        @Nullable
+        Checkpoint checkpoint;
+
+        Tenure(Range range, Term owner, List<Tenure> predecessors) {
+            this.range = range;
+            this.owner = owner;
+            this.predecessors = predecessors;
+        }
+    }
+
+    private final Coverage coverage;
+    private final Consumer<Move> onMove;
+    private final TreeMap<Epoch, Tenure> tenures = new TreeMap<>();
+    private final Map<Term, WorkerInfo> workers = new HashMap<>();
+    private final Set<Term> released = new HashSet<>();
+    private final List<Term> failedOver = new ArrayList<>();
+    private int partitions;
+
+    public OwnershipChecker(Coverage coverage, Consumer<Move> onMove) {
+        this.coverage = coverage;
+        this.onMove = onMove;
+    }
+
+    void onDecision(ControlEvent event) {
+        switch (event) {
+            case ControlEvent.Created created -> created.startOffsets().forEach(this::createPartition);
+            case ControlEvent.Admitted(Admission admission, Code _) -> workers.put(admission.term(), admission.info());
+            case ControlEvent.Restored restored -> restored.starts().forEach(this::startFrom);
+            case ControlEvent.Planned planned -> plan(planned);
+            case ControlEvent.Closed(Checkpoint closing) -> close(closing);
+            case ControlEvent.Retired(Epoch epoch) -> tenure(epoch).retired = true;
+            default -> {}
+        }
+    }
+
+    private void createPartition(long offset) {
+        startFrom(Checkpoint.empty(new Epoch(partitions + 1L), Range.whole(partitions), offset));
+    }
+
+    private void startFrom(Checkpoint start) {
+        partitions = start.range().partition() + 1;
+        tenures.put(start.epoch(), new Tenure(start.range(), NOBODY, List.of()));
+        close(start);
+    }
+
+    private void plan(ControlEvent.Planned planned) {
+        planned.activated().forEach(released::remove);
+        released.addAll(planned.released());
+        List<Tenure> before = current().toList();
+        for (ControlEvent.Move move : planned.moves()) {
+            List<Tenure> predecessors = before.stream()
+                    .filter(tenure -> tenure.range.overlaps(move.range()))
+                    .toList();
+            if (move.epoch().compareTo(tenures.lastKey()) <= 0) {
+                throw new Violation("P4", move + " does not have a new number");
+            }
+            tenures.put(move.epoch(), new Tenure(move.range(), move.owner(), predecessors));
+            predecessors.forEach(predecessor -> succeed(predecessor, move.owner()));
+        }
+        long reached = 0;
+        for (Range range : current().map(tenure -> tenure.range).sorted().toList()) {
+            boolean followsOn = reached
+                    == (long) range.partition() * Keys.HASH_LIMIT
+                            + range.slice().from();
+            reached = followsOn ? reached + range.slice().width() : Long.MIN_VALUE;
+        }
+        if (reached != (long) partitions * Keys.HASH_LIMIT) {
+            throw new Violation("P4", "some keys have two owners or none after " + planned);
+        }
+    }
+
+    private void succeed(Tenure predecessor, Term successor) {
+        predecessor.current = false;
+        WorkerInfo from = workers.get(predecessor.owner);
+        WorkerInfo to = workers.get(successor);
+        if (from == null || to == null || predecessor.owner.equals(successor)) {
+            return;
+        }
+        if (predecessor.checkpoint == null) {
+            coverage.reached(Situation.RANGE_MOVED_BEFORE_IT_BEGAN);
+        }
+        if (predecessor.predecessors.stream()
+                .anyMatch(earlier -> !earlier.retired && earlier.owner.equals(successor))) {
+            coverage.reached(Situation.RANGE_CAME_BACK);
+        }
+        onMove.accept(new Move(from, to));
+    }
+
+    private void close(Checkpoint closing) {
+        Tenure tenure = tenure(closing.epoch());
+        if (tenure.checkpoint != null && closing.offset() != tenure.offset) {
+            throw new Violation("P4", "the journal has reached offset " + tenure.offset + ", but not so " + closing);
+        }
+        advance(tenure, closing);
+        tenure.ended = true;
+    }
+
+    void onCommit(JournalRecord.Commit commit) {
+        for (JournalRecord.Section section : commit.sections()) {
+            Tenure tenure = owned(section.epoch(), commit.term());
+            if (tenure.ended || section.offset() < tenure.offset) {
+                throw new Violation("P4", section.epoch() + " commits offset " + section.offset() + " after its time");
+            }
+            tenure.offset = section.offset();
+            for (Groups group = new Groups().reset(section.groups(), 0, section.groups().length); group.next(); ) {
+                if (!tenure.range.slice().contains(group.hash())) {
+                    throw new Violation("P4", section.epoch() + " changes a key outside " + tenure.range);
+                }
+            }
+        }
+        commit.restatement().stream()
+                .flatMap(restatement -> restatement.checkpoints().stream())
+                .forEach(checkpoint -> advance(owned(checkpoint.epoch(), commit.term()), checkpoint));
+    }
+
+    private static void advance(Tenure tenure, Checkpoint checkpoint) {
+        if (tenure.ended && !checkpoint.equals(tenure.checkpoint)) {
+            throw new Violation("P4", checkpoint + " differs from what it had ended with: " + tenure.checkpoint);
+        }
+        for (Tenure predecessor : tenure.predecessors) {
+            if (predecessor.checkpoint == null) {
+                throw new Violation("P4", checkpoint.epoch() + " has begun before the epoch that it succeeds");
+            }
+            predecessor.ended = true;
+        }
+        tenure.checkpoint = checkpoint;
+        tenure.offset = checkpoint.offset();
+    }
+
+    void onFence(Term term) {
+        boolean holdsState = tenures.values().stream().anyMatch(tenure -> tenure.owner.equals(term) && !tenure.retired);
+        if (holdsState || !released.contains(term)) {
+            failedOver.add(term);
+        }
+    }
+
+    /** With no faults, only a worker that has been dismissed may be fenced. */
+    public void requireNoFailover(String why) {
+        if (!failedOver.isEmpty()) {
+            throw new Violation("P5", why + ", yet these terms were fenced: " + failedOver);
+        }
+    }
+
+    /** How many terms have been fenced without having been dismissed. */
+    public int failovers() {
+        return failedOver.size();
+    }
+
+    /** All of a key's events before this offset are in commits that count. */
+    public long committedOffset(History key) {
+        int hash = Keys.hash(Codecs.STRING.encode(key.key()));
+        long offset = 0;
+        for (Tenure tenure : tenures.values()) {
+            if (tenure.range.contains(key.partition(), hash)) {
+                offset = Math.max(offset, tenure.offset);
+            }
+        }
+        return offset;
+    }
+
+    /** The checkpoints that the job would go on from if every node were lost now. */
+    List<Checkpoint> latestCheckpoints() {
+        List<Checkpoint> latest = new ArrayList<>();
+        Set<Tenure> needed = new HashSet<>();
+        for (Tenure tenure : tenures.descendingMap().values()) {
+            if (tenure.current || needed.contains(tenure)) {
+                if (tenure.checkpoint == null) {
+                    needed.addAll(tenure.predecessors);
+                } else {
+                    latest.add(tenure.checkpoint);
+                }
+            }
+        }
+        return latest;
+    }
+
+    private Stream<Tenure> current() {
+        return tenures.values().stream().filter(tenure -> tenure.current);
+    }
+
+    private Tenure owned(Epoch epoch, Term term) {
+        Tenure tenure = tenure(epoch);
+        if (!tenure.owner.equals(term)) {
+            throw new Violation("P4", term + " commits for " + epoch + ", which belongs to " + tenure.owner);
+        }
+        return tenure;
+    }
+
+    private Tenure tenure(Epoch epoch) {
+        Tenure tenure = tenures.get(epoch);
+        if (tenure == null) {
+            throw new Violation("P4", epoch + " is in use, but no plan in the control log has made it");
+        }
+        return tenure;
+    }
+}

@@ -1,0 +1,63 @@
+package dev.tidewater.verify.sim.check;
+
+import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.checkpoint.Span;
+import dev.tidewater.verify.sim.cluster.Cluster;
+import dev.tidewater.verify.sim.ports.SimPartition;
+import dev.tidewater.verify.sim.world.Timeline;
+import dev.tidewater.verify.sim.world.Violation;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * P8: the latest checkpoints can always be rebuilt from Kafka and the store. A run that was collected too soon seldom
+ * gives a wrong answer, because a disk still has it, so this does not wait for one.
+ */
+public final class TwinChecker {
+    private static final long INTERVAL_NANOS = 100 * Timeline.MILLIS;
+
+    private final Timeline timeline;
+    private final Cluster cluster;
+    private final OwnershipChecker ownership;
+    private boolean stopped;
+
+    public TwinChecker(Timeline timeline, Cluster cluster, OwnershipChecker ownership) {
+        this.timeline = timeline;
+        this.cluster = cluster;
+        this.ownership = ownership;
+    }
+
+    public void stop() {
+        stopped = true;
+    }
+
+    public void start() {
+        if (stopped) {
+            return;
+        }
+        ownership.latestCheckpoints().forEach(this::check);
+        timeline.after(INTERVAL_NANOS, this::start);
+    }
+
+    public Set<String> runsInUse() {
+        return ownership.latestCheckpoints().stream()
+                .flatMap(checkpoint -> checkpoint.layers().stream())
+                .map(layer -> layer.run().name())
+                .collect(Collectors.toSet());
+    }
+
+    private void check(Checkpoint checkpoint) {
+        checkpoint.layers().forEach(layer -> {
+            if (!cluster.store().names().contains(layer.run().name())) {
+                throw new Violation("P8", "the store lacks " + layer.run().name() + " of " + checkpoint);
+            }
+        });
+        List<SimPartition> journals = cluster.kafka().partitions(Cluster.TOPICS.journal());
+        for (Span span : checkpoint.spans()) {
+            if (journals.get(span.journal()).extent().start() > span.seekOffset()) {
+                throw new Violation("P8", "the journal has been trimmed past " + span + " of " + checkpoint);
+            }
+        }
+    }
+}

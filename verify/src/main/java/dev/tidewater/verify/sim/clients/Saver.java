@@ -1,0 +1,204 @@
+package dev.tidewater.verify.sim.clients;
+
+import dev.tidewater.engine.client.Client;
+import dev.tidewater.engine.control.log.ControlEvent;
+import dev.tidewater.engine.port.Store;
+import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.run.Run;
+import dev.tidewater.engine.savepoint.Catalog;
+import dev.tidewater.engine.savepoint.Savepoint;
+import dev.tidewater.engine.savepoint.SavepointId;
+import dev.tidewater.verify.sim.check.Patience;
+import dev.tidewater.verify.sim.check.SaveObserver;
+import dev.tidewater.verify.sim.cluster.Cluster;
+import dev.tidewater.verify.sim.cluster.Machine;
+import dev.tidewater.verify.sim.cluster.Scenario;
+import dev.tidewater.verify.sim.ports.SimLoop;
+import dev.tidewater.verify.sim.world.Dice;
+import dev.tidewater.verify.sim.world.SaveSituation;
+import dev.tidewater.verify.sim.world.Timeline;
+import dev.tidewater.verify.sim.world.Violation;
+import dev.tidewater.verify.sim.world.World;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Asks for savepoints at any moment, gives some up, and follows them in the control log. */
+public final class Saver {
+    private static final Logger LOG = LoggerFactory.getLogger(Saver.class);
+
+    private final World world;
+    private final Dice dice;
+    private final Scenario scenario;
+    private final Cluster cluster;
+    private final SaveObserver observer;
+    private final SimLoop loop;
+    private final Client client;
+    private final Catalog catalog;
+    private final double drawOutChance;
+    private final List<SavepointId> done = new ArrayList<>();
+    private @Nullable SavepointId underWay;
+    private boolean copying;
+    private boolean drawingOut;
+    private boolean stopped;
+
+    public Saver(World world, Scenario scenario, Cluster cluster, SaveObserver observer) {
+        this.scenario = scenario;
+        this.world = world;
+        this.dice = world.dice().fork();
+        this.cluster = cluster;
+        this.observer = observer;
+        this.loop = new SimLoop(world, "saver");
+        this.client = cluster.connect(loop);
+        this.catalog = new Catalog(store());
+        this.drawOutChance = dice.pick(List.of(0.0, 0.2, 0.8));
+        cluster.overhearControllers((controller, message) -> {
+            if (message instanceof Message.Call call && call.request() instanceof Request.Cut cut && cut.pause()) {
+                drawOutTheCut(controller);
+            }
+        });
+    }
+
+    public Store store() {
+        return cluster.store().connect(loop.host());
+    }
+
+    public void start() {
+        loop.schedule(dice.spread(50 * Timeline.MILLIS, 3 * Timeline.SECONDS), () -> {
+            if (stopped) {
+                return;
+            }
+            if (underWay != null && dice.chance(0.1)) {
+                client.saves(new Request.AbandonSave(underWay), _ -> {});
+            } else {
+                save();
+            }
+            start();
+        });
+    }
+
+    public void onMove() {
+        if (!stopped && dice.chance(0.1)) {
+            loop.schedule(dice.uniform(0, 50 * Timeline.MILLIS), this::save);
+        }
+    }
+
+    public void onDecision(ControlEvent event) {
+        switch (event) {
+            case ControlEvent.SaveBegun begun -> {
+                underWay = begun.id();
+                observer.onBegun(begun.id());
+            }
+            case ControlEvent.SaveCut _ -> {
+                copying = true;
+                observer.onCut(Objects.requireNonNull(underWay));
+            }
+            case ControlEvent.SaveEnded(Optional<String> failure) -> {
+                LOG.info("savepoint {} has ended: {}", underWay, failure);
+                world.coverage().reached(failure.isPresent() ? SaveSituation.FAILED : SaveSituation.COMPLETE);
+                if (failure.isEmpty()) {
+                    done.add(Objects.requireNonNull(underWay));
+                }
+                underWay = null;
+                copying = false;
+            }
+            case ControlEvent.Planned planned
+            when underWay != null && !planned.moves().isEmpty() ->
+                world.coverage().reached(copying ? SaveSituation.MOVE_WHILE_COPYING : SaveSituation.MOVE_WHILE_CUTTING);
+            case ControlEvent.TermEnded _
+            when copying -> world.coverage().reached(SaveSituation.TERM_ENDED_WHILE_COPYING);
+            default -> {}
+        }
+    }
+
+    public void stop() {
+        stopped = true;
+    }
+
+    /** Once the faults have stopped, one under way must end and one more must succeed. Returns all that did. */
+    public List<Savepoint> finish(Patience patience) {
+        world.timeline().runFor(World.LONGEST_DELAY_NANOS);
+        patience.await(
+                "the savepoint under way", () -> Optional.ofNullable(underWay).map(id -> id + " has not ended"));
+        int before = done.size();
+        save();
+        patience.await(
+                "a savepoint of a quiet job",
+                () -> done.size() > before ? Optional.empty() : Optional.of("none was completed"));
+        return done.stream().map(this::manifestOf).toList();
+    }
+
+    /** Nothing may be left of those that failed, nor of copies that were made in vain. */
+    public void awaitSweep(Patience patience, List<Savepoint> complete) {
+        Set<String> wanted = complete.stream()
+                .flatMap(it -> it.runs().stream())
+                .map(Run::name)
+                .collect(Collectors.toSet());
+        patience.await(
+                "the sweep",
+                () -> cluster.store().names().stream()
+                        .filter(name ->
+                                name.startsWith("savepoint.") && name.endsWith(".run") && !wanted.contains(name))
+                        .map(name -> "the store still has " + name)
+                        .findFirst());
+    }
+
+    /** Returns why it was not deleted, if it was not. */
+    public Optional<String> delete(SavepointId id) {
+        try {
+            Optional<String> refusal = catalog.delete(catalog.find(id).orElseThrow(), false);
+            if (refusal.isEmpty() && catalog.find(id).isPresent()) {
+                throw new Violation("P10", "something is left of " + id + " after its deletion");
+            }
+            return refusal;
+        } catch (IOException e) {
+            return Optional.of(e.toString());
+        }
+    }
+
+    /**
+     * Makes a step of a cut slow, though not so slow that it times out. Pauses then run out, or their ranges move, while the
+     * later stages are still to be cut.
+     */
+    private void drawOutTheCut(Machine controller) {
+        if (stopped || drawingOut || !dice.chance(drawOutChance)) {
+            return;
+        }
+        world.coverage().reached(SaveSituation.CUT_DRAWN_OUT);
+        drawingOut = true;
+        if (dice.chance(0.2)) {
+            loop.run(() -> client.command(new Command.Rescale(dice.between(1, 6)), _ -> {}));
+        }
+        long timeoutNanos = scenario.settings().failureTimeout().toNanos();
+        Runnable resume = controller.loop().pause();
+        world.timeline().after(dice.uniform(timeoutNanos / 10, 9 * timeoutNanos / 10), () -> {
+            drawingOut = false;
+            resume.run();
+        });
+    }
+
+    private void save() {
+        client.save("", answer -> LOG.info("asked for a savepoint: {}", answer));
+    }
+
+    private Savepoint manifestOf(SavepointId id) {
+        try {
+            Optional<Catalog.Entry> entry = catalog.find(id);
+            return entry.filter(it -> it.condition() == Catalog.Condition.COMPLETE)
+                    .flatMap(Catalog.Entry::manifest)
+                    .orElseThrow(() -> new Violation("P10", id + " was called complete, but the store has " + entry));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

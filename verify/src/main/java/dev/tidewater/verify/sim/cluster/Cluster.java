@@ -1,0 +1,299 @@
+package dev.tidewater.verify.sim.cluster;
+
+import dev.tidewater.api.Job;
+import dev.tidewater.api.OnFailure;
+import dev.tidewater.engine.client.Client;
+import dev.tidewater.engine.control.Controller;
+import dev.tidewater.engine.control.savepoints.Origin;
+import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.port.Network;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Rare;
+import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.Topics;
+import dev.tidewater.engine.protocol.WorkerInfo;
+import dev.tidewater.engine.scaling.Scaling;
+import dev.tidewater.engine.schema.Code;
+import dev.tidewater.engine.worker.Worker;
+import dev.tidewater.verify.sim.jobs.Ledger;
+import dev.tidewater.verify.sim.ports.SimKafka;
+import dev.tidewater.verify.sim.ports.SimLog;
+import dev.tidewater.verify.sim.ports.SimLoop;
+import dev.tidewater.verify.sim.ports.SimNetwork;
+import dev.tidewater.verify.sim.ports.SimStore;
+import dev.tidewater.verify.sim.ports.SimTasks;
+import dev.tidewater.verify.sim.world.Situation;
+import dev.tidewater.verify.sim.world.Timeline;
+import dev.tidewater.verify.sim.world.Violation;
+import dev.tidewater.verify.sim.world.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The shipped workers and controllers, wired to simulated ports. */
+public final class Cluster {
+    public static final Topics TOPICS = new Topics("ledger");
+
+    private static final Logger LOG = LoggerFactory.getLogger(Cluster.class);
+
+    /** @param onUnfit is told why the worker gave up with an error, before its machine is switched off */
+    public record Build(Job job, String name, Consumer<String> onUnfit) {}
+
+    private final World world;
+    private final Scenario scenario;
+    private final SimKafka kafka;
+    private final SimStore store;
+    private final SimNetwork network;
+    private final Job job;
+    private final List<Machine> controllers = new ArrayList<>();
+    private final List<Machine> workers = new ArrayList<>();
+    private final Map<Long, String> buildsByNonce = new HashMap<>();
+    private final List<BiConsumer<Machine, Message>> eavesdroppers = new ArrayList<>(List.of(this::noteRefusals));
+    private BiConsumer<Machine, Rare> witness = (_, _) -> {};
+    private BiFunction<Machine, Ports, Ports> tap = (_, ports) -> ports;
+    private BiConsumer<String, String> onRefusal = (_, why) -> {
+        throw new Violation("P11", "the job's only code was refused: " + why);
+    };
+    private Scaling scaling = Scaling.MANUAL;
+    private long warmUpNanos;
+    private Supplier<Build> builds;
+    private Optional<Origin> origin = Optional.empty();
+    private int breakages;
+
+    public Cluster(World world, Scenario scenario) {
+        this(world, scenario, broken -> ledger(scenario, broken));
+    }
+
+    /** @param jobWhen makes the job, given whether it is to fail for now */
+    public Cluster(World world, Scenario scenario, Function<BooleanSupplier, Job> jobWhen) {
+        this.world = world;
+        this.scenario = scenario;
+        this.kafka = new SimKafka(world, scenario.firstSequence());
+        this.store = new SimStore(world);
+        this.network = new SimNetwork(world);
+        this.job = jobWhen.apply(() -> breakages > 0);
+        this.builds = () -> new Build(job, "", why -> {
+            throw new Violation("P11", why);
+        });
+        job.stages().stream()
+                .filter(stage -> !stage.isInternal())
+                .forEach(stage -> kafka.grow(stage.input(), scenario.partitions()));
+        TOPICS.outputsOf(job).forEach(topic -> kafka.grow(topic, scenario.outputPartitions()));
+        if (scenario.outputClockLagMillis() > 0) {
+            job.outputTopics().stream()
+                    .flatMap(topic -> kafka.partitions(topic).stream())
+                    .forEach(partition -> partition.stampByOwnClock(scenario.outputClockLagMillis()));
+        }
+        kafka.grow(TOPICS.control(), 1);
+        kafka.grow(TOPICS.journal(), world.dice().between(1, 4));
+        for (int i = 1; i <= scenario.controllers(); i++) {
+            controllers.add(new Machine(world, "c" + i, null));
+        }
+    }
+
+    private static Job ledger(Scenario scenario, BooleanSupplier broken) {
+        // What goes to the dead letters must not depend on when it ran, or there would be no one right answer.
+        boolean alwaysBroken = scenario.onFailure() == OnFailure.DEAD_LETTER;
+        return Ledger.job(scenario.partitioner(), scenario.onFailure(), () -> alwaysBroken || broken.getAsBoolean());
+    }
+
+    public void start() {
+        controllers.forEach(this::boot);
+        ensureWorkers(scenario.workers() + scenario.spares());
+    }
+
+    /** Adds machines until this many have not been retired. */
+    public void ensureWorkers(int count) {
+        while (workers().size() < count) {
+            addWorker("w" + (workers.size() + 1));
+        }
+    }
+
+    public Machine addWorker(String id) {
+        workers.add(new Machine(world, "w" + (workers.size() + 1), id));
+        boot(workers.getLast());
+        return workers.getLast();
+    }
+
+    /** Starts the machine's process, unless it runs already or is not wanted. */
+    public void boot(Machine machine) {
+        if (machine.alive() || machine.retired()) {
+            return;
+        }
+        LOG.info("starting {}", machine);
+        Network endpoint = machine.boot(world, network);
+        Ports ports = tap.apply(
+                machine, ports(machine, machine.workerId() == null ? overheard(machine, endpoint) : endpoint));
+        String id = machine.workerId();
+        Build build = builds.get();
+        machine.loop().runAfter(world.dice().uniform(0, 30 * Timeline.MILLIS), () -> {
+            machine.client(
+                    id == null
+                            ? Controller.start(
+                                            ports,
+                                            scenario.settings(),
+                                            TOPICS.job(),
+                                            job,
+                                            controllerAddresses(),
+                                            origin,
+                                            scaling)
+                                    .client()
+                            : startWorker(machine, id, ports, build));
+        });
+    }
+
+    private Network overheard(Machine controller, Network endpoint) {
+        return new Wiretap(endpoint, message -> eavesdroppers.forEach(it -> it.accept(controller, message)));
+    }
+
+    /** Refusals are taken from the wire, since a worker that has been admitted before leaves as if it had been released. */
+    private void noteRefusals(Machine controller, Message message) {
+        if (message instanceof Message.Join join) {
+            buildsByNonce.put(join.nonce(), join.code().build());
+        } else if (message instanceof Message.Unfit(long nonce, String why)) {
+            onRefusal.accept(Objects.requireNonNull(buildsByNonce.get(nonce)), why);
+        }
+    }
+
+    private Client startWorker(Machine machine, String id, Ports ports, Build build) {
+        WorkerInfo info = new WorkerInfo(id, ports.network().address(), "http://" + machine, machine.lives(), "/data");
+        SimLoop loop = machine.loop();
+        long warmNanos = world.timeline().now() + warmUpNanos;
+        Runnable exit = () -> loop.run(() -> {
+            world.coverage().reached(Situation.WORKER_DISMISSED);
+            machine.retire();
+        });
+        Worker worker =
+                Worker.start(ports, scenario.settings(), TOPICS.job(), build.job(), info, controllerAddresses(), exit);
+        AtomicBoolean hasServed = new AtomicBoolean();
+        worker.whenGranted(() -> hasServed.set(true));
+        worker.introduce(Code.of(build.job(), build.name(), List.of()), why -> {
+            if (hasServed.get()) {
+                throw new Violation("P5", machine + " had been at work, and gave up with an error: " + why);
+            }
+            build.onUnfit().accept(why);
+            loop.run(machine::retire);
+        });
+        machine.worker(worker);
+        worker.warmWhen(() -> world.timeline().now() >= warmNanos);
+        return worker.client();
+    }
+
+    private Ports ports(Machine machine, Network endpoint) {
+        SimLoop loop = machine.loop();
+        SimStore.Session session = store.connect(machine.host());
+        return new Ports(
+                loop,
+                new SimLog(world, kafka, loop, scenario.logTimeoutNanos()),
+                endpoint,
+                new SimTasks(world, loop, session),
+                machine.disk(),
+                session,
+                world.dice().generator(),
+                mark -> {
+                    world.coverage().reached(mark);
+                    witness.accept(machine, mark);
+                });
+    }
+
+    /** A client on a host of its own, which no fault picks on. */
+    public Client connect(SimLoop loop) {
+        return Client.start(loop, bind(loop), world.dice().generator(), scenario.settings(), controllerAddresses());
+    }
+
+    public Network bind(SimLoop loop) {
+        return network.bind(loop, new Address(loop.host() + ":7000"));
+    }
+
+    private List<Address> controllerAddresses() {
+        return controllers.stream().map(machine -> machine.address(0)).toList();
+    }
+
+    /** Sets who is told, from inside the engine's own step, that a machine is on a rare path. */
+    public void witness(BiConsumer<Machine, Rare> witness) {
+        this.witness = witness;
+    }
+
+    /** Sets what stands between each process that starts from now on and its ports. */
+    public void tap(BiFunction<Machine, Ports, Ports> tap) {
+        this.tap = tap;
+    }
+
+    /** Sets the policies of controllers, and the warm-up of workers, that start from now on. */
+    public void operate(Scaling scaling, Duration warmUp) {
+        this.scaling = scaling;
+        this.warmUpNanos = warmUp.toNanos();
+    }
+
+    /** Shows the listener every message that a controller sends or hears. */
+    public void overhearControllers(BiConsumer<Machine, Message> listener) {
+        eavesdroppers.add(listener);
+    }
+
+    /**
+     * Sets the code of each worker that starts from now on.
+     *
+     * @param refusals is told the build and the reason whenever a controller refuses a worker, even if that never hears
+     */
+    public void deploy(Supplier<Build> newBuilds, BiConsumer<String, String> refusals) {
+        builds = newBuilds;
+        onRefusal = refusals;
+    }
+
+    /** Boots every machine as part of a new job. */
+    public void startFrom(Origin newOrigin) {
+        origin = Optional.of(newOrigin);
+        machines().forEach(this::boot);
+    }
+
+    public Job job() {
+        return job;
+    }
+
+    /** Returns what mends it. */
+    public Runnable breakJob() {
+        breakages++;
+        return () -> breakages--;
+    }
+
+    public List<Machine> controllers() {
+        return controllers;
+    }
+
+    /** Those that are not retired, running or not. */
+    public List<Machine> workers() {
+        return workers.stream().filter(machine -> !machine.retired()).toList();
+    }
+
+    public List<Machine> machines() {
+        return Stream.concat(controllers.stream(), workers().stream()).toList();
+    }
+
+    public Optional<Machine> machineAt(Address address) {
+        return machines().stream()
+                .filter(machine -> address.text().startsWith(machine.host() + ":"))
+                .findFirst();
+    }
+
+    public SimKafka kafka() {
+        return kafka;
+    }
+
+    public SimStore store() {
+        return store;
+    }
+}

@@ -1,0 +1,51 @@
+package dev.tidewater.verify.sim.cluster;
+
+/** What the {@code Nemesis} may do. A fault that has one victim can be aimed at any step of the protocol. */
+public enum Fault {
+    KILL,
+    /** A kill that closes no connections. */
+    POWER_LOSS,
+    /** Often past the failure timeout, so that a zombie returns. */
+    PAUSE,
+    KILL_OLD_OWNER,
+    KILL_NEW_OWNER,
+    KILL_BOTH_OWNERS,
+    KILL_A_THIRD,
+    KILL_ALL_WORKERS,
+    /** SIGTERM for some workers or all, with a deadline that may be too short. Each is started again once it has exited. */
+    TERMINATE_WORKERS,
+    KILL_CONTROLLER,
+    KILL_EVERYTHING,
+    /** A standby takes over, and then two think that they lead. */
+    PAUSE_CONTROLLER,
+    /** Starts a second worker under the id of one that still runs. */
+    IMPOSTOR,
+    CUT_OLD_FROM_NEW_OWNER,
+    CUT_FROM_CONTROLLERS,
+    CUT_FROM_PEERS,
+    CUT_FROM_KAFKA,
+    CUT_FROM_STORE,
+    CUT_FROM_EVERYTHING,
+    /** Keeps an owner from learning that it is fenced, while readers and peers can still reach it. */
+    KEEP_OWNER_IN_THE_DARK,
+    SPLIT_NETWORK,
+    FALSE_DISCONNECT,
+    FLAKY_NETWORK,
+    FLAKY_KAFKA,
+    LOSE_BROKER,
+    PAUSE_BROKER,
+    /** Replication stops, and then the leader is lost with its tail. */
+    LOSE_BROKER_WITH_TAIL,
+    /** Something that is not Tidewater writes to a journal or to the control log. */
+    FOREIGN_RECORDS,
+    STORE_DOWN,
+    FLAKY_STORE,
+    FLIP_STORED_BITS,
+    DISK_FULL,
+    FLAKY_DISKS,
+    FLIP_LOCAL_BITS,
+    SLOW_TASKS,
+    CLOCK_JUMP,
+    /** The job's function throws for a while. */
+    BREAK_JOB
+}

@@ -1,0 +1,41 @@
+package dev.tidewater.verify.sim.cluster;
+
+import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.port.Network;
+import dev.tidewater.engine.protocol.Message;
+import java.util.function.Consumer;
+
+/** A process's network, which shows an observer all that it sends and hears. Some moments are in no log. */
+record Wiretap(Network network, Consumer<Message> observer) implements Network {
+    @Override
+    public void send(Address peer, Lane lane, byte[] message) {
+        network.send(peer, lane, message);
+        observer.accept(Message.FORMAT.decode(message));
+    }
+
+    @Override
+    public void listen(Listener listener) {
+        network.listen(new Listener() {
+            @Override
+            public void onMessage(byte[] message) {
+                observer.accept(Message.FORMAT.decode(message));
+                listener.onMessage(message);
+            }
+
+            @Override
+            public void onDisconnect(Address peer) {
+                listener.onDisconnect(peer);
+            }
+        });
+    }
+
+    @Override
+    public Address address() {
+        return network.address();
+    }
+
+    @Override
+    public void connect(Address peer) {
+        network.connect(peer);
+    }
+}

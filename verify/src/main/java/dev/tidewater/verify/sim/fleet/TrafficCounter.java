@@ -1,0 +1,85 @@
+package dev.tidewater.verify.sim.fleet;
+
+import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.Network;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.verify.sim.cluster.Machine;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Counts what each machine asks of the network and of Kafka. */
+final class TrafficCounter {
+    /** One machine's counts since they were last taken. */
+    static final class Count {
+        long messages;
+        long messageBytes;
+        long kafkaCalls;
+        long appends;
+        long appendedBytes;
+        final Set<Address> peers = new HashSet<>();
+    }
+
+    private Map<Machine, Count> counts = new HashMap<>();
+
+    Ports watch(Machine machine, Ports ports) {
+        Log log = spy(Log.class, ports.log(), arguments -> {
+            Count count = countOf(machine);
+            count.kafkaCalls++;
+            if (arguments.length > 1 && arguments[1] instanceof byte[] record) {
+                count.appends++;
+                count.appendedBytes += record.length;
+            }
+        });
+        Network network = spy(Network.class, ports.network(), arguments -> {
+            Count count = countOf(machine);
+            if (arguments[0] instanceof Address peer) {
+                count.peers.add(peer);
+            }
+            if (arguments[arguments.length - 1] instanceof byte[] message) {
+                count.messages++;
+                count.messageBytes += message.length;
+            }
+        });
+        return new Ports(
+                ports.loop(),
+                log,
+                network,
+                ports.tasks(),
+                ports.disk(),
+                ports.store(),
+                ports.random(),
+                ports.witness());
+    }
+
+    /** Returns the counts, and starts them again. */
+    Map<Machine, Count> take() {
+        Map<Machine, Count> taken = counts;
+        counts = new HashMap<>();
+        return taken;
+    }
+
+    private Count countOf(Machine machine) {
+        return counts.computeIfAbsent(machine, _ -> new Count());
+    }
+
+    /** Shows the observer the arguments of each call that has any. */
+    private static <T> T spy(Class<T> port, T real, Consumer<Object[]> observer) {
+        return port.cast(Proxy.newProxyInstance(
+                port.getClassLoader(), new Class<?>[] {port}, (_, method, arguments) -> {
+                    if (arguments != null) {
+                        observer.accept(arguments);
+                    }
+                    try {
+                        return method.invoke(real, arguments);
+                    } catch (InvocationTargetException e) {
+                        throw e.getCause();
+                    }
+                }));
+    }
+}

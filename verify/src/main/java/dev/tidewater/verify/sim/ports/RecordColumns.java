@@ -1,0 +1,67 @@
+package dev.tidewater.verify.sim.ports;
+
+import dev.tidewater.engine.port.OutputRecords.Entry;
+import dev.tidewater.engine.port.Records;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Lays out the answer to a read, with the slack in its columns and its data that the port allows. */
+final class RecordColumns {
+    private static final int PADDING = 3;
+
+    private record Row(long offset, long millis, Entry entry) {}
+
+    private final List<Row> rows = new ArrayList<>();
+    private int bytes;
+
+    /** Returns false, and adds nothing, if the record is not the first and does not fit. */
+    boolean add(long offset, long millis, Entry entry, int maxBytes) {
+        int size = Math.max(length(entry.key()), 0) + Math.max(length(entry.value()), 0) + 2 * PADDING;
+        if (!rows.isEmpty() && bytes + size > maxBytes) {
+            return false;
+        }
+        bytes += size;
+        return rows.add(new Row(offset, millis, entry));
+    }
+
+    Records finish(long nextOffset, long endOffset) {
+        int room = rows.size() + 1;
+        Records records = new Records(
+                rows.size(),
+                new byte[bytes + PADDING],
+                new long[room],
+                new long[room],
+                new int[room],
+                new int[room],
+                new int[room],
+                new int[room],
+                nextOffset,
+                endOffset);
+        int at = PADDING;
+        for (int i = 0; i < rows.size(); i++) {
+            Row row = rows.get(i);
+            records.offsets()[i] = row.offset;
+            records.timestamps()[i] = row.millis;
+            records.keyStarts()[i] = at;
+            records.keyLengths()[i] = length(row.entry.key());
+            at = copy(row.entry.key(), records.data(), at);
+            records.valueStarts()[i] = at;
+            records.valueLengths()[i] = length(row.entry.value());
+            at = copy(row.entry.value(), records.data(), at);
+        }
+        return records;
+    }
+
+    private static int copy(byte @Nullable [] field, byte[] data, int at) {
+        if (field == null) {
+            return at + PADDING;
+        }
+        System.arraycopy(field, 0, data, at, field.length);
+        return at + field.length + PADDING;
+    }
+
+    private static int length(byte @Nullable [] field) {
+        return field == null ? -1 : field.length;
+    }
+}

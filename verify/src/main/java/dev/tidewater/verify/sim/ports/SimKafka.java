@@ -1,0 +1,143 @@
+package dev.tidewater.verify.sim.ports;
+
+import dev.tidewater.engine.port.OutputRecords.Entry;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.verify.sim.world.Timeline;
+import dev.tidewater.verify.sim.world.World;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** A Kafka cluster. Each broker leads some partitions, which are out of reach for as long as it is. */
+public final class SimKafka {
+    public static final int BROKERS = 3;
+
+    private final World world;
+    private final Map<String, List<SimPartition>> topics = new HashMap<>();
+    private final List<Broker> brokers = new ArrayList<>();
+    private final List<SimPartition.Observer> observers = new ArrayList<>();
+    private final int firstSequence;
+    private long lastProducerId;
+
+    public SimKafka(World world, int firstSequence) {
+        this.firstSequence = firstSequence;
+        this.world = world;
+        for (int i = 0; i < BROKERS; i++) {
+            brokers.add(new Broker());
+        }
+    }
+
+    public void observe(SimPartition.Observer observer) {
+        observers.add(observer);
+    }
+
+    /** Creates the topic if need be. */
+    public void grow(String topic, int count) {
+        List<SimPartition> partitions = topics.computeIfAbsent(topic, _ -> new ArrayList<>());
+        while (partitions.size() < count) {
+            Partition name = new Partition(topic, partitions.size());
+            partitions.add(new SimPartition(world, name, this::announce));
+            leaderOf(name).led.add(partitions.getLast());
+        }
+    }
+
+    /** Deletes a topic that nobody is using, and creates it again with one partition. */
+    public void empty(String topic) {
+        List<SimPartition> old = partitions(topic);
+        brokers.forEach(broker -> broker.led.removeAll(old));
+        topics.remove(topic);
+        grow(topic, 1);
+    }
+
+    private void announce(Partition partition, long offset, Entry entry) {
+        for (SimPartition.Observer observer : observers) {
+            observer.onReplicated(partition, offset, entry);
+        }
+    }
+
+    /** Empty if there is no such topic. */
+    public List<SimPartition> partitions(String topic) {
+        return topics.getOrDefault(topic, List.of());
+    }
+
+    long newProducerId() {
+        return ++lastProducerId;
+    }
+
+    int firstSequence() {
+        return firstSequence;
+    }
+
+    public Broker broker(int index) {
+        return brokers.get(index);
+    }
+
+    private Broker leaderOf(Partition partition) {
+        return brokers.get(Math.floorMod(partition.topic().hashCode() + partition.index(), BROKERS));
+    }
+
+    /** Hands a request to a partition's leader, if there is one. */
+    <T> void route(Partition name, Consumer<Result<T>> then, Consumer<SimPartition> request) {
+        List<SimPartition> partitions = partitions(name.topic());
+        Broker leader = leaderOf(name);
+        if (name.index() >= partitions.size()) {
+            then.accept(Result.failed(Result.Fault.REFUSED, "there is no partition " + name));
+        } else if (leader.losses > 0) {
+            world.timeline()
+                    .after(
+                            world.dice().uniform(0, 200 * Timeline.MILLIS),
+                            () -> then.accept(Result.failed(Result.Fault.UNAVAILABLE, name + " has no leader")));
+        } else if (leader.pauses > 0) {
+            leader.backlog.add(() -> route(name, then, request));
+        } else {
+            request.accept(partitions.get(name.index()));
+        }
+    }
+
+    /** Each of its faults returns what ends it. */
+    public final class Broker {
+        private final List<SimPartition> led = new ArrayList<>();
+        private final List<Runnable> backlog = new ArrayList<>();
+        private int losses;
+        private int pauses;
+        private int stalls;
+
+        /** Requests fail until other brokers have taken over, without some of what was not yet replicated. */
+        public Runnable lose() {
+            losses++;
+            backlog.clear();
+            Runnable resume = stallReplication();
+            return () -> {
+                losses--;
+                led.forEach(SimPartition::changeLeader);
+                resume.run();
+            };
+        }
+
+        /** Requests queue up, and take effect in any order when it wakes, long after their senders gave up. */
+        public Runnable pause() {
+            pauses++;
+            Runnable resume = stallReplication();
+            return () -> {
+                pauses--;
+                resume.run();
+                backlog.forEach(request -> world.timeline().after(world.hopNanos(), request));
+                backlog.clear();
+            };
+        }
+
+        /** It takes writes but cannot acknowledge them, so its tails grow. */
+        public Runnable stallReplication() {
+            stalls++;
+            led.forEach(SimPartition::stall);
+            return () -> {
+                if (--stalls == 0) {
+                    led.forEach(SimPartition::resume);
+                }
+            };
+        }
+    }
+}

@@ -1,0 +1,222 @@
+package dev.tidewater.verify.sim.ports;
+
+import dev.tidewater.engine.port.BrokerClock;
+import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.Moment;
+import dev.tidewater.engine.port.OutputRecords;
+import dev.tidewater.engine.port.OutputRecords.Entry;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.Result.Done;
+import dev.tidewater.engine.wire.ByteReader;
+import dev.tidewater.verify.sim.world.Situation;
+import dev.tidewater.verify.sim.world.Violation;
+import dev.tidewater.verify.sim.world.Weather;
+import dev.tidewater.verify.sim.world.Weather.Mishap;
+import dev.tidewater.verify.sim.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** One process's client of the simulated Kafka. A request travels on whatever becomes of its sender or its timeout. */
+public final class SimLog implements Log {
+    private final World world;
+    private final SimKafka kafka;
+    private final SimLoop loop;
+    private final long timeoutNanos;
+    private final BrokerClock clock;
+
+    public SimLog(World world, SimKafka kafka, SimLoop loop, long timeoutNanos) {
+        this.world = world;
+        this.kafka = kafka;
+        this.loop = loop;
+        this.timeoutNanos = timeoutNanos;
+        this.clock = new BrokerClock(() -> Moment.now(loop));
+    }
+
+    @Override
+    public long nowMillis() {
+        long millis = clock.earliestMillis();
+        if (millis != loop.wallMillis() && loop.wallMillis() != world.timeline().wallMillis()) {
+            world.coverage().reached(Situation.WRONG_CLOCK_OVERRULED);
+        }
+        return millis;
+    }
+
+    @Override
+    public int firstSequence() {
+        return kafka.firstSequence();
+    }
+
+    @Override
+    public boolean isTimeInDoubt() {
+        return clock.isInDoubt();
+    }
+
+    @Override
+    public void append(Partition partition, byte[] record, Consumer<Result<Long>> then) {
+        if (record.length > MAX_APPEND_BYTES) {
+            throw new Violation("limits", loop.host() + " appended " + record.length + " bytes to " + partition);
+        }
+        world.timeline().observe(record);
+        List<Entry> entries = List.of(new Entry(null, record, List.of()));
+        Moment sent = clock.moment();
+        long[] stampMillis = new long[1];
+        Consumer<Result<Long>> settingTheClock = result -> {
+            if (result instanceof Result.Ok) {
+                clock.onStamp(stampMillis[0], sent);
+            }
+            then.accept(result);
+        };
+        call(partition, settingTheClock, (leader, answer) -> {
+            stampMillis[0] = world.timeline().wallMillis();
+            leader.write(SimPartition.NO_PRODUCER, 0, entries, stampMillis[0], answer);
+        });
+    }
+
+    @Override
+    public void read(Partition partition, long offset, int maxBytes, Consumer<Result<Records>> then) {
+        call(partition, then, (leader, answer) -> leader.read(offset, maxBytes, answer));
+    }
+
+    @Override
+    public void extent(Partition partition, Consumer<Result<Extent>> then) {
+        call(partition, then, (leader, answer) -> answer.accept(Result.ok(leader.extent())));
+    }
+
+    @Override
+    public void trim(Partition partition, long offset, Consumer<Result<Done>> then) {
+        call(partition, then, (leader, answer) -> answer.accept(leader.trim(offset)));
+    }
+
+    @Override
+    public void countPartitions(String topic, Consumer<Result<Integer>> then) {
+        call(then, answer -> {
+            int count = kafka.partitions(topic).size();
+            answer.accept(count == 0 ? noSuchTopic(topic) : Result.ok(count));
+        });
+    }
+
+    @Override
+    public void growTopic(String topic, int partitions, Consumer<Result<Done>> then) {
+        call(then, answer -> {
+            if (kafka.partitions(topic).isEmpty()) {
+                answer.accept(noSuchTopic(topic));
+            } else {
+                kafka.grow(topic, partitions);
+                answer.accept(Result.ok(Done.DONE));
+            }
+        });
+    }
+
+    private static <T> Result<T> noSuchTopic(String topic) {
+        return Result.failed(Result.Fault.REFUSED, "there is no topic " + topic);
+    }
+
+    @Override
+    public void newProducerId(Consumer<Result<Long>> then) {
+        call(then, answer -> answer.accept(Result.ok(kafka.newProducerId())));
+    }
+
+    @Override
+    public void publish(
+            Partition partition,
+            long producerId,
+            int firstSequence,
+            int count,
+            byte[] records,
+            long notBeforeMillis,
+            Consumer<Result<Done>> then) {
+        world.timeline().observe(records);
+        ByteReader in = new ByteReader(records);
+        List<Entry> entries = new ArrayList<>();
+        while (entries.size() < count) {
+            entries.add(OutputRecords.read(in));
+        }
+        long millis = Math.max(clock.latestMillis(), notBeforeMillis);
+        Moment sent = clock.moment();
+        Consumer<Result<Long>> withoutOffset = result -> {
+            if (result instanceof Result.Failed<Long>(Result.Fault fault, String detail)) {
+                if (fault == Result.Fault.REFUSED) {
+                    clock.onStampRefused(sent);
+                }
+                then.accept(Result.failed(fault, detail));
+            } else {
+                then.accept(Result.ok(Done.DONE));
+            }
+        };
+        call(
+                partition,
+                withoutOffset,
+                (leader, answer) -> leader.write(producerId, firstSequence, entries, millis, answer));
+    }
+
+    @Override
+    public void lastSequence(
+            Partition partition, long producerId, long sinceMillis, Consumer<Result<OptionalInt>> then) {
+        call(
+                partition,
+                then,
+                (leader, answer) -> answer.accept(Result.ok(leader.lastSequence(producerId, sinceMillis))));
+    }
+
+    private <T> void call(
+            Partition partition, Consumer<Result<T>> then, BiConsumer<SimPartition, Consumer<Result<T>>> request) {
+        call(then, answer -> kafka.route(partition, answer, leader -> request.accept(leader, answer)));
+    }
+
+    private <T> void call(Consumer<Result<T>> then, Consumer<Consumer<Result<T>>> request) {
+        loop.run(() -> new Call<>(then).send(request));
+    }
+
+    /** One request, which gets the first of its answer and its timeout. */
+    private final class Call<T> {
+        private final Consumer<Result<T>> then;
+        private boolean answered;
+
+        Call(Consumer<Result<T>> then) {
+            this.then = then;
+        }
+
+        void send(Consumer<Consumer<Result<T>>> request) {
+            Weather weather = world.weather();
+            loop.runAfter(timeoutNanos, () -> finish(Result.failed(Result.Fault.UNAVAILABLE, "timed out")));
+            if (!weather.connects(loop.host(), Weather.KAFKA) || weather.strikes(Mishap.REQUEST_LOST)) {
+                maybeFailEarly();
+                return;
+            }
+            boolean late = weather.strikes(Mishap.REQUEST_LATE);
+            if (late) {
+                maybeFailEarly();
+            }
+            world.timeline().after(late ? world.longDelayNanos() : world.hopNanos(), () -> request.accept(this::reply));
+        }
+
+        private void reply(Result<T> result) {
+            Weather weather = world.weather();
+            if (!weather.connects(Weather.KAFKA, loop.host()) || weather.strikes(Mishap.ANSWER_LOST)) {
+                maybeFailEarly();
+            } else {
+                loop.runAfter(world.hopNanos(), () -> finish(result));
+            }
+        }
+
+        private void maybeFailEarly() {
+            if (world.dice().chance(0.6)) {
+                loop.runAfter(
+                        10 * world.hopNanos(),
+                        () -> finish(Result.failed(Result.Fault.UNAVAILABLE, "the connection was reset")));
+            }
+        }
+
+        private void finish(Result<T> result) {
+            if (!answered) {
+                answered = true;
+                then.accept(result);
+            }
+        }
+    }
+}

@@ -1,0 +1,148 @@
+package dev.tidewater.verify.sim.ports;
+
+import dev.tidewater.engine.port.Loop;
+import dev.tidewater.verify.sim.world.Situation;
+import dev.tidewater.verify.sim.world.Timeline;
+import dev.tidewater.verify.sim.world.World;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * One life of a process. All that it does and hears passes through here, so it can be killed or paused between any two
+ * calls to a port: what it sends afterwards is dropped, or held until it wakes.
+ */
+public final class SimLoop implements Loop {
+    /** Keeps a process that reschedules itself at once from stopping time. */
+    private static final long TURN_NANOS = 20 * Timeline.MICROS;
+
+    private static final long MOST_LEAD_NANOS = 5 * Timeline.MILLIS;
+
+    private final World world;
+    private final String host;
+    private final long nanosOrigin;
+
+    /** What each look at the clock adds to it. Steps take no time, so no step would otherwise meet its deadline. */
+    private final long readingNanos;
+
+    private final Queue<Runnable> heldTimers = new ArrayDeque<>();
+    private final Queue<Runnable> heldTraffic = new ArrayDeque<>();
+    private long clockNanos;
+    private long wallSkewMillis;
+    private int pauses;
+    private int suspensions;
+    private long suspendedAtNanos;
+    private long suspendedForNanos;
+    private boolean alive = true;
+
+    public SimLoop(World world, String host) {
+        this.world = world;
+        this.host = host;
+        // As with System.nanoTime(), only differences mean anything.
+        this.nanosOrigin = world.dice().uniform(-1_000_000 * Timeline.SECONDS, 1_000_000 * Timeline.SECONDS);
+        this.readingNanos = world.dice().spread(Timeline.MICROS, 600 * Timeline.MICROS);
+    }
+
+    @Override
+    public long nanos() {
+        long now = steadyNanos();
+        clockNanos = Math.clamp(clockNanos + readingNanos, now, now + MOST_LEAD_NANOS);
+        return nanosOrigin + clockNanos;
+    }
+
+    @Override
+    public long wallMillis() {
+        return world.timeline().wallMillis() + wallSkewMillis;
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable action) {
+        runAt(steadyNanos() + Math.max(delayNanos, 0) + TURN_NANOS, action);
+    }
+
+    /** A timer does not count the time for which the machine was suspended. */
+    private void runAt(long dueNanos, Runnable action) {
+        Runnable ifDue = () -> {
+            if (steadyNanos() < dueNanos) {
+                runAt(dueNanos, action);
+            } else {
+                action.run();
+            }
+        };
+        world.timeline().after(dueNanos - steadyNanos(), () -> runOrHold(ifDue, heldTimers));
+    }
+
+    private long steadyNanos() {
+        return (suspensions > 0 ? suspendedAtNanos : world.timeline().now()) - suspendedForNanos;
+    }
+
+    /** Runs something in this process now, if it can run. */
+    public void run(Runnable action) {
+        runOrHold(action, heldTraffic);
+    }
+
+    public void runAfter(long delayNanos, Runnable action) {
+        world.timeline().after(delayNanos, () -> run(action));
+    }
+
+    private void runOrHold(Runnable action, Queue<Runnable> held) {
+        if (!alive) {
+            return;
+        }
+        if (pauses > 0) {
+            held.add(action);
+            return;
+        }
+        world.timeline().speaker(host);
+        action.run();
+    }
+
+    /** Returns what wakes the process. */
+    public Runnable pause() {
+        pauses++;
+        return this::resume;
+    }
+
+    /** A pause of the whole machine, in which the monotonic clock stands still. Returns what wakes it. */
+    public Runnable suspend() {
+        world.coverage().reached(Situation.MACHINE_SUSPENDED);
+        if (suspensions++ == 0) {
+            suspendedAtNanos = world.timeline().now();
+        }
+        Runnable wake = pause();
+        return () -> {
+            if (--suspensions == 0) {
+                suspendedForNanos += world.timeline().now() - suspendedAtNanos;
+            }
+            wake.run();
+        };
+    }
+
+    /** The threads of a process wake in no particular order, so overdue timers may or may not see what came meanwhile. */
+    private void resume() {
+        pauses--;
+        double timersFirst = world.dice().below(3) / 2.0;
+        while (alive && pauses == 0 && !(heldTimers.isEmpty() && heldTraffic.isEmpty())) {
+            boolean timer = heldTraffic.isEmpty()
+                    || (!heldTimers.isEmpty() && world.dice().chance(timersFirst));
+            run((timer ? heldTimers : heldTraffic).remove());
+        }
+    }
+
+    public void kill() {
+        alive = false;
+        heldTimers.clear();
+        heldTraffic.clear();
+    }
+
+    public void setWallSkewMillis(long skew) {
+        wallSkewMillis = skew;
+    }
+
+    public boolean alive() {
+        return alive;
+    }
+
+    public String host() {
+        return host;
+    }
+}

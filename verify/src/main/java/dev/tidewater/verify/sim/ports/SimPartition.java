@@ -1,0 +1,295 @@
+package dev.tidewater.verify.sim.ports;
+
+import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.OutputRecords.Entry;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.verify.sim.world.Situation;
+import dev.tidewater.verify.sim.world.Timeline;
+import dev.tidewater.verify.sim.world.Weather.Mishap;
+import dev.tidewater.verify.sim.world.World;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A Kafka partition as its leader holds it: replicated batches, then a tail that a new leader may lack. What it knows of
+ * producers it takes from its batches, the tail included, and it forgets one by the stamp on its last, as a broker does.
+ */
+public final class SimPartition {
+    static final long NO_PRODUCER = -1;
+
+    /** Kafka's day. The documented limit holds here too: no batch is on its way, or unreplicated, for nearly this long. */
+    public static final long PRODUCER_EXPIRY_MILLIS = 45_000;
+
+    private static final long MOST_STAMP_LEAD_MILLIS = 3_600_000;
+    private static final int REMEMBERED_BATCHES = 5;
+    private static final long READ_WAIT_NANOS = 300 * Timeline.MILLIS;
+
+    /** Hears of each record once, when it can no longer be lost. */
+    public interface Observer {
+        void onReplicated(Partition partition, long offset, Entry entry);
+    }
+
+    /** Offsets past its entries, up to {@code end}, are a gap such as transaction markers leave. */
+    private record Batch(long base, long end, long millis, long producerId, int firstSequence, List<Entry> entries) {
+        int lastSequence() {
+            return (firstSequence + entries.size() - 1) & Integer.MAX_VALUE;
+        }
+    }
+
+    private record Waiter(long until, Runnable action) {}
+
+    private final World world;
+    private final Partition name;
+    private final Observer observer;
+    private final List<Batch> batches = new ArrayList<>();
+
+    /** By producer id, the offset before which its batches are forgotten. */
+    private final Map<Long, Long> forgottenBefore = new HashMap<>();
+
+    private OptionalLong ownClockLagMillis = OptionalLong.empty();
+    private List<Waiter> writers = new ArrayList<>();
+    private List<Runnable> readers = new ArrayList<>();
+    private int replicatedBatches;
+    private long start;
+    private int leadership;
+    private boolean stalled;
+
+    SimPartition(World world, Partition name, Observer observer) {
+        this.world = world;
+        this.name = name;
+        this.observer = observer;
+    }
+
+    /** As with {@code LogAppendTime}: it ignores senders' stamps, and uses a clock that is behind the other brokers'. */
+    public void stampByOwnClock(long lagMillis) {
+        ownClockLagMillis = OptionalLong.of(lagMillis);
+    }
+
+    public Log.Extent extent() {
+        return new Log.Extent(start, endOf(replicatedBatches));
+    }
+
+    private long endOf(int count) {
+        return count == 0 ? 0 : batches.get(count - 1).end;
+    }
+
+    /** Adds what another producer has had acknowledged, and then a gap. Returns the first offset. */
+    public long produce(List<Entry> entries, long millis, int gap) {
+        long base = endOf(batches.size());
+        batches.add(new Batch(base, base + entries.size() + gap, millis, NO_PRODUCER, 0, entries));
+        replicate(batches.size());
+        return base;
+    }
+
+    /** Takes a record from a sender that has no producer id and waits for no answer. */
+    public void writeStray(Entry entry) {
+        write(NO_PRODUCER, 0, List.of(entry), world.timeline().wallMillis(), _ -> {});
+    }
+
+    void write(long producerId, int firstSequence, List<Entry> entries, long millis, Consumer<Result<Long>> then) {
+        long stamp = ownClockLagMillis.isPresent() ? nowMillis() : millis;
+        if (stamp > nowMillis() + MOST_STAMP_LEAD_MILLIS) {
+            then.accept(Result.failed(Result.Fault.REFUSED, name + " takes no record from so far in the future"));
+            return;
+        }
+        List<Batch> known = producerId == NO_PRODUCER ? List.of() : rememberedBatchesOf(producerId);
+        for (Batch batch : known) {
+            if (batch.firstSequence == firstSequence && batch.entries.size() == entries.size()) {
+                world.coverage().reached(Situation.DUPLICATE_BATCH_IGNORED);
+                acknowledge(batch, then);
+                return;
+            }
+        }
+        if (!known.isEmpty() && firstSequence != ((known.getFirst().lastSequence() + 1) & Integer.MAX_VALUE)) {
+            world.coverage().reached(Situation.BATCH_OUT_OF_SEQUENCE);
+            then.accept(Result.failed(Result.Fault.OUT_OF_SEQUENCE, name + " does not expect " + firstSequence));
+            return;
+        }
+        long base = endOf(batches.size());
+        Batch batch = new Batch(base, base + entries.size(), stamp, producerId, firstSequence, entries);
+        if (known.isEmpty() && forgottenBefore.containsKey(producerId)) {
+            world.coverage().reached(Situation.UNKNOWN_PRODUCER_BEGAN_MIDWAY);
+        }
+        if (batch.lastSequence() < firstSequence) {
+            world.coverage().reached(Situation.SEQUENCE_WRAPPED);
+        }
+        batches.add(batch);
+        acknowledge(batch, then);
+        replicateSoon();
+    }
+
+    private long nowMillis() {
+        return world.timeline().wallMillis() - ownClockLagMillis.orElse(0);
+    }
+
+    /** Newest first. A broker looks for expired producers now and then; this one has always just done so. */
+    private List<Batch> rememberedBatchesOf(long producerId) {
+        List<Batch> found = new ArrayList<>();
+        int oldest = firstEndingAfter(forgottenBefore.getOrDefault(producerId, 0L));
+        for (int i = batches.size() - 1; i >= oldest && found.size() < REMEMBERED_BATCHES; i--) {
+            if (batches.get(i).producerId == producerId) {
+                found.add(batches.get(i));
+            }
+        }
+        if (found.isEmpty() || !hasExpired(found.getFirst())) {
+            return found;
+        }
+        world.coverage().reached(Situation.PRODUCER_FORGOTTEN);
+        forgottenBefore.put(producerId, found.getFirst().end);
+        return List.of();
+    }
+
+    private boolean hasExpired(Batch batch) {
+        return nowMillis() - batch.millis >= PRODUCER_EXPIRY_MILLIS;
+    }
+
+    private void acknowledge(Batch batch, Consumer<Result<Long>> then) {
+        Runnable answer = () -> then.accept(Result.ok(batch.base));
+        if (batch.end <= endOf(replicatedBatches)) {
+            answer.run();
+        } else {
+            writers.add(new Waiter(batch.end, answer));
+        }
+    }
+
+    private void replicateSoon() {
+        int count = batches.size();
+        int leader = leadership;
+        boolean slow = world.weather().strikes(Mishap.REPLICATION_SLOW);
+        world.timeline().after(slow ? world.longDelayNanos() / 2 : 3 * world.hopNanos(), () -> {
+            if (leader == leadership && !stalled) {
+                replicate(count);
+            }
+        });
+    }
+
+    private void replicate(int count) {
+        while (replicatedBatches < count) {
+            Batch batch = batches.get(replicatedBatches++);
+            for (int i = 0; i < batch.entries.size(); i++) {
+                observer.onReplicated(name, batch.base + i, batch.entries.get(i));
+            }
+        }
+        List<Waiter> waiting = writers;
+        writers = new ArrayList<>();
+        for (Waiter writer : waiting) {
+            if (writer.until <= endOf(replicatedBatches)) {
+                writer.action.run();
+            } else {
+                writers.add(writer);
+            }
+        }
+        List<Runnable> woken = readers;
+        readers = new ArrayList<>();
+        woken.forEach(Runnable::run);
+    }
+
+    /** Replication stops, because the leader or a follower that is still counted as in sync has. */
+    void stall() {
+        stalled = true;
+    }
+
+    void resume() {
+        stalled = false;
+        replicateSoon();
+    }
+
+    /** A follower takes over with whatever part of the tail it had. Writers that were waiting hear nothing. */
+    void changeLeader() {
+        int kept = world.dice().between(replicatedBatches, batches.size());
+        if (kept < batches.size()) {
+            world.coverage().reached(Situation.UNREPLICATED_TAIL_LOST);
+            batches.subList(kept, batches.size()).clear();
+        }
+        leadership++;
+        writers.clear();
+        replicateSoon();
+    }
+
+    public Result<Result.Done> trim(long offset) {
+        if (offset > extent().end()) {
+            return Result.failed(Result.Fault.REFUSED, name + " ends before " + offset);
+        }
+        start = Math.max(start, offset);
+        return Result.ok(Result.Done.DONE);
+    }
+
+    void read(long offset, int maxBytes, Consumer<Result<Records>> then) {
+        if (offset < extent().end() || offset > endOf(batches.size())) {
+            then.accept(fetch(offset, maxBytes));
+            return;
+        }
+        Runnable answer = new Runnable() {
+            @Override
+            public void run() {
+                then.accept(fetch(offset, maxBytes));
+            }
+        };
+        readers.add(answer);
+        world.timeline().after(READ_WAIT_NANOS, () -> {
+            if (readers.remove(answer)) {
+                answer.run();
+            }
+        });
+    }
+
+    private Result<Records> fetch(long offset, int maxBytes) {
+        if (offset < start) {
+            return Result.failed(Result.Fault.TRIMMED, name + " starts at " + start + ", after " + offset);
+        }
+        if (offset > endOf(batches.size())) {
+            return Result.failed(Result.Fault.REFUSED, name + " ends before " + offset);
+        }
+        // A fetch may stop short of its limit, as at the end of a segment.
+        int mostBatches = world.dice().chance(0.2) ? world.dice().between(1, 8) : Integer.MAX_VALUE;
+        RecordColumns columns = new RecordColumns();
+        long next = offset;
+        for (int i = firstEndingAfter(offset); i < replicatedBatches && mostBatches-- > 0; i++) {
+            Batch batch = batches.get(i);
+            for (long at = Math.max(offset, batch.base); at < batch.base + batch.entries.size(); at++) {
+                if (!columns.add(at, batch.millis, batch.entries.get((int) (at - batch.base)), maxBytes)) {
+                    return Result.ok(columns.finish(at, extent().end()));
+                }
+            }
+            next = batch.end;
+        }
+        return Result.ok(columns.finish(next, extent().end()));
+    }
+
+    private int firstEndingAfter(long offset) {
+        int low = 0;
+        int high = batches.size();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (batches.get(middle).end > offset) {
+                high = middle;
+            } else {
+                low = middle + 1;
+            }
+        }
+        return low;
+    }
+
+    OptionalInt lastSequence(long producerId, long sinceMillis) {
+        @Nullable Batch last = null;
+        boolean looking = false;
+        for (Batch batch : batches.subList(Math.min(firstEndingAfter(start), replicatedBatches), replicatedBatches)) {
+            looking |= batch.millis >= sinceMillis;
+            if (looking && batch.producerId == producerId) {
+                last = batch;
+            }
+        }
+        if (last != null && hasExpired(last)) {
+            world.coverage().reached(Situation.FORGOTTEN_BATCH_FOUND);
+        }
+        return last == null ? OptionalInt.empty() : OptionalInt.of(last.lastSequence());
+    }
+}

@@ -1,0 +1,95 @@
+package dev.tidewater.verify.sim.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.protocol.ReadAnswer;
+import dev.tidewater.verify.sim.jobs.Ledger.Line;
+import dev.tidewater.verify.sim.jobs.LedgerEvent;
+import dev.tidewater.verify.sim.jobs.LedgerOracle;
+import dev.tidewater.verify.sim.jobs.LedgerOracle.History;
+import dev.tidewater.verify.sim.jobs.LedgerResult;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** Shows each checker a wrong answer. The key has had two events, at offsets 10 and 20. */
+class CheckersTest {
+    private final LedgerOracle oracle = new LedgerOracle();
+    private final History key = oracle.declare("k", 0);
+
+    CheckersTest() {
+        oracle.apply(key, new LedgerEvent(LedgerEvent.Kind.PUT, 1, 0, 1), 10, 0);
+        oracle.apply(key, new LedgerEvent(LedgerEvent.Kind.APPEND, 2, 0, 1), 20, 0);
+    }
+
+    @Test
+    void aResultPublishedTwiceBreaksP1() {
+        ExactlyOnceChecker checker = new ExactlyOnceChecker(oracle);
+        checker.check(total(1));
+
+        assertThatThrownBy(() -> checker.check(total(1))).hasMessageContainingAll("P1", "twice");
+    }
+
+    @Test
+    void aWrongDigestBreaksP1() {
+        LedgerResult wrong = new LedgerResult.Total("k", new Line("k", 1, 0));
+
+        assertThatThrownBy(() -> new ExactlyOnceChecker(oracle).check(wrong)).hasMessageStartingWith("P1");
+    }
+
+    @Test
+    void anEntryIsMissedEvenIfTheLastTotalIsOut() {
+        ExactlyOnceChecker checker = new ExactlyOnceChecker(oracle);
+        checker.check(total(2));
+        checker.check(new LedgerResult.BookEntry("book-2", key.versions().get(1).line()));
+
+        assertThat(checker.missing()).get().asString().startsWith("no entry");
+    }
+
+    @Test
+    void anOldFinalStateBreaksP1() {
+        assertThatThrownBy(() ->
+                        new ExactlyOnceChecker(oracle).audit(key, answer(1, 11).view()))
+                .hasMessageStartingWith("P1");
+    }
+
+    @Test
+    void swappedResultsBreakP2() {
+        OrderChecker checker = new OrderChecker(1);
+        Partition totals = new Partition("totals", 0);
+        checker.check(totals, total(2));
+
+        assertThatThrownBy(() -> checker.check(totals, total(1))).hasMessageStartingWith("P2");
+    }
+
+    @Test
+    void showingAnUncommittedEventBreaksP3() {
+        ReadChecker checker = new ReadChecker(oracle, _ -> 20);
+
+        assertThatThrownBy(() -> checker.begin(key, true).accept(answer(2, 21)))
+                .hasMessageContainingAll("P3", "uncommitted");
+    }
+
+    @Test
+    void onlyAReadThatBeganEarlierOrMayBeStaleCanShowLess() {
+        ReadChecker checker = new ReadChecker(oracle, _ -> 21);
+        Consumer<ReadAnswer> earlier = checker.begin(key, false);
+        checker.begin(key, false).accept(answer(2, 21));
+
+        earlier.accept(answer(1, 11));
+        checker.begin(key, true).accept(answer(1, 11));
+        assertThatThrownBy(() -> checker.begin(key, false).accept(answer(1, 11)))
+                .hasMessageStartingWith("P3");
+    }
+
+    private LedgerResult total(int count) {
+        return new LedgerResult.Total("k", key.versions().get(count - 1).line());
+    }
+
+    private ReadAnswer answer(int count, long offset) {
+        return new ReadAnswer(Optional.of(key.versions().get(count - 1).view()), new Epoch(1), offset);
+    }
+}

@@ -1,0 +1,54 @@
+package dev.tidewater.verify.sim.fleet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.verify.sim.world.Trace;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Two fleets, one eight times the other. {@code ./tidewater simulate --fleet 960} runs the full size. */
+class FleetSimulationTest {
+    private static final int SMALL = 24;
+    private static final int TIMES = 8;
+    private static final List<FleetStage> small = new ArrayList<>();
+    private static final List<FleetStage> large = new ArrayList<>();
+
+    @BeforeAll
+    static void bothKeepEveryPromiseAndFenceNoHealthyWorker() {
+        Trace.silence();
+        new FleetSimulation(SMALL, 1, small::add).run();
+        new FleetSimulation(TIMES * SMALL, 1, large::add).run();
+    }
+
+    @Test
+    void aWorkersMessagesAndKafkaRequestsDoNotGrowWithTheFleet() {
+        assertThat(atPeak(large).workerMessages())
+                .isLessThan(1.1 * atPeak(small).workerMessages());
+        assertThat(atPeak(large).workerKafkaCalls())
+                .isLessThan(1.1 * atPeak(small).workerKafkaCalls());
+    }
+
+    @Test
+    void aWorkerTalksToOnlyAFewOthersEvenInAMove() {
+        assertThat(large).allSatisfy(stage -> assertThat(stage.mostPeers()).isBetween(1, 12));
+    }
+
+    @Test
+    void theControllersWorkGrowsNoFasterThanTheFleet() {
+        assertThat(atPeak(large).controllerMessages())
+                .isLessThan(1.1 * TIMES * atPeak(small).controllerMessages());
+        assertThat(atPeak(large).controllerKilobytes())
+                .isLessThan(1.1 * TIMES * atPeak(small).controllerKilobytes());
+        assertThat(atPeak(large).controllerAppendedKilobytes())
+                .isLessThan(1.1 * TIMES * atPeak(small).controllerAppendedKilobytes());
+    }
+
+    private static FleetStage atPeak(List<FleetStage> stages) {
+        return stages.stream()
+                .filter(stage -> stage.name().startsWith("steady"))
+                .toList()
+                .getLast();
+    }
+}
