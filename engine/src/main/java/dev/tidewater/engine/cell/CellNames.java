@@ -50,6 +50,10 @@ public final class CellNames {
         return Arrays.copyOf(name, name.length + 1);
     }
 
+    public static byte[] earlier(byte[] left, byte[] right) {
+        return compare(left, right) <= 0 ? left : right;
+    }
+
     public static int compare(byte[] left, byte[] right) {
         return Arrays.compareUnsigned(left, right);
     }

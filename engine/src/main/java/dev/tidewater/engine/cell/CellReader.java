@@ -20,6 +20,11 @@ public final class CellReader {
         return reset(cells, 0, cells.length);
     }
 
+    /** For the cells of the group that a cursor stands on. */
+    public CellReader reset(Groups group) {
+        return reset(group.array(), group.cellsStart(), group.cellsLength());
+    }
+
     public CellReader reset(byte[] bytes, int offset, int length) {
         in.reset(bytes, offset, length);
         nameLength = 0;

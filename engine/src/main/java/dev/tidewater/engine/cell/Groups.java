@@ -15,7 +15,11 @@ public final class Groups {
 
     /** Appends a group, whose cells are then the last bytes written. */
     public static void write(ByteWriter out, int hash, byte[] key, CellWriter cells) {
-        out.writeInt(hash).writeSized(key).writeVarLong(cells.size()).write(cells.array(), 0, cells.size());
+        write(out, hash, key, cells.array(), 0, cells.size());
+    }
+
+    public static void write(ByteWriter out, int hash, byte[] key, byte[] cells, int offset, int length) {
+        out.writeInt(hash).writeSized(key).writeVarLong(length).write(cells, offset, length);
     }
 
     /** Copies the groups whose keys are in a slice. */

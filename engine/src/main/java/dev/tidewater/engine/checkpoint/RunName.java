@@ -2,6 +2,8 @@ package dev.tidewater.engine.checkpoint;
 
 import dev.tidewater.engine.keyspace.Term;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * A run's name, which no other writer can ever choose.
@@ -9,11 +11,10 @@ import java.util.Optional;
  * @param instance tells this job from any other that shares the store, and from an earlier one of the same name
  */
 public record RunName(String instance, Term writer, long number) {
-    private static final java.util.regex.Pattern FORM =
-            java.util.regex.Pattern.compile("(.+)\\.t(\\d{1,18})\\.r(\\d{1,18})\\.run");
+    private static final Pattern FORM = Pattern.compile("(.+)\\.t(\\d{1,18})\\.r(\\d{1,18})\\.run");
 
     public static Optional<RunName> parse(String name) {
-        var parts = FORM.matcher(name);
+        Matcher parts = FORM.matcher(name);
         return parts.matches()
                 ? Optional.of(new RunName(
                         parts.group(1), new Term(Long.parseLong(parts.group(2))), Long.parseLong(parts.group(3))))

@@ -1,2 +1,7 @@
-/** The journal: writing it under a fence, reading it back, and publishing the outputs that it holds. */
+/**
+ * The journal: writing it under a fence, reading it back, and publishing the outputs that it holds.
+ *
+ * <p>{@code FencedAppender} writes {@code JournalRecord}s, and {@code LogScan} and {@code CommitSequence} read them. Outputs gather in
+ * an {@code OutputBuffer}; once their commit counts, the {@code Publisher} sends them through one {@code OutputQueue} a partition.
+ */
 package dev.tidewater.engine.commit;

@@ -31,6 +31,11 @@ public record Slice(int from, int until) {
         return new Slice(Math.max(from, other.from), Math.min(until, other.until));
     }
 
+    /** The narrowest slice that covers both. */
+    public Slice hull(Slice other) {
+        return new Slice(Math.min(from, other.from), Math.max(until, other.until));
+    }
+
     @Override
     public String toString() {
         return "%08x-%08x".formatted(from, until);

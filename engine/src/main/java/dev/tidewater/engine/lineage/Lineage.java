@@ -40,7 +40,7 @@ public final class Lineage {
     private List<Span> inherited;
     private List<Layer> layers = List.of();
 
-    /** The inherited spans as a local run that the store does not have yet; null until they have been folded. */
+    /** The inherited spans as local runs that the store does not have yet; null until they have been folded. */
     private @Nullable List<Layer> folded;
 
     private List<Layer> readable = List.of();
@@ -128,26 +128,26 @@ public final class Lineage {
         return !inherited.isEmpty();
     }
 
-    void inheritanceFolded(List<Layer> run) {
-        update(run, layers);
+    void inheritanceFolded(List<Layer> runs) {
+        update(runs, layers);
     }
 
-    void inheritanceSaved(List<Layer> run) {
+    void inheritanceSaved(List<Layer> runs) {
         inherited = List.of();
-        update(List.of(), join(run, layers));
+        update(List.of(), stack(runs, layers));
     }
 
-    void snapshotSaved(List<Layer> run, long throughCommit) {
+    void snapshotSaved(List<Layer> runs, long throughCommit) {
         while (!recent.isEmpty() && recent.getFirst().commit() <= throughCommit) {
             recentBytes -= recent.removeFirst().groups().length;
         }
-        update(folded, join(run, layers));
+        update(folded, stack(runs, layers));
     }
 
-    void mergeSaved(List<Layer> inputs, List<Layer> run) {
+    void mergeSaved(List<Layer> inputs, List<Layer> runs) {
         // Only the other family's layers can lie between the inputs.
         List<Layer> merged = new ArrayList<>(layers);
-        merged.addAll(merged.indexOf(inputs.getFirst()), run);
+        merged.addAll(merged.indexOf(inputs.getFirst()), runs);
         merged.removeAll(inputs);
         update(folded, List.copyOf(merged));
     }
@@ -161,12 +161,12 @@ public final class Lineage {
                         .filter(layer -> layer.run().family() == family)
                         .toList())
                 .toList();
-        readable = newFolded == null ? newLayers : join(newFolded, newLayers);
+        readable = newFolded == null ? newLayers : stack(newFolded, newLayers);
         readable.forEach(layer -> shelf.hold(layer.run().name()));
         before.forEach(layer -> shelf.release(layer.run().name()));
     }
 
-    private static List<Layer> join(List<Layer> newer, List<Layer> older) {
+    private static List<Layer> stack(List<Layer> newer, List<Layer> older) {
         return Stream.concat(newer.stream(), older.stream()).toList();
     }
 }

@@ -35,8 +35,8 @@ final class RunDraft {
     private final Backoff backoff;
     private final BooleanSupplier wanted;
     private final Runnable settle;
-    private Consumer<List<Layer>> onWritten = run -> {};
-    private Consumer<List<Layer>> onSaved = run -> {};
+    private Consumer<List<Layer>> onWritten = _ -> {};
+    private Consumer<List<Layer>> onSaved = _ -> {};
     private Runnable onFailed = () -> {};
 
     RunDraft(

@@ -56,6 +56,7 @@ public final class RunShelf {
         return unsettled.isEmpty() ? nextNumber : unsettled.first();
     }
 
+    /** Keeps a file until it has been released as often as it was held. */
     public void hold(String name) {
         holds.merge(name, 1, Integer::sum);
     }
@@ -65,19 +66,19 @@ public final class RunShelf {
             holds.remove(name);
             files.forget(name);
             if (deleting.add(name)) {
-                new Backoff(ports.loop())
-                        .<Result.Done>persist(
-                                then -> ports.tasks()
-                                        .submit(
-                                                Tasks.Kind.UPKEEP,
-                                                () -> {
-                                                    disk.delete(name);
-                                                    return Result.Done.DONE;
-                                                },
-                                                then),
-                                done -> deleting.remove(name));
+                delete(name);
             }
         }
+    }
+
+    private void delete(String name) {
+        Tasks.Task<Result.Done> deletion = () -> {
+            disk.delete(name);
+            return Result.Done.DONE;
+        };
+        new Backoff(ports.loop())
+                .<Result.Done>persist(
+                        then -> ports.tasks().submit(Tasks.Kind.UPKEEP, deletion, then), _ -> deleting.remove(name));
     }
 
     /** A new copy of a file must wait until the old one is gone. */

@@ -62,14 +62,14 @@ public final class Upkeep {
             return;
         }
         shelf.draft(EnumSet.allOf(Family.class), kind, snapshotBackoff, () -> !frozen)
-                .onWritten(run -> {
+                .onWritten(runs -> {
                     if (!closed) {
-                        lineage.inheritanceFolded(run);
+                        lineage.inheritanceFolded(runs);
                         onReadable.run();
                     }
                 })
-                .onSaved(run -> {
-                    lineage.inheritanceSaved(run);
+                .onSaved(runs -> {
+                    lineage.inheritanceSaved(runs);
                     listener.onLineageChanged();
                 })
                 .onFailed(() -> foldInheritance(spans, kind, onReadable))
@@ -150,10 +150,10 @@ public final class Upkeep {
                 .toList();
         snapshotting = true;
         shelf.draft(EnumSet.allOf(Family.class), Tasks.Kind.UPKEEP, snapshotBackoff, () -> !frozen)
-                .onSaved(run -> {
+                .onSaved(runs -> {
                     snapshotting = false;
                     tally.snapshots++;
-                    lineage.snapshotSaved(run, throughCommit);
+                    lineage.snapshotSaved(runs, throughCommit);
                     if (!lineage.isLocal()) {
                         ports.witness().saw(Rare.SNAPSHOT_OVER_REMOTE_RUNS);
                     }

@@ -32,7 +32,10 @@ public final class RangeState {
     private final RunCopy runs;
     private final Backoff readBackoff;
     private List<Runnable> parkedLoads = new ArrayList<>();
+
+    /** Whether the disk had all its runs at the last tick. Unlike {@link #landed}, a damaged file can take this back. */
     private boolean local;
+
     private boolean landed;
     private boolean frozen;
     private boolean closed;

@@ -43,11 +43,6 @@ final class Sources {
         closed = true;
     }
 
-    /** Whether the epoch has been dropped, so that nothing more need be brought. */
-    boolean isClosed() {
-        return closed;
-    }
-
     /** Newest first. */
     Stream<Source> usable() {
         long now = facilities.ports().loop().nanos();

@@ -35,7 +35,7 @@ public final class Lifetime {
         ended = true;
     }
 
-    public <T> Consumer<T> whileAlive(Consumer<T> action) {
+    private <T> Consumer<T> whileAlive(Consumer<T> action) {
         return value -> {
             if (!ended) {
                 action.accept(value);

@@ -15,12 +15,12 @@ public record Moment(long nanos, long wallMillis) {
     }
 
     /** By the monotonic clock, so at least this much time has passed. */
-    public long leastMillisSince(Moment earlier) {
+    long leastMillisSince(Moment earlier) {
         return TimeUnit.NANOSECONDS.toMillis(nanos - earlier.nanos);
     }
 
     /** By whichever clock has gone further. */
-    public long mostMillisSince(Moment earlier) {
+    long mostMillisSince(Moment earlier) {
         return Math.max(leastMillisSince(earlier), wallMillis - earlier.wallMillis);
     }
 

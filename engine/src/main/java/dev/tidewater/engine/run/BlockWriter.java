@@ -2,6 +2,7 @@ package dev.tidewater.engine.run;
 
 import dev.tidewater.engine.cell.CellNames;
 import dev.tidewater.engine.cell.CellReader;
+import dev.tidewater.engine.cell.Groups;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.Disk;
 import dev.tidewater.engine.wire.ByteWriter;
@@ -71,7 +72,7 @@ final class BlockWriter {
             cell.reset(cells, offset, length).next();
             startBlock(keyHasCells ? cell.copyName() : CellNames.FIRST);
         }
-        block.writeInt(key.hash()).writeSized(key.bytes()).writeVarLong(length).write(cells, offset, length);
+        Groups.write(block, key.hash(), key.bytes(), cells, offset, length);
         keyHasCells = true;
         markStates(cell.reset(cells, offset, length));
     }

@@ -23,7 +23,7 @@ abstract class CellSource {
 
     /** Puts {@link #cell} before the first cell of the group that the source stands on. */
     final void enterGroup() {
-        cell.reset(group.array(), group.cellsStart(), group.cellsLength());
+        cell.reset(group);
     }
 
     final boolean nextCell() throws IOException {

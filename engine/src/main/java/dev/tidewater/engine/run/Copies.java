@@ -45,16 +45,11 @@ final class Copies {
             if (slice.until() < added.from() || added.until() < slice.from()) {
                 union.add(slice);
             } else {
-                joined = hull(joined, slice);
+                joined = joined.hull(slice);
             }
         }
         union.add(joined);
         return union;
-    }
-
-    /** The narrowest slice that covers both. */
-    static Slice hull(Slice left, Slice right) {
-        return new Slice(Math.min(left.from(), right.from()), Math.max(left.until(), right.until()));
     }
 
     boolean isLocal(Layer layer) {

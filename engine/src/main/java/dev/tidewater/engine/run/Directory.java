@@ -51,7 +51,7 @@ final class Directory {
         int groups = 0;
         int parts = 0;
         for (; group.next(); groups++) {
-            for (cell.reset(bytes, group.cellsStart(), group.cellsLength()); cell.next(); ) {
+            for (cell.reset(group); cell.next(); ) {
                 parts++;
             }
         }
@@ -70,7 +70,7 @@ final class Directory {
         ByteReader value = new ByteReader(bytes);
         int part = 0;
         for (int at = 0; group.next(); at++) {
-            for (cell.reset(bytes, group.cellsStart(), group.cellsLength()); cell.next(); part++) {
+            for (cell.reset(group); cell.next(); part++) {
                 value.reset(bytes, cell.valueStart(), cell.valueLength());
                 positions[part + 1] = positions[part] + value.readVarInt();
             }
@@ -116,7 +116,7 @@ final class Directory {
     }
 
     private Match findAmong(Groups group, int before, byte[] from, byte[] until) {
-        CellReader start = new CellReader().reset(bytes, group.cellsStart(), group.cellsLength());
+        CellReader start = new CellReader().reset(group);
         int first = Math.max(before - 1, 0);
         int part = before;
         for (; start.next(); part++) {

@@ -38,7 +38,7 @@ final class Fold {
     }
 
     private static boolean holds(Groups group, Family family, CellReader cell) {
-        for (cell.reset(group.array(), group.cellsStart(), group.cellsLength()); cell.next(); ) {
+        for (cell.reset(group); cell.next(); ) {
             if (Family.of(cell) == family) {
                 return true;
             }

@@ -104,7 +104,7 @@ final class KeyScan extends CellSource {
         Match match = directory.find(
                 lookup.key(), lookup.query().from(), lookup.query().until());
         mayHoldKey |= match.listsKey();
-        frontier = Lookup.earlier(frontier, match.frontier());
+        frontier = CellNames.earlier(frontier, match.frontier());
         return match.parts();
     }
 }

@@ -58,7 +58,7 @@ record Lookup(PageQuery query, Key key, long keyMark, long stateMark, byte[] lim
             }
             byte[] ceiling = reader.root().names().ceiling(query.from());
             if (CellNames.compare(ceiling, horizon) >= 0) {
-                reach = earlier(reach, ceiling);
+                reach = CellNames.earlier(reach, ceiling);
                 passedOver.add(reader);
                 continue;
             }
@@ -104,7 +104,7 @@ record Lookup(PageQuery query, Key key, long keyMark, long stateMark, byte[] lim
     private Page pageOf(CellMerge merge, List<KeyScan> scans, byte[] reach) throws IOException {
         CellWriter cells = new CellWriter();
         int deletions = 0;
-        byte[] end = earlier(query.until(), reach);
+        byte[] end = CellNames.earlier(query.until(), reach);
         CellReader cell = merge.next();
         for (; cell != null && cell.compareTo(end) < 0; cell = merge.next()) {
             if (cell.isDeletion()) {
@@ -117,14 +117,10 @@ record Lookup(PageQuery query, Key key, long keyMark, long stateMark, byte[] lim
                 cells.add(cell);
             }
         }
-        byte[] until = cell == null ? reach : earlier(reach, cell.copyName());
+        byte[] until = cell == null ? reach : CellNames.earlier(reach, cell.copyName());
         for (KeyScan scan : scans) {
-            until = earlier(until, scan.frontier());
+            until = CellNames.earlier(until, scan.frontier());
         }
         return new Page(query.from(), until, cells.toArray());
-    }
-
-    static byte[] earlier(byte[] left, byte[] right) {
-        return CellNames.compare(left, right) <= 0 ? left : right;
     }
 }

@@ -70,8 +70,7 @@ public final class RunFiles {
         if (newestFirst.stream().anyMatch(layer -> layer.run().family() != family)) {
             throw new IllegalArgumentException("runs of two families cannot be merged: " + newestFirst);
         }
-        Slice slice =
-                newestFirst.stream().map(Layer::slice).reduce(Copies::hull).orElse(Slice.ALL);
+        Slice slice = newestFirst.stream().map(Layer::slice).reduce(Slice::hull).orElse(Slice.ALL);
         return write(
                 name,
                 family,
@@ -160,12 +159,12 @@ public final class RunFiles {
     }
 
     /** How many reads have gone to the store. */
-    public long storeReads() {
+    long storeReads() {
         return copies.storeReads();
     }
 
     /** How many reads have found a copy damaged, on the disk or in the store. */
-    public long damagedReads() {
+    long damagedReads() {
         return copies.damagedReads();
     }
 

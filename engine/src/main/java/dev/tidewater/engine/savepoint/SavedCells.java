@@ -30,7 +30,7 @@ public final class SavedCells {
         for (Layer layer : part.layers()) {
             files.scan(layer, group -> {
                 byte[] key = Arrays.copyOfRange(group.array(), group.keyStart(), group.keyStart() + group.keyLength());
-                for (cell.reset(group.array(), group.cellsStart(), group.cellsLength()); cell.next(); ) {
+                for (cell.reset(group); cell.next(); ) {
                     visitor.visit(key, cell);
                 }
                 return true;

@@ -41,7 +41,7 @@ public final class CellTrial {
 
     /** Tries the group that a cursor stands on. */
     public void run(Groups group) {
-        cell.reset(group.array(), group.cellsStart(), group.cellsLength());
+        cell.reset(group);
         while (obstacle.isEmpty() && cell.next()) {
             StateSpec spec = states.get(CellNames.stateOf(cell.name(), cell.nameLength()));
             if (spec != null && !cell.isDeletion()) {
