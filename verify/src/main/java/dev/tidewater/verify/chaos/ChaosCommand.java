@@ -3,6 +3,9 @@ package dev.tidewater.verify.chaos;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import dev.tidewater.verify.chaos.check.Verdict;
+import dev.tidewater.verify.chaos.clients.Credentials;
+import dev.tidewater.verify.chaos.clients.JobApi;
+import dev.tidewater.verify.chaos.clients.Kafka;
 import dev.tidewater.verify.chaos.cluster.Cluster;
 import dev.tidewater.verify.chaos.cluster.Sandbox;
 import dev.tidewater.verify.chaos.record.Entry;
@@ -66,8 +69,9 @@ public final class ChaosCommand implements Callable<Integer> {
     private void validate() {
         require(options.isShop() || options.job.equals("metering"), "--job must be metering or shop");
         require(
-                options.bootstrap == null || !options.terminates(),
-                "--bootstrap goes with neither --job shop nor --sigterm");
+                options.bootstrap == null || !(options.sigterm || options.disasters || options.tls),
+                "--sigterm, --disasters and --tls are for the run's own cluster, and not for --bootstrap");
+        require(options.bootstrap != null || options.secrets == null, "--secrets goes with --bootstrap; try --tls");
         require((options.bootstrap == null) == options.urls.isEmpty(), "--bootstrap and --url go together");
         require(
                 options.minWorkers >= 1 && options.minWorkers <= options.maxWorkers,
@@ -98,7 +102,14 @@ public final class ChaosCommand implements Callable<Integer> {
     private void record(Path directory, Recorder recorder) throws IOException {
         recorder.add(new Entry.Subject(options.job));
         if (options.bootstrap != null) {
-            Trial.run(options, options.bootstrap, options.urls, Optional.empty(), recorder);
+            recorder.add(new Entry.Outside(options.bootstrap));
+            Optional<Credentials> credentials = options.secrets == null
+                    ? Optional.empty()
+                    : Optional.of(Credentials.from(List.of(options.secrets)));
+            try (JobApi api = new JobApi(options.urls, credentials, recorder)) {
+                Kafka kafka = new Kafka(options.bootstrap, Optional.ofNullable(options.secrets));
+                Trial.run(options, kafka, api, Optional.empty(), recorder);
+            }
             return;
         }
         var shape = new Cluster.Shape(
@@ -106,9 +117,11 @@ public final class ChaosCommand implements Callable<Integer> {
                 options.controllers,
                 options.maxWorkers + 1,
                 options.partitions,
-                options.settings);
-        try (Cluster cluster = new Cluster(launcher, directory, shape, recorder)) {
-            Trial.run(options, cluster.bootstrap(), cluster.urls(), Optional.of(cluster), recorder);
+                options.settings,
+                options.tls);
+        try (Cluster cluster = new Cluster(launcher, directory, shape, recorder);
+                JobApi api = new JobApi(cluster.urls(), cluster.credentials(), recorder)) {
+            Trial.run(options, cluster.kafka(), api, Optional.of(cluster), recorder);
         }
     }
 

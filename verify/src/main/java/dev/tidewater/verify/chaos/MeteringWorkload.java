@@ -27,8 +27,8 @@ final class MeteringWorkload implements Workload {
         int partitions = setting.api().latest().orElseThrow().partitions();
         this.setting = setting;
         traffic = new Traffic(setting.options().meters, partitions);
-        sender = new Sender(setting.bootstrap(), traffic, setting.random().split(), setting.recorder());
-        consumer = new Consumer(setting.bootstrap(), partitions, setting.recorder());
+        sender = new Sender(setting.kafka(), traffic, setting.random().split(), setting.recorder());
+        consumer = new Consumer(setting.kafka(), partitions, setting.recorder());
         readers = new Readers(setting.api(), traffic, setting.random().split(), setting.recorder());
     }
 

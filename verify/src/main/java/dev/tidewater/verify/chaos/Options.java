@@ -21,6 +21,18 @@ final class Options {
     boolean sigterm;
 
     @Option(
+            names = "--disasters",
+            description =
+                    "Adds faults that take all disks, all controllers or all brokers at once, or a broker's disk.")
+    boolean disasters;
+
+    @Option(
+            names = "--tls",
+            description =
+                    "Turns on TLS and tokens everywhere, renews them after the first storm, and tries to get in without.")
+    boolean tls;
+
+    @Option(
             names = "--duration",
             converter = Span.class,
             description = "Of the faults, as 90s, 10m or 1h. Default: 3m.")
@@ -69,7 +81,7 @@ final class Options {
     @Option(
             names = "--bootstrap",
             paramLabel = "HOST:PORT",
-            description = "With --url: only loads, reads, rescales and checks a metering job that someone else runs and"
+            description = "With --url: only loads, reads, rescales and checks a job that someone else runs and"
                     + " breaks. They must restart workers that exit, and end their faults with --duration.")
     @Nullable
     String bootstrap;
@@ -80,6 +92,13 @@ final class Options {
             paramLabel = "URL",
             description = "The HTTP APIs of some of that job's nodes.")
     List<String> urls = List.of();
+
+    @Option(
+            names = "--secrets",
+            paramLabel = "DIR",
+            description = "That job's secrets, if it has any. Its Kafka must take the same certificate.")
+    @Nullable
+    Path secrets;
 
     @Option(names = "--check", paramLabel = "DIR", description = "Only checks the record that a run left in DIR.")
     @Nullable

@@ -38,8 +38,8 @@ final class ShopWorkload implements Workload {
     ShopWorkload(Setting setting) {
         this.setting = setting;
         traffic = new ShopTraffic(setting.options().meters, setting.options().partitions);
-        sender = new ShopSender(setting.bootstrap(), traffic, setting.random().split(), setting.recorder());
-        consumer = new ShopConsumer(setting.bootstrap(), traffic, 0, setting.recorder());
+        sender = new ShopSender(setting.kafka(), traffic, setting.random().split(), setting.recorder());
+        consumer = new ShopConsumer(setting.kafka(), traffic, 0, setting.recorder());
         readers = new StateReaders(setting.api(), traffic, setting.random().split(), setting.recorder());
         saver = new Saver(setting.api(), setting.random().split(), setting.recorder());
     }
@@ -103,7 +103,7 @@ final class ShopWorkload implements Workload {
         cluster.startJob(Stream.concat(job(2, 1).stream(), Stream.of("--name=heir", "--from-savepoint=" + export.id()))
                 .toList());
         start = new Saved(export.id(), export.lines());
-        consumer = new ShopConsumer(setting.bootstrap(), traffic, 1, setting.recorder());
+        consumer = new ShopConsumer(setting.kafka(), traffic, 1, setting.recorder());
     }
 
     @Override

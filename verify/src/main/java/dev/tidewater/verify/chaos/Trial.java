@@ -6,11 +6,14 @@ import static dev.tidewater.verify.chaos.record.Entry.Goal.Kind.TIDINESS;
 import dev.tidewater.verify.chaos.check.AutonomyCheck;
 import dev.tidewater.verify.chaos.clients.Autoscaler;
 import dev.tidewater.verify.chaos.clients.JobApi;
+import dev.tidewater.verify.chaos.clients.Kafka;
 import dev.tidewater.verify.chaos.clients.LogBounds;
+import dev.tidewater.verify.chaos.clients.Prowler;
 import dev.tidewater.verify.chaos.clients.Routine;
 import dev.tidewater.verify.chaos.clients.Status;
 import dev.tidewater.verify.chaos.cluster.Cluster;
 import dev.tidewater.verify.chaos.cluster.Nemesis;
+import dev.tidewater.verify.chaos.cluster.Secrets;
 import dev.tidewater.verify.chaos.record.Recorder;
 import java.io.IOException;
 import java.time.Duration;
@@ -46,8 +49,9 @@ final class Trial implements AutoCloseable {
     private final Footprint footprint;
     private final Autoscaler autoscaler;
     private final Optional<Nemesis> nemesis;
+    private final Prowler prowler;
 
-    private Trial(Options options, String bootstrap, JobApi api, Optional<Cluster> cluster, Recorder recorder) {
+    private Trial(Options options, Kafka kafka, JobApi api, Optional<Cluster> cluster, Recorder recorder) {
         Status first = api.latest().orElseThrow();
         this.options = options;
         this.cluster = cluster;
@@ -55,23 +59,24 @@ final class Trial implements AutoCloseable {
         this.api = api;
         goals = new Goals(options.patience, recorder);
         random = new SplittableRandom(options.seed);
-        var setting = new Workload.Setting(options, bootstrap, api, goals, random, recorder);
+        var setting = new Workload.Setting(options, kafka, api, goals, random, recorder);
         workload = options.isShop() ? new ShopWorkload(setting) : new MeteringWorkload(setting);
-        bounds = new LogBounds(bootstrap, first.job());
+        bounds = new LogBounds(kafka, first.job());
         footprint = new Footprint(bounds, cluster, workload.stateBytes());
         autoscaler = new Autoscaler(api, options.minWorkers, options.maxWorkers);
-        nemesis = cluster.map(own -> new Nemesis(own, autoscaler, recorder, random.split(), options.terminates()));
+        nemesis = cluster.map(
+                own -> new Nemesis(own, autoscaler, recorder, random.split(), options.terminates(), options.disasters));
+        // Not split from the rest, so that a seed gives the same load and faults with and without TLS.
+        prowler = new Prowler(api, new SplittableRandom(~options.seed), recorder);
     }
 
-    static void run(Options options, String bootstrap, List<String> urls, Optional<Cluster> cluster, Recorder recorder)
+    static void run(Options options, Kafka kafka, JobApi api, Optional<Cluster> cluster, Recorder recorder)
             throws IOException {
-        try (JobApi api = new JobApi(urls, recorder)) {
-            Goals goals = new Goals(options.patience, recorder);
-            if (goals.require(CONVERGENCE, "the job has started", () -> start(api, options.minWorkers))) {
-                try (Trial trial = new Trial(options, bootstrap, api, cluster, recorder)) {
-                    trial.loadAndDisturb();
-                    trial.finish();
-                }
+        Goals goals = new Goals(options.patience, recorder);
+        if (goals.require(CONVERGENCE, "the job has started", () -> start(api, options.minWorkers))) {
+            try (Trial trial = new Trial(options, kafka, api, cluster, recorder)) {
+                trial.loadAndDisturb();
+                trial.finish();
             }
         }
     }
@@ -96,7 +101,10 @@ final class Trial implements AutoCloseable {
     }
 
     private void loadAndDisturb() throws IOException {
-        List<Routine> load = workload.startLoad();
+        List<Routine> load = new ArrayList<>(workload.startLoad());
+        if (api.credentials().isPresent()) {
+            load.add(Routine.every(50, "prowler", prowler::act));
+        }
         int readsPerTurn = Math.ceilDiv(options.reads, 50);
         try (var _ = Routine.every(20, "readers", () -> repeat(readsPerTurn, workload::startRead));
                 var _ = Routine.every(250, "watcher", api::status);
@@ -104,15 +112,18 @@ final class Trial implements AutoCloseable {
             // Someone else's faults keep to no timetable of ours, so their cluster gets one long storm.
             long storms = cluster.isEmpty() ? 1 : Math.ceilDiv(options.duration.toMillis(), LONGEST_STORM.toMillis());
             for (long storm = 1; storm <= storms; storm++) {
-                storm(options.duration.dividedBy(storms), options.isShop() && storm == storms);
+                storm(options.duration.dividedBy(storms), options.isShop() && nemesis.isPresent() && storm == storms);
                 if (!recover("after storm " + storm)) {
                     return;
                 }
                 if (nemesis.isPresent()) {
                     calm(nemesis.get());
                 }
+                if (options.tls && storm == 1) {
+                    renewSecrets(cluster.orElseThrow());
+                }
             }
-            if (workload instanceof ShopWorkload shop) {
+            if (workload instanceof ShopWorkload shop && nemesis.isPresent()) {
                 strikeSavepoints(shop);
             }
         } finally {
@@ -134,12 +145,31 @@ final class Trial implements AutoCloseable {
     }
 
     private void calm(Nemesis own) throws IOException {
+        Status before = api.latest().orElseThrow();
         own.withoutControllers(this::awaitFreshResults);
-        goals.require(CONVERGENCE, "controllers are back", () -> unrest(api));
+        goals.require(
+                CONVERGENCE,
+                "controllers are back",
+                () -> unrest(api).or(() -> api.latest().orElseThrow().lossSince(before)));
+        if (options.disasters) {
+            own.loseEverything(random.split());
+            recover("after the loss of every node and disk");
+        }
         if (options.terminates()) {
             goals.require(CONVERGENCE, "workers have drained on SIGTERM", own.terminateOwners(random.split()));
             recover("after the drain");
         }
+    }
+
+    private void renewSecrets(Cluster own) throws IOException {
+        Secrets secrets = own.secrets().orElseThrow();
+        recorder.note("the secrets are renewed");
+        secrets.renew(api::useTokensOf);
+        prowler.pickUp(secrets.old());
+        try (JobApi newcomer = new JobApi(own.urls(), Optional.of(secrets.renewed()), recorder)) {
+            goals.require(CONVERGENCE, "every node has the new certificate and tokens", newcomer::silentNode);
+        }
+        recover("after the renewal");
     }
 
     private void storm(Duration duration, boolean upgrades) {
@@ -211,8 +241,8 @@ final class Trial implements AutoCloseable {
             cluster.ifPresent(_ -> goals.require(TIDINESS, "garbage runs are gone", () -> footprint.excess(ranges)));
         }
         goals.require(CONVERGENCE, "every output is consumed", this::readToTheEnd);
-        if (converged && workload instanceof ShopWorkload shop) {
-            shop.bequeath(cluster.orElseThrow());
+        if (converged && workload instanceof ShopWorkload shop && cluster.isPresent()) {
+            shop.bequeath(cluster.get());
             disturbHeir();
         }
     }

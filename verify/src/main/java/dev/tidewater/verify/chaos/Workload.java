@@ -2,6 +2,7 @@ package dev.tidewater.verify.chaos;
 
 import dev.tidewater.verify.chaos.clients.Follower;
 import dev.tidewater.verify.chaos.clients.JobApi;
+import dev.tidewater.verify.chaos.clients.Kafka;
 import dev.tidewater.verify.chaos.clients.Routine;
 import dev.tidewater.verify.chaos.record.Recorder;
 import java.util.List;
@@ -12,8 +13,7 @@ import java.util.function.Supplier;
 /** The clients of one kind of job. A {@link Trial} drives them, and brings the faults and the rescales. */
 interface Workload extends AutoCloseable {
     /** What a workload may use of its trial. */
-    record Setting(
-            Options options, String bootstrap, JobApi api, Goals goals, SplittableRandom random, Recorder recorder) {}
+    record Setting(Options options, Kafka kafka, JobApi api, Goals goals, SplittableRandom random, Recorder recorder) {}
 
     /** The most that the job's state can come to. */
     long stateBytes();

@@ -10,9 +10,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** P4: an epoch has one owner, and a key's epochs follow each other without overlap. */
-record OwnershipCheck(Findings findings) {
+public record OwnershipCheck(Findings findings) {
+    /** What a read showed of one key: who owned it, and how many steps its state had taken. */
+    public record Claim(
+            String key, long epoch, long steps, long startNanos, long endNanos, boolean stale, Entry read) {}
+
     void checkStatuses(List<Entry.Owners> statuses) {
         Map<Long, Entry.Tenure> byEpoch = new HashMap<>();
         for (Entry.Owners status : statuses) {
@@ -32,30 +37,41 @@ record OwnershipCheck(Findings findings) {
     }
 
     void checkReads(List<Entry.Read> reads) {
-        reads.stream()
+        checkClaims(reads.stream()
                 .filter(Entry.Read::answered)
-                .collect(groupingBy(Entry.Read::key, groupingBy(Entry.Read::epoch, TreeMap::new, toList())))
+                .map(read -> new Claim(
+                        read.key(),
+                        read.epoch(),
+                        Usage.eventsIn(read.body()),
+                        read.startNanos(),
+                        read.endNanos(),
+                        read.stale(),
+                        read)));
+    }
+
+    public void checkClaims(Stream<Claim> claims) {
+        claims.collect(groupingBy(Claim::key, groupingBy(Claim::epoch, TreeMap::new, toList())))
                 .values()
                 .forEach(byEpoch -> checkSuccession(byEpoch.values()));
     }
 
     /** Two owners would show as an epoch that got further than its successor began, or that outlived it. */
-    private void checkSuccession(Collection<List<Entry.Read>> epochs) {
-        Entry.Read furthest = null;
-        Entry.Read lastToBegin = null;
-        for (List<Entry.Read> epoch : epochs) {
-            for (Entry.Read read : epoch) {
+    private void checkSuccession(Collection<List<Claim>> epochs) {
+        Claim furthest = null;
+        Claim lastToBegin = null;
+        for (List<Claim> epoch : epochs) {
+            for (Claim read : epoch) {
                 findings.require(read.epoch() >= 0, read, " names no epoch");
                 if (furthest != null) {
-                    findings.require(events(furthest) <= events(read), furthest, " overtook its successor ", read);
+                    findings.require(furthest.steps() <= read.steps(), furthest, " overtook its successor ", read);
                 }
                 if (lastToBegin != null) {
                     findings.require(
                             lastToBegin.startNanos() <= read.endNanos(), lastToBegin, " outlived its successor ", read);
                 }
             }
-            for (Entry.Read read : epoch) {
-                if (furthest == null || events(read) > events(furthest)) {
+            for (Claim read : epoch) {
+                if (furthest == null || read.steps() > furthest.steps()) {
                     furthest = read;
                 }
                 if (!read.stale() && (lastToBegin == null || read.startNanos() > lastToBegin.startNanos())) {
@@ -63,9 +79,5 @@ record OwnershipCheck(Findings findings) {
                 }
             }
         }
-    }
-
-    private static long events(Entry.Read read) {
-        return Usage.eventsIn(read.body());
     }
 }

@@ -9,23 +9,26 @@ import dev.tidewater.verify.chaos.record.Resource;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 
 /** Runs every checker over a record, and says what they found. */
 public final class Verdict {
     public static final String EXACTLY_ONCE = "P1 exactly once";
     public static final String ORDER = "P2 order";
     public static final String READS = "P3 reads";
+    public static final String OWNERSHIP = "P4 ownership";
     public static final String AUTONOMY = "P6 autonomy";
 
     private final Map<String, Findings> promises = new LinkedHashMap<>();
     private final Findings exactlyOnce = promise(EXACTLY_ONCE);
     private final Findings order = promise(ORDER);
     private final Findings reads = promise(READS);
-    private final Findings ownership = promise("P4 ownership");
+    private final Findings ownership = promise(OWNERSHIP);
     private final Findings convergence = promise("P5 convergence");
     private final Findings autonomy = promise(AUTONOMY);
     private final Findings levelling = promise("P7 levelling");
@@ -114,12 +117,15 @@ public final class Verdict {
     private void checkJob(RecordFiles files) throws IOException {
         coverage.require(files.partitions() > 0, "nothing was sent");
         List<Entry.Goal> goals = files.read(Entry.Goal.class);
-        // A job that starts from a savepoint counts its own epochs.
         List<Entry.Heir> heirs = files.read(Entry.Heir.class);
-        files.read(Entry.Owners.class).stream()
-                .collect(groupingBy(owners -> heirs.stream().anyMatch(heir -> heir.nanos() < owners.nanos())))
-                .values()
+        byJob(files.read(Entry.Owners.class), Entry.Owners::nanos, heirs)
                 .forEach(new OwnershipCheck(ownership)::checkStatuses);
+        byJob(files.read(Entry.Order.class), Entry.Order::nanos, heirs)
+                .forEach(orders -> new CommandCheck(promise("P12 commands")).run(orders));
+        List<Entry.Trespass> trespasses = files.read(Entry.Trespass.class);
+        if (!trespasses.isEmpty()) {
+            new AccessCheck(promise("P13 access"), coverage).run(trespasses);
+        }
         new ConvergenceCheck(goals, files.read(Entry.Crash.class), convergence).run();
         LevellingCheck check = new LevellingCheck(files.read(Entry.Sample.class), goals, levelling);
         check.run();
@@ -133,6 +139,13 @@ public final class Verdict {
             summary.add("  %-16s %s"
                     .formatted(resource.name().toLowerCase(Locale.ROOT), levels.isEmpty() ? "not seen" : levels));
         }
+    }
+
+    /** A job that starts from a savepoint counts its own epochs and plans. */
+    private static <T> Collection<List<T>> byJob(List<T> entries, ToLongFunction<T> nanos, List<Entry.Heir> heirs) {
+        return entries.stream()
+                .collect(groupingBy(entry -> heirs.stream().anyMatch(heir -> heir.nanos() < nanos.applyAsLong(entry))))
+                .values();
     }
 
     private void summarizeDisturbances(List<Entry.Fault> faults, List<Entry.Order> orders) {

@@ -20,11 +20,10 @@ public final class Consumer {
     private final Map<String, Long> covered = new ConcurrentHashMap<>();
     private final Follower follower;
 
-    public Consumer(String bootstrap, int partitions, Recorder recorder) {
+    public Consumer(Kafka kafka, int partitions, Recorder recorder) {
         this.partitions = partitions;
         this.recorder = recorder;
-        follower =
-                new Follower(bootstrap, Stream.of(Sender.TOPIC, "usage", "notices", "rejects"), partitions, this::take);
+        follower = new Follower(kafka, Stream.of(Sender.TOPIC, "usage", "notices", "rejects"), partitions, this::take);
     }
 
     public Follower follower() {

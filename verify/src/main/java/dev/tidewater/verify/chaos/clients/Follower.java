@@ -30,10 +30,8 @@ public final class Follower implements AutoCloseable {
     private final Map<TopicPartition, Long> positions = new ConcurrentHashMap<>();
     private final Routine routine;
 
-    Follower(String bootstrap, Stream<String> topics, int partitions, Taker taker) {
-        this.consumer = new KafkaConsumer<>(Map.of(
-                "bootstrap.servers",
-                bootstrap,
+    Follower(Kafka kafka, Stream<String> topics, int partitions, Taker taker) {
+        this.consumer = new KafkaConsumer<>(kafka.settings(Map.of(
                 "isolation.level",
                 "read_committed",
                 // Skipping over a truncated log would hide it.
@@ -46,7 +44,7 @@ public final class Follower implements AutoCloseable {
                 "value.deserializer",
                 StringDeserializer.class,
                 "deserializer.encoding",
-                ISO_8859_1.name()));
+                ISO_8859_1.name())));
         this.assignment = topics.flatMap(
                         topic -> IntStream.range(0, partitions).mapToObj(index -> new TopicPartition(topic, index)))
                 .toList();

@@ -48,22 +48,44 @@ public final class JobApi implements AutoCloseable {
         }
     }
 
-    private final HttpClient http = HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .proxy(HttpClient.Builder.NO_PROXY)
-            .connectTimeout(PATIENCE)
-            .build();
+    private final HttpClient http;
     private final List<String> givenUrls;
     private final Recorder recorder;
     private volatile List<String> urls;
     private volatile String lastToAnswer;
     private volatile Optional<Status> latest = Optional.empty();
+    private volatile Optional<Credentials> credentials;
 
-    public JobApi(List<String> urls, Recorder recorder) {
+    public JobApi(List<String> urls, Optional<Credentials> credentials, Recorder recorder) {
+        HttpClient.Builder client = HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .proxy(HttpClient.Builder.NO_PROXY)
+                .connectTimeout(PATIENCE);
+        credentials.map(Credentials::trust).ifPresent(client::sslContext);
+        this.http = client.build();
+        this.credentials = credentials;
         this.givenUrls = urls;
         this.urls = urls;
         this.lastToAnswer = urls.getFirst();
         this.recorder = recorder;
+    }
+
+    /** Empty if the job runs in the clear. */
+    public Optional<Credentials> credentials() {
+        return credentials;
+    }
+
+    /** The authorities that are trusted stay as they were. */
+    public void useTokensOf(Credentials renewed) {
+        credentials = Optional.of(renewed);
+    }
+
+    /** Names one of the nodes that were given which does not answer. */
+    public Optional<String> silentNode() {
+        return givenUrls.stream()
+                .filter(url -> get(url + "/metrics").code() != 200)
+                .findFirst()
+                .map(url -> url + " does not answer");
     }
 
     /** One of those that were given, or of the workers in the latest status. */
@@ -123,10 +145,21 @@ public final class JobApi implements AutoCloseable {
         return replyTo(request(url, READ_PATIENCE));
     }
 
+    Reply getAsOperator(String url) {
+        return replyTo(request(url, READ_PATIENCE, credentials.map(Credentials::operateToken)));
+    }
+
     Reply post(String url, String body) {
-        return replyTo(request(url, PATIENCE)
+        return replyTo(request(url, PATIENCE, credentials.map(Credentials::operateToken))
                 .header("Content-Type", "application/json")
                 .POST(HttpRequest.BodyPublishers.ofString(body)));
+    }
+
+    /** For a request with this token, whatever it may need. */
+    Reply ask(String method, String url, Optional<String> token) {
+        return replyTo(request(url, PATIENCE, token)
+                .header("Content-Type", "application/json")
+                .method(method, HttpRequest.BodyPublishers.ofString(method.equals("POST") ? "{}" : "")));
     }
 
     @Override
@@ -135,8 +168,10 @@ public final class JobApi implements AutoCloseable {
     }
 
     private boolean order(String path, String body) {
+        long startNanos = recorder.nanos();
         Reply reply = post(lastToAnswer + path, body);
-        recorder.add(new Entry.Order(recorder.nanos(), body, reply.code()));
+        long plan = reply.json().path("plan").asLong();
+        recorder.add(new Entry.Order(startNanos, recorder.nanos(), body, reply.code(), plan));
         recorder.note("order " + body + ": " + reply.code() + " " + reply.body().strip());
         return reply.code() == 200;
     }
@@ -170,8 +205,14 @@ public final class JobApi implements AutoCloseable {
         }
     }
 
-    private static HttpRequest.Builder request(String url, Duration patience) {
-        return HttpRequest.newBuilder(URI.create(url)).timeout(patience);
+    private HttpRequest.Builder request(String url, Duration patience) {
+        return request(url, patience, credentials.map(Credentials::readToken));
+    }
+
+    private static HttpRequest.Builder request(String url, Duration patience, Optional<String> token) {
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url)).timeout(patience);
+        token.ifPresent(shown -> request.header("Authorization", "Bearer " + shown));
+        return request;
     }
 
     private static long header(HttpResponse<String> response, String name) {

@@ -20,13 +20,12 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 /** Where partitions begin and end. Each answer is empty if Kafka cannot give it now. */
 public final class LogBounds implements AutoCloseable {
     private final Admin admin;
-    private final String bootstrap;
+    private final Kafka kafka;
     private final List<String> internalTopics;
 
-    public LogBounds(String bootstrap, String job) {
-        admin = Admin.create(
-                Map.of("bootstrap.servers", bootstrap, "request.timeout.ms", 2000, "default.api.timeout.ms", 4000));
-        this.bootstrap = bootstrap;
+    public LogBounds(Kafka kafka, String job) {
+        admin = Admin.create(kafka.settings(Map.of("request.timeout.ms", 2000, "default.api.timeout.ms", 4000)));
+        this.kafka = kafka;
         internalTopics = List.of("tidewater." + job + ".journal", "tidewater." + job + ".control");
     }
 
@@ -78,7 +77,7 @@ public final class LogBounds implements AutoCloseable {
     }
 
     private Optional<List<JournalRecord>> journalBelow(TopicPartition partition, long end) {
-        Map<String, Object> config = Map.of("bootstrap.servers", bootstrap, "auto.offset.reset", "earliest");
+        Map<String, Object> config = kafka.settings(Map.of("auto.offset.reset", "earliest"));
         try (var reader = new KafkaConsumer<>(config, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
             reader.assign(List.of(partition));
             List<JournalRecord> kept = new ArrayList<>();

@@ -24,10 +24,8 @@ final class Producer implements AutoCloseable {
 
     private long paidUntilNanos;
 
-    Producer(String bootstrap, Recorder recorder) {
-        this.producer = new KafkaProducer<>(Map.of(
-                "bootstrap.servers",
-                bootstrap,
+    Producer(Kafka kafka, Recorder recorder) {
+        this.producer = new KafkaProducer<>(kafka.settings(Map.of(
                 "acks",
                 "all",
                 "enable.idempotence",
@@ -41,7 +39,7 @@ final class Producer implements AutoCloseable {
                 "value.serializer",
                 StringSerializer.class,
                 "serializer.encoding",
-                ISO_8859_1.name()));
+                ISO_8859_1.name())));
         this.recorder = recorder;
     }
 

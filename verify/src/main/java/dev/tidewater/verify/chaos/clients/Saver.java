@@ -95,7 +95,7 @@ public final class Saver {
 
     /** An export that a fault cuts short lacks its last line. */
     private Optional<List<String>> export(String id, boolean atTheEnd) {
-        JobApi.Reply reply = api.get(api.anyNode(random) + "/v1/exports/" + id);
+        JobApi.Reply reply = api.getAsOperator(api.anyNode(random) + "/v1/exports/" + id);
         List<String> lines = reply.body().lines().toList();
         if (reply.code() != 200 || lines.isEmpty() || !lines.getLast().matches("\\{\"type\":\"end\".*}")) {
             recorder.note("no export of " + id + ": " + reply.code() + " " + (lines.isEmpty() ? "" : lines.getLast()));

@@ -16,8 +16,8 @@ public final class Sender implements AutoCloseable {
     private final RandomGenerator random;
     private final Recorder recorder;
 
-    public Sender(String bootstrap, Traffic traffic, RandomGenerator random, Recorder recorder) {
-        this.producer = new Producer(bootstrap, recorder);
+    public Sender(Kafka kafka, Traffic traffic, RandomGenerator random, Recorder recorder) {
+        this.producer = new Producer(kafka, recorder);
         this.traffic = traffic;
         this.random = random;
         this.recorder = recorder;

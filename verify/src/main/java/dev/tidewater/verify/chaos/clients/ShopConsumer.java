@@ -26,7 +26,7 @@ public final class ShopConsumer {
     private final Follower follower;
 
     /** @param generation 0 for the first job, whose input is recorded too, and 1 for its heir */
-    public ShopConsumer(String bootstrap, ShopTraffic traffic, int generation, Recorder recorder) {
+    public ShopConsumer(Kafka kafka, ShopTraffic traffic, int generation, Recorder recorder) {
         this.traffic = traffic;
         this.generation = generation;
         this.recorder = recorder;
@@ -35,7 +35,7 @@ public final class ShopConsumer {
         }
         Stream<String> outputs = ShopOracle.OUTPUTS.stream().map(topic -> prefixOf(generation) + topic);
         follower = new Follower(
-                bootstrap, Stream.concat(Stream.of("orders", "views"), outputs), traffic.partitions(), this::take);
+                kafka, Stream.concat(Stream.of("orders", "views"), outputs), traffic.partitions(), this::take);
     }
 
     public static String prefixOf(int generation) {

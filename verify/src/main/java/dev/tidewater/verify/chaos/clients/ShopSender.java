@@ -12,8 +12,8 @@ public final class ShopSender implements AutoCloseable {
     private final RandomGenerator random;
     private final Recorder recorder;
 
-    public ShopSender(String bootstrap, ShopTraffic traffic, RandomGenerator random, Recorder recorder) {
-        this.producer = new Producer(bootstrap, recorder);
+    public ShopSender(Kafka kafka, ShopTraffic traffic, RandomGenerator random, Recorder recorder) {
+        this.producer = new Producer(kafka, recorder);
         this.traffic = traffic;
         this.random = random;
         this.recorder = recorder;

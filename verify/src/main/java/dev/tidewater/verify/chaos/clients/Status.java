@@ -49,6 +49,16 @@ public record Status(
         return Optional.empty();
     }
 
+    /** What the controllers have forgotten since they gave an earlier status, if anything. */
+    public Optional<String> lossSince(Status earlier) {
+        boolean kept = plan.number() > earlier.plan.number()
+                || (plan.number() == earlier.plan.number() && wantedWorkers == earlier.wantedWorkers);
+        return kept
+                ? Optional.empty()
+                : Optional.of("plan %d for %d workers has given way to plan %d for %d"
+                        .formatted(earlier.plan.number(), earlier.wantedWorkers, plan.number(), wantedWorkers));
+    }
+
     Stream<String> urls() {
         return Stream.concat(workers.stream(), spares.stream()).map(Worker::http);
     }

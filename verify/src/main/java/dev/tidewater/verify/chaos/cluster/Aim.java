@@ -32,7 +32,9 @@ record Aim(Cluster cluster, Autoscaler autoscaler, RandomGenerator random) {
                         .filter(node -> status.map(Status::controller)
                                 .equals(Optional.of(node.endpoint().toString())))
                         .toList();
+            case ALL_CONTROLLERS -> cluster.controllers;
             case A_BROKER -> some(1, cluster.brokers);
+            case ALL_BROKERS -> cluster.brokers;
             case STORE -> List.of();
         };
     }

@@ -3,6 +3,8 @@ package dev.tidewater.verify.chaos.cluster;
 import static java.util.stream.Collectors.joining;
 
 import dev.tidewater.adapters.transport.FreePorts;
+import dev.tidewater.verify.chaos.clients.Credentials;
+import dev.tidewater.verify.chaos.clients.Kafka;
 import dev.tidewater.verify.chaos.clients.Routine;
 import dev.tidewater.verify.chaos.record.Recorder;
 import dev.tidewater.verify.chaos.record.Resource;
@@ -16,6 +18,8 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -44,7 +48,8 @@ public final class Cluster implements AutoCloseable {
      * @param job the options that name it
      * @param settings {@code name=value}, each overriding one of the small settings above
      */
-    public record Shape(List<String> job, int controllers, int workers, int partitions, List<String> settings) {}
+    public record Shape(
+            List<String> job, int controllers, int workers, int partitions, List<String> settings, boolean tls) {}
 
     private record Place(String name, Endpoint endpoint, Endpoint second) {}
 
@@ -58,6 +63,8 @@ public final class Cluster implements AutoCloseable {
     private final Path directory;
     private final Recorder recorder;
     private final List<String> urls = new ArrayList<>();
+    private final Set<String> hosts = new TreeSet<>();
+    private final Optional<Secrets> secrets;
     private final Routine supervisor;
 
     public Cluster(Path launcher, Path directory, Shape shape, Recorder recorder) throws IOException {
@@ -66,9 +73,13 @@ public final class Cluster implements AutoCloseable {
         this.recorder = recorder;
         sandbox = Sandbox.isInside() ? Optional.of(new Sandbox()) : Optional.empty();
         store = new StoreServer(directory.resolve("store"), sandbox.isPresent() ? Sandbox.STORE_HOST : "127.0.0.1");
+        secrets = shape.tls() ? Optional.of(new Secrets(directory.resolve("secrets"))) : Optional.empty();
         layOutBrokers();
         layOutJob(shape);
         assign(shape.job());
+        if (secrets.isPresent()) {
+            secrets.get().issue(launcher, hosts, kafka());
+        }
         Runtime.getRuntime().addShutdownHook(new Thread(this::killAll));
         for (Node node : nodes()) {
             node.start();
@@ -81,8 +92,19 @@ public final class Cluster implements AutoCloseable {
         });
     }
 
-    public String bootstrap() {
-        return brokers.stream().map(broker -> broker.endpoint().toString()).collect(joining(","));
+    public Kafka kafka() {
+        String bootstrap =
+                brokers.stream().map(broker -> broker.endpoint().toString()).collect(joining(","));
+        return new Kafka(bootstrap, secrets.map(Secrets::first));
+    }
+
+    public Optional<Secrets> secrets() {
+        return secrets;
+    }
+
+    /** What callers begin with. */
+    public Optional<Credentials> credentials() throws IOException {
+        return secrets.isEmpty() ? Optional.empty() : Optional.of(secrets.get().old());
     }
 
     public List<String> urls() {
@@ -125,6 +147,10 @@ public final class Cluster implements AutoCloseable {
 
     public void startJob(List<String> job) throws IOException {
         assign(job);
+        startJob();
+    }
+
+    void startJob() throws IOException {
         for (Node node : jobNodes()) {
             node.start();
         }
@@ -146,6 +172,10 @@ public final class Cluster implements AutoCloseable {
     /** Says which job the nodes run from their next start on. */
     void assign(List<String> job) {
         jobNodes().forEach(node -> node.assign(job));
+    }
+
+    Path logOf(String name) {
+        return directory.resolve("logs").resolve(name + ".log");
     }
 
     List<Node> jobNodes() {
@@ -174,28 +204,29 @@ public final class Cluster implements AutoCloseable {
                 .mapToObj(i -> (i + 1) + "@" + places.get(i).second())
                 .collect(joining(","));
         for (Place place : places) {
-            brokers.add(node(
-                    place,
-                    List.of(
-                            "broker",
-                            "--dir=" + directory.resolve(place.name()),
-                            "--host=" + place.endpoint().host(),
-                            "--port=" + place.endpoint().port(),
-                            "--controller-port=" + place.second().port(),
-                            "--id=" + (brokers.size() + 1),
-                            "--voters=" + voters)));
+            List<String> arguments = new ArrayList<>(List.of(
+                    "broker",
+                    "--dir=" + directory.resolve(place.name()),
+                    "--host=" + place.endpoint().host(),
+                    "--port=" + place.endpoint().port(),
+                    "--controller-port=" + place.second().port(),
+                    "--id=" + (brokers.size() + 1),
+                    "--voters=" + voters));
+            secrets.ifPresent(own -> arguments.addAll(own.brokerArguments(place.endpoint(), place.second())));
+            brokers.add(node(place, arguments));
         }
     }
 
     private void layOutJob(Shape shape) throws IOException {
         List<Place> controllerPlaces = places("control", shape.controllers());
         List<String> shared = new ArrayList<>(List.of(
-                "--bootstrap=" + bootstrap(),
+                "--bootstrap=" + kafka().bootstrap(),
                 "--store=" + store.location(),
                 "--controllers="
                         + controllerPlaces.stream()
                                 .map(place -> place.endpoint().toString())
                                 .collect(joining(","))));
+        shared.addAll(secrets.map(Secrets::nodeArguments).orElse(List.of("--insecure")));
         Stream.concat(SETTINGS.stream(), shape.settings().stream()).forEach(setting -> shared.add("--set=" + setting));
         for (Place place : controllerPlaces) {
             controllers.add(jobNode(place, List.of("controller", "--partitions=" + shape.partitions()), shared));
@@ -210,8 +241,8 @@ public final class Cluster implements AutoCloseable {
     }
 
     private Node jobNode(Place place, List<String> own, List<String> shared) throws IOException {
-        urls.add("http://" + place.second());
-        List<String> addresses = List.of("--listen=" + place.endpoint(), "--http=" + place.second(), "--insecure");
+        urls.add((secrets.isPresent() ? "https://" : "http://") + place.second());
+        List<String> addresses = List.of("--listen=" + place.endpoint(), "--http=" + place.second());
         return node(
                 place,
                 Stream.of(own, addresses, shared).flatMap(Collection::stream).toList());
@@ -222,7 +253,8 @@ public final class Cluster implements AutoCloseable {
         sandbox.ifPresent(box -> line.addAll(box.prefixToRunOn(place.name())));
         line.add(launcher.toString());
         line.addAll(arguments);
-        Path log = Files.createDirectories(directory.resolve("logs")).resolve(place.name() + ".log");
+        Path log = logOf(place.name());
+        Files.createDirectories(log.getParent());
         ProcessBuilder launch = new ProcessBuilder(line)
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
@@ -240,6 +272,7 @@ public final class Cluster implements AutoCloseable {
         for (int number = 1; number <= count; number++) {
             String name = kind + number;
             String host = sandbox.isPresent() ? sandbox.get().addHost(name) : "127.0.0.1";
+            hosts.add(host);
             places.add(
                     new Place(name, new Endpoint(host, FreePorts.reserve()), new Endpoint(host, FreePorts.reserve())));
         }

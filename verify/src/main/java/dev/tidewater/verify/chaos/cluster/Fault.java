@@ -9,6 +9,8 @@ record Fault(Harm harm, Target target) {
     enum Harm {
         /** It comes back with the disk that it had, an empty one or an older one. */
         KILL,
+        /** As {@link #KILL}, but it always comes back with an empty disk. */
+        WIPE,
         /** For longer than the failure timeout, so that it returns as a zombie. */
         PAUSE,
         /** SIGTERM, after which a worker drains and exits, unless other faults stop it. */
@@ -36,7 +38,9 @@ record Fault(Harm harm, Target target) {
         NEW_OWNER(true),
         BOTH_OWNERS(true),
         LEADER(true),
+        ALL_CONTROLLERS(false),
         A_BROKER(false),
+        ALL_BROKERS(false),
         STORE(false);
 
         /** Whether a move is started for the fault to hit. Any other fault meets moves by chance. */
@@ -59,9 +63,22 @@ record Fault(Harm harm, Target target) {
     /** These are apart from the deck, so that a seed deals the same faults as ever unless they are asked for. */
     static List<Fault> terminations() {
         return Stream.of(Target.values())
-                .filter(target -> target != Target.A_BROKER && target != Target.STORE)
+                .filter(target -> harmsTo(target).contains(Harm.KILL) && target != Target.A_BROKER)
                 .map(target -> new Fault(Harm.TERMINATE, target))
                 .toList();
+    }
+
+    /** Apart from the deck for the same reason. */
+    static List<Fault> disasters() {
+        return List.of(
+                new Fault(Harm.WIPE, Target.ALL_WORKERS),
+                new Fault(Harm.WIPE, Target.BOTH_OWNERS),
+                new Fault(Harm.WIPE, Target.A_BROKER),
+                new Fault(Harm.KILL, Target.ALL_CONTROLLERS),
+                new Fault(Harm.PAUSE, Target.ALL_CONTROLLERS),
+                new Fault(Harm.CUT_FROM_ALL, Target.LEADER),
+                new Fault(Harm.PAUSE, Target.ALL_BROKERS),
+                new Fault(Harm.CUT_FROM_ALL, Target.ALL_BROKERS));
     }
 
     private static List<Harm> harmsTo(Target target) {
@@ -81,6 +98,7 @@ record Fault(Harm harm, Target target) {
                 List.of(Harm.KILL, Harm.PAUSE, Harm.CUT_FROM_ALL);
             case LEADER -> List.of(Harm.KILL, Harm.PAUSE, Harm.CUT_FROM_WORKERS, Harm.CUT_FROM_KAFKA);
             case STORE -> List.of(Harm.TAKE_DOWN, Harm.SLOW_DOWN, Harm.FLIP_BITS);
+            case ALL_CONTROLLERS, ALL_BROKERS -> List.of();
         };
     }
 }

@@ -31,6 +31,7 @@ public final class Nemesis {
     private final Recorder recorder;
     private final SplittableRandom shuffler;
     private final boolean terminates;
+    private final boolean disasters;
     private final Deque<Fault> deck = new ArrayDeque<>();
 
     /** Kafka promises nothing with two of three brokers gone. */
@@ -39,19 +40,25 @@ public final class Nemesis {
     private final Semaphore storeTurn = new Semaphore(1);
 
     public Nemesis(
-            Cluster cluster, Autoscaler autoscaler, Recorder recorder, SplittableRandom shuffler, boolean terminates) {
+            Cluster cluster,
+            Autoscaler autoscaler,
+            Recorder recorder,
+            SplittableRandom shuffler,
+            boolean terminates,
+            boolean disasters) {
         this.cluster = cluster;
         this.autoscaler = autoscaler;
         this.recorder = recorder;
         this.shuffler = shuffler;
         this.terminates = terminates;
+        this.disasters = disasters;
     }
 
     /** Makes the next fault, holds it for some seconds, and undoes it. One that finds no victim is dropped in the end. */
     public void strike(RandomGenerator random) throws IOException {
         Fault fault = deal();
         Semaphore turn = switch (fault.target()) {
-            case A_BROKER -> brokerTurn;
+            case A_BROKER, ALL_BROKERS -> brokerTurn;
             case STORE -> storeTurn;
             default -> new Semaphore(1);
         };
@@ -79,6 +86,18 @@ public final class Nemesis {
             controller.start();
         }
         recorder.note("mended: the controllers start again");
+    }
+
+    /** Starts a move, and in it kills every worker and controller and empties every disk. Nothing else may be going on. */
+    public void loseEverything(RandomGenerator random) throws IOException {
+        boolean duringMove = !new Aim(cluster, autoscaler, random)
+                .at(Fault.Target.BOTH_OWNERS)
+                .isEmpty();
+        recorder.note("fault: every worker and controller is dead, and every disk is empty");
+        long startNanos = recorder.nanos();
+        cluster.stopJob();
+        cluster.startJob();
+        recorder.add(new Entry.Fault(startNanos, recorder.nanos(), "WIPE THE_WHOLE_JOB", duringMove));
     }
 
     /**
@@ -125,6 +144,9 @@ public final class Nemesis {
             List<Fault> faults = new ArrayList<>(Fault.deck());
             if (terminates) {
                 faults.addAll(Fault.terminations());
+            }
+            if (disasters) {
+                faults.addAll(Fault.disasters());
             }
             faults.removeIf(fault -> fault.harm().needsSandbox() && cluster.sandbox.isEmpty());
             Collections.shuffle(faults, shuffler);

@@ -24,6 +24,7 @@ record Sabotage(Cluster cluster, Recorder recorder, RandomGenerator random) {
     Repair harm(Node node, Fault.Harm harm) throws IOException {
         return switch (harm) {
             case KILL -> kill(node);
+            case WIPE -> wipe(node);
             case TERMINATE -> {
                 Optional<Process> _ = node.terminate();
                 yield () -> {};
@@ -46,13 +47,19 @@ record Sabotage(Cluster cluster, Recorder recorder, RandomGenerator random) {
         };
     }
 
-    /** A broker keeps its disk: one that votes without it is beyond Kafka's own fault model. */
+    /** A broker keeps its disk: one that votes with an older one is beyond Kafka's own fault model. */
     private Repair kill(Node node) throws IOException {
         node.kill();
         if (cluster.workers.contains(node)) {
             changeDisk(node);
         }
         return node::start;
+    }
+
+    private Repair wipe(Node node) throws IOException {
+        node.kill();
+        Shell.run("find \"$1\" -mindepth 1 -delete", node.directory());
+        return cluster.brokers.contains(node) ? new Refill(cluster, node, recorder) : node::start;
     }
 
     private void changeDisk(Node worker) throws IOException {

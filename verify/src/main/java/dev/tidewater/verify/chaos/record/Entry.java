@@ -65,6 +65,9 @@ public sealed interface Entry {
     /** Which job the run was of. A record without this is of metering. */
     record Subject(String job) implements Entry {}
 
+    /** Someone else ran the cluster, so this run could neither upgrade the job nor start another. */
+    record Outside(String bootstrap) implements Entry {}
+
     /**
      * A record of one of the shop's outputs, and when the consumer got it. The value of a late or bad record begins with the
      * partition and offset that its headers name.
@@ -102,8 +105,11 @@ public sealed interface Entry {
     /** A range's epoch and its owner's term. */
     record Tenure(long epoch, long term, int partition, int from, int until) {}
 
-    /** A rescale or repartition, and the code that it got. */
-    record Order(long nanos, String request, int code) implements Entry {}
+    /** A rescale or repartition, and the code that it got. The plan's number means something only with a 200. */
+    record Order(long startNanos, long nanos, String request, int code, long plan) implements Entry {}
+
+    /** A request without the token that it needs, and the code that it got, or 0. It had the read token or no good one. */
+    record Trespass(long nanos, String node, String request, boolean mayRead, int code, String body) implements Entry {}
 
     /** A fault that has been made and undone. */
     record Fault(long startNanos, long endNanos, String what, boolean duringMove) implements Entry {}

@@ -206,6 +206,20 @@ class ShopVerdictTest {
                         "state that no output had",
                         "should",
                         t -> t.read(11, "sold", "i1", 0, Map.of("", "5 #t"))),
+                breaks(
+                        "P4",
+                        "an epoch that outlives its successor",
+                        "its successor",
+                        t -> t.ofJob.add(new Entry.StateRead(
+                                0,
+                                1,
+                                "node",
+                                "account",
+                                List.of("c1"),
+                                false,
+                                200,
+                                "",
+                                List.of(new Entry.Answer("c1", 2, 0, Map.of()))))),
                 breaks("P3", "a key left out", "its keys", t -> t.ofJob.add(unanswered(200))),
                 breaks("P3", "an error that is no refusal", "neither", t -> t.ofJob.add(unanswered(500))));
     }
@@ -228,6 +242,10 @@ class ShopVerdictTest {
                         "for i1",
                         t -> change(t.export, "sold\",\"value\":\"2 #2", "sold\",\"value\":\"1 1000000000")),
                 breaks("P10", "an old one", "shown before", t -> t.ofJob.add(new Entry.Savepoint(11, "s"))),
+                breaks("P10", "one whose later stage is old", "lacks sale 2", t -> {
+                    t.read(1, "sold", "i1", 0, Map.of("", "2 #2"));
+                    drop(t.export, "sold");
+                }),
                 breaks("P10", "one that is gone", "not be exported", t -> t.ofJob.add(new Entry.Savepoint(6, "t"))),
                 breaks("P10", "an heir that loses a reminder", "OWED", t -> drop(t.ofHeir, "fired")),
                 breaks("P10", "an heir that loses a window", "OWED", t -> drop(t.ofHeir, "tumbling:i1:@999")),

@@ -60,6 +60,11 @@ class VerdictTest {
         read(32, 2, 3, false);
         ofJob.add(owners(new Entry.Tenure(1, 1, 0, 0, 10)));
         ofJob.add(owners(new Entry.Tenure(2, 2, 0, 0, 5), new Entry.Tenure(3, 1, 0, 5, 10)));
+        ofJob.add(order(1, 2, 200, 4));
+        ofJob.add(order(2, 3, 200, 3));
+        ofJob.add(order(4, 5, 503, 0));
+        ofJob.add(new Entry.Trespass(0, "node", "GET /v1/status", false, 401, ""));
+        ofJob.add(new Entry.Trespass(0, "node", "POST /v1/rescale", true, 403, ""));
         ofJob.add(new Entry.Interregnum(15 * SECOND, 25 * SECOND));
         ofJob.add(new Entry.Goal(Kind.CONVERGENCE, "at rest", 0, null));
         ofJob.add(new Entry.Goal(Kind.TIDINESS, "trimmed", 0, null));
@@ -146,7 +151,26 @@ class VerdictTest {
                         "results of only the first moments",
                         t -> t.ofJob.add(new Entry.Interregnum(19 * SECOND, 29 * SECOND))),
                 breaks("P7", "garbage that stays", t -> t.ofJob.add(new Entry.Goal(Kind.TIDINESS, "x", 0, "kept"))),
-                breaks("P7", "a leak", t -> t.sample(Resource.MEMORY_BYTES, minute -> (100 + 20 * minute) << 20)));
+                breaks("P7", "a leak", t -> t.sample(Resource.MEMORY_BYTES, minute -> (100 + 20 * minute) << 20)),
+                breaks("P12", "two commands with one plan", t -> t.ofJob.add(order(1, 2, 200, 3))),
+                breaks("P12", "a plan that was forgotten", t -> t.ofJob.add(order(6, 7, 200, 2))),
+                breaks(
+                        "P13",
+                        "a reader whose command may take effect",
+                        t -> t.ofJob.add(new Entry.Trespass(0, "n", "POST", true, 503, "no controller answers"))),
+                breaks("P12", "an internal error", t -> t.ofJob.add(order(6, 7, 500, 0))),
+                breaks(
+                        "P13",
+                        "a stranger who reads",
+                        t -> t.ofJob.add(new Entry.Trespass(0, "n", "GET", false, 200, ""))),
+                breaks(
+                        "P13",
+                        "a reader whose command is parsed",
+                        t -> t.ofJob.add(new Entry.Trespass(0, "n", "POST", true, 400, ""))));
+    }
+
+    private static Entry.Order order(long startSecond, long endSecond, int code, long plan) {
+        return new Entry.Order(startSecond * SECOND, endSecond * SECOND, "{}", code, plan);
     }
 
     private static Arguments breaks(String promise, String name, Consumer<VerdictTest> doctor) {

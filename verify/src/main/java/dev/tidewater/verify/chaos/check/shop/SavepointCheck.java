@@ -27,6 +27,11 @@ record SavepointCheck(ShopOracle oracle, Outputs outputs, Saved saved, Findings 
             long seen = sightings.furthestBefore(name, askedNanos);
             findings.require(saved.step(name) >= seen, saved, " lacks step ", seen, " of ", name, ", shown before it");
         }
+        for (String item : outputs.byKey("stock").keySet()) {
+            long seen = sightings.furthestBefore(item, askedNanos);
+            long step = Sightings.stepOf(saved.cells("sold", item));
+            findings.require(step >= seen, saved, " lacks sale ", seen, " of ", item, ", shown before it");
+        }
     }
 
     private void checkCustomer(String name) {

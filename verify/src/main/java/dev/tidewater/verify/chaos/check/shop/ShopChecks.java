@@ -3,6 +3,7 @@ package dev.tidewater.verify.chaos.check.shop;
 import static java.util.stream.Collectors.toSet;
 
 import dev.tidewater.verify.chaos.check.Findings;
+import dev.tidewater.verify.chaos.check.OwnershipCheck;
 import dev.tidewater.verify.chaos.check.Verdict;
 import dev.tidewater.verify.chaos.record.Entry;
 import dev.tidewater.verify.chaos.record.RecordFiles;
@@ -12,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Holds the record of a shop job, and of the job that started from its savepoint, against each promise. */
 public final class ShopChecks {
@@ -25,6 +27,7 @@ public final class ShopChecks {
     private final Outputs outputs;
     private final List<Entry.StateRead> reads;
     private final Sightings sightings;
+    private final boolean outside;
 
     public ShopChecks(RecordFiles files, Verdict verdict) throws IOException {
         this.files = files;
@@ -37,6 +40,7 @@ public final class ShopChecks {
         outputs = new Outputs(files.read(Entry.Emitted.class, 0));
         reads = files.read(Entry.StateRead.class);
         sightings = new Sightings(outputs, reads);
+        outside = !files.read(Entry.Outside.class).isEmpty();
     }
 
     public void run() throws IOException {
@@ -70,10 +74,24 @@ public final class ShopChecks {
 
     private void checkReads() {
         new StateReadCheck(oracle, outputs, reads, verdict.promise(Verdict.READS)).run(sightings);
+        new OwnershipCheck(verdict.promise(Verdict.OWNERSHIP))
+                .checkClaims(reads.stream().flatMap(ShopChecks::claimsOf));
         long answered = reads.stream().filter(read -> read.code() == 200).count();
         verdict.count("reads answered", answered);
         verdict.count("not answered", reads.size() - answered);
         verdict.coverage().require(answered > 0, "no read was answered");
+    }
+
+    private static Stream<OwnershipCheck.Claim> claimsOf(Entry.StateRead read) {
+        return read.answers().stream()
+                .map(answer -> new OwnershipCheck.Claim(
+                        answer.key(),
+                        answer.epoch(),
+                        Sightings.stepOf(answer.cells()),
+                        read.startNanos(),
+                        read.endNanos(),
+                        read.stale(),
+                        read));
     }
 
     /** Every stage must pass on a result for which the watermark was raised after the last controller died. */
@@ -121,7 +139,8 @@ public final class ShopChecks {
         }
         confirmed.forEach(each -> findings.require(exported.contains(each.id()), each, " could not be exported later"));
         verdict.count("savepoints", confirmed.size());
-        verdict.coverage().require(!heirs.isEmpty(), "no job started from a savepoint");
+        verdict.coverage().require(!exported.isEmpty(), "no savepoint was exported");
+        verdict.coverage().require(outside || !heirs.isEmpty(), "no job started from a savepoint");
     }
 
     /** That nothing was lost on the way is for the other checks to say. */
@@ -137,6 +156,8 @@ public final class ShopChecks {
                 .map(step -> Line.restOf(step).text())
                 .distinct()
                 .count();
-        verdict.coverage().require(versions == 2, "the ledger was written by ", versions, " versions of the code");
+        verdict.count("versions of the code", versions);
+        verdict.coverage()
+                .require(outside || versions == 2, "the ledger was written by ", versions, " versions of the code");
     }
 }
