@@ -180,6 +180,19 @@ class MonitoringIT {
         });
     }
 
+    @Test
+    @Order(6)
+    void noKeyIsInAMetricOrALog() throws IOException {
+        Status.Worker worker = cluster.status().workers().getFirst();
+        assertThat(List.of(
+                        get(controller + "/metrics"),
+                        get(worker.http() + "/metrics"),
+                        log("c1"),
+                        log(first.id()),
+                        log(worker.id())))
+                .allSatisfy(text -> assertThat(text).isNotEmpty().doesNotContain("busy/meter", "meter-1", "broken"));
+    }
+
     private static void send(String key, String value) {
         producer.send(new ProducerRecord<>("readings", key.getBytes(UTF_8), value.getBytes(UTF_8)));
     }

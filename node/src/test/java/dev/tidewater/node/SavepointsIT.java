@@ -167,10 +167,35 @@ class SavepointsIT {
                 .contains("\"value\":" + soldInAll(0) + "}");
         assertThatThrownBy(() -> job.readState("name=cuont&key=c0"))
                 .hasMessageContaining("orders [count, items, history], by-item [sold]");
+        assertThatThrownBy(() -> job.readState("name=count" + "&key=c0".repeat(1001)))
+                .hasMessageContaining("from 1 to 1000 keys");
     }
 
     @Test
     @Order(5)
+    void aJobWithFreshInputReadsItsWholeLogOnTopOfTheSavedState() throws IOException {
+        try (TestCluster again = new TestCluster(directory.resolve("again"))) {
+            again.upCold(
+                            "--jar=" + jarOf(Shop.Third.class),
+                            "--name=again",
+                            "--param=sales=sales-again",
+                            "--from-savepoint=" + savepoint,
+                            "--fresh-input",
+                            "--store=" + cluster.directory().resolve("store"),
+                            "--bootstrap=" + kafka.bootstrap(),
+                            "--workers=1",
+                            "--worker-heap=256m",
+                            "--set=collection-interval=200ms")
+                    .succeeds();
+            awaitSales("sales-again", soldAtSavepoint, soldAtSavepoint);
+            RemoteSavepoints savepoints = new RemoteSavepoints(new LocalCluster(again.directory()).job());
+            await().atMost(Run.PATIENCE)
+                    .until(() -> savepoints.find(savepoint).usedBy().isEmpty());
+        }
+    }
+
+    @Test
+    @Order(6)
     void aJobOfAnotherSizeGoesOnFromTheSavepointAndThenLetsGoOfIt() throws IOException {
         Path store = cluster.directory().resolve("store");
         for (String id : cluster.running()) {
@@ -229,8 +254,12 @@ class SavepointsIT {
                 .count();
     }
 
-    /** Each item's sales must count up one by one, from where the job started to the last order. */
     private static void awaitSales(String topic, Map<Object, Long> atStart) {
+        awaitSales(topic, atStart, Map.of());
+    }
+
+    /** Each item's sales must count up one by one, from where the job started to the last order. */
+    private static void awaitSales(String topic, Map<Object, Long> atStart, Map<Object, Long> readTwice) {
         await().atMost(Run.PATIENCE).untilAsserted(() -> {
             Map<String, List<Long>> sales = new HashMap<>();
             kafka.read(topic)
@@ -238,7 +267,9 @@ class SavepointsIT {
                             .add(Long.valueOf(new String(record.value(), UTF_8))));
             for (int item = 0; item < ITEMS; item++) {
                 assertThat(sales.get("i" + item))
-                        .isEqualTo(LongStream.rangeClosed(atStart.getOrDefault("i" + item, 0L) + 1, soldInAll(item))
+                        .isEqualTo(LongStream.rangeClosed(
+                                        atStart.getOrDefault("i" + item, 0L) + 1,
+                                        soldInAll(item) + readTwice.getOrDefault("i" + item, 0L))
                                 .boxed()
                                 .toList());
             }
