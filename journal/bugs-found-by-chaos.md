@@ -74,15 +74,18 @@ That seed kills every worker during the upgrade, so none is admitted until one h
 two minutes. The likely cause was that a worker began another trial every four `failure-timeout`s, at low priority, while the earlier ones ran on.
 Since `b25a3da` it begins another only when the last is stuck, and not at low priority.
 
-**Still open.** At `53e1f15` the command [passed](long-runs.md#the-independent-check-at-53e1f15), on twelve cores at a load average of 8 to 17.
+At `53e1f15` the command [passed](long-runs.md#the-independent-check-at-53e1f15), on twelve cores at a load average of 8 to 17.
 Every worker was killed during the upgrade again. The first was admitted 3.3 s after one was listening, which was 13 s after the kill, and the job had
 caught up 14.8 s after the storm. But the machine was far less busy than in the failures, so this does not show that the change is what helped.
 
-And with little processor time the join is still too slow. `--seed 246067`, with the whole cluster on four cores, failed P5: 1,362 outputs were
+And with little processor time the join was still too slow. `--seed 246067`, with the whole cluster on four cores, failed P5: 1,362 outputs were
 still owed after 120 s. Starting the upgraded nodes took 18 s of that, and admission only 0.2 s once a controller led. The job then had two workers, as
 ordered, and one had three of the four partitions of each join. The interval join gave 30 to 400 results a second for the first 50 s, while the other stages
 caught up, then 500 to 1,000, and over 2,000 once the load had stopped. It needs about 550 to keep level. Every output came within 16 s more, and was right.
-We have not profiled it, so we do not know whether it lacked only processor time.
+
+**Cause and fix.** A profile at last showed that most timers waited for the disk one by one: see [timers](timers.md#when-memory-is-full). With that seed on four cores, old and new
+side by side, the job caught up after the storm in 80 and 58 s before the fix, and in 19 and 16 s with it. So the old code did not fail again in these two runs; the
+timing of faults is not fixed by the seed.
 
 ## An old worker that is fenced during an upgrade exits with 1
 **Found** by `chaos --job shop --duration 2m --seed 85087` at `53e1f15`, which failed P5: "worker5 exited by itself with 1". No answer was wrong,

@@ -35,6 +35,26 @@ a move. At rest nothing misses, so the last column's lead there is the machine's
 We guessed that finding the earliest of 64 grains was the cost at rest. It was a tenth. Most was the cache: to add or delete one cell it
 encoded its whole page again, which for a meter's few large cells had never shown. Now only the neighbouring cell is encoded again.
 
+## When memory is full
+A join [could not catch up](bugs-found-by-chaos.md#a-join-that-did-not-catch-up-in-two-minutes) in the fault check, whose workers have a cache of 1 MiB.
+We suspected the planner, which counts events and not their cost, and the join's sweep. Then we measured. One worker with that check's
+settings got 100,000 of its inputs at once, which are 521,000 events and about 430,000 timers in all stages. That took 50 s, and 6 s with the usual cache and JVM.
+Counters showed that **275,000 timers held their range up for a read**, against 8,000 events. So rehearsing timers did nothing here, and it took a
+quarter of the loop's time. It took 8 timers from each grain, however far ahead, showed each only once, and nothing kept their pages: they were gone before their turn.
+
+| change | timers that held a range up | seconds |
+| --- | ---: | ---: |
+| before (`16ebf76`) | 275,000 | 54 |
+| rehearse in the order of firing, in rounds as long as their pages fit, and keep those pages | 47,000 | 28 |
+| and the join no longer remembers which sweep it has asked for, since setting a timer again needs no read (`a6f5f16`) | 33,000 | 27 |
+
+Those are single runs with the counters in. Without them, old and new side by side on four cores each of a busy machine: 52, 54 and 53 s against
+26, 32 and 36 s, with equal numbers of results. An earlier try at only keeping the pages had gained nothing, probably because it kept the wrong ones.
+`BacklogTest` shows the same without a clock: 1,000 timers took 2,309 reads in a row before.
+
+Reading the code turned up a second fault. A map that is used as a queue left an empty page for every 512 bytes that had ever passed through, and
+a scan from its start touched them all, so that none was evicted. An emptied page now joins an empty one before it.
+
 ## What is left
 Due timers go before the next event, so such a burst delays that range's events for as long as it takes. That is the price of a history
 that depends on the log alone. Spread timers out if their exact time does not matter.
