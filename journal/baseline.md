@@ -1,6 +1,6 @@
 # The baseline
 
-Later versions are timed against commit `60a91baa6a78154e651ec848177c5d55cf22cf8f` (tag `baseline`), the first on which
+Later versions are timed against commit `60a91baa6a78154e651ec848177c5d55cf22cf8f`, the first on which
 `./tidewater bench everyday` kept the promise with every answer right.
 
 Three runs of that command with its defaults: 100,000 meters with full history (4.8 GB), 75,000 events/s, 5 → 8 → 5 workers,

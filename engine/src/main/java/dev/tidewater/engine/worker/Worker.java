@@ -200,8 +200,8 @@ public final class Worker {
             @Override
             public void onRefused(String reason) {
                 if (everAdmitted) {
-                    // It was fenced in the middle of an upgrade, which would have released it next.
-                    LOG.info("The job has moved on to newer code, and so releases this worker: {}", reason);
+                    // As a rule it was fenced in the middle of an upgrade, which would have released it next.
+                    LOG.warn("The job no longer takes this worker's code, and so releases it: {}", reason);
                     onDismissed.run();
                 } else {
                     LOG.error("The job has refused this worker's code: {}", reason);
