@@ -2,16 +2,24 @@ package dev.tidewater.engine.placement;
 
 /** The weights that a worker may end up with. The room between them is what lets ranges stay whole. */
 record Band(double floor, double aim, double ceiling) {
-    static Band ofLoad(double share) {
+    static Band narrow(double share) {
         return new Band(0.78 * share, share, 1.08 * share);
     }
 
-    /** Narrower, so that more workers share the recovery. */
+    /**
+     * For when the narrow band has the input read too often. Its ceiling is just over 9/8, the lowest with which any number
+     * of partitions above that of the workers can be read at most 1.5 times; journal/placement.md works it out.
+     */
+    static Band wide(double share) {
+        return new Band(0.6 * share, share, 1.127 * share);
+    }
+
+    /** Narrower still, so that more workers share the recovery. */
     static Band ofFailover(double share) {
         return new Band(0.78 * share, share, 1.05 * share);
     }
 
-    /** Wide, because load comes first: state only has to fit the disks. */
+    /** Very wide, because load comes first: state only has to fit the disks. */
     static Band ofSize(double share) {
         return new Band(0, 1.1 * share, 1.3 * share);
     }
@@ -23,5 +31,10 @@ record Band(double floor, double aim, double ceiling) {
     /** A weight too small to be worth a cut or a move. */
     double sliver() {
         return slack() / 4;
+    }
+
+    /** More than rounding can add to a weight. */
+    double rounding() {
+        return slack() / 100;
     }
 }

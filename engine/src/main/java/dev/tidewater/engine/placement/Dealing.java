@@ -2,27 +2,33 @@ package dev.tidewater.engine.placement;
 
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Term;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * Gives every loose range to a worker, with as few new readers of a partition as it can. Loose neighbours are joined
- * into lots. A lot goes to the workers next to it if they have room, else whole to one worker, and only else is cut.
+ * into lots. A lot goes to the workers next to it, which read its partition anyway; else whole to one worker; and only else
+ * is cut. Every cut fills a worker to the brim, so that no later lot is cut for the room that it left. {@link Levelling} then
+ * evens out what that overdid.
  */
 final class Dealing {
-    private static final int MOST_LOTS_POURED_TOGETHER = 6;
+    /** Bounds the search for a taker with few sources, since all may have many. */
+    private static final int MOST_ASKED = 64;
 
     private final Layout layout;
     private final Profile profile;
     private final Band band;
-    private final Deque<Lot> lots = new ArrayDeque<>();
+    private final Queue<Lot> lots;
     private final Map<Term, Seat> lastTakerFrom = new TreeMap<>();
+    private final Map<Term, Set<Term>> sources = new TreeMap<>();
 
     /** The weight that the takers would all reach if lots could be cut at no cost. */
     private final double level;
@@ -30,35 +36,36 @@ final class Dealing {
     /** The loose weight that is not needed to lift every worker to the band's floor. */
     private double spare;
 
-    /** The weight poured above the level so far, which lets other workers stay below it. */
-    private double credit;
+    /** @param cut whether it is what was left when a worker had been filled */
+    private record Lot(Range range, double weight, Term source, boolean cut) {}
 
     Dealing(Layout layout, Band band) {
         this.layout = layout;
         this.profile = layout.profile();
         this.band = band;
-        spare = layout.looseWeight();
-        level = levelOf(takers(spare, 0), spare);
-        for (Seat seat : layout.lightestFirst()) {
-            spare -= Math.max(0, band.floor() - seat.weight);
-        }
+        double loose = layout.looseWeight(profile);
+        level = Seat.levelOf(layout.lightestFirst(), loose);
+        spare = loose - layout.lackOf(band.floor());
+        // Largest first, but coarsely, so that like lots of one source stay together.
+        lots = new PriorityQueue<>(Comparator.<Lot>comparingLong(
+                        lot -> -Math.round(3 * Math.log(lot.weight() / band.aim())))
+                .thenComparing(Lot::source)
+                .thenComparing(Lot::range));
     }
 
     void run() {
-        List<Lot> left = new ArrayList<>();
-        for (Lot lot : joinedLots()) {
-            offerToNeighbours(lot.range()).ifPresent(rest -> left.add(lot(rest, lot.source())));
-        }
-        // Largest first, but coarsely, so that like lots of one source stay together.
-        left.sort(Comparator.<Lot>comparingLong(lot -> -Math.round(3 * Math.log(lot.weight() / band.aim())))
-                .thenComparing(Lot::source));
-        lots.addAll(left);
+        List<Lot> joined = joinedLots();
+        joined.sort(Comparator.comparingDouble(Lot::weight));
+        List<Lot> left = new ArrayList<>(joined);
+        left.removeIf(this::giveToNeighbour);
+        left.forEach(this::extendNeighbours);
         while (!lots.isEmpty()) {
-            Lot lot = lots.removeFirst();
-            if (!giveWhole(lot) && !giveSpike(lot)) {
-                pour(lot);
+            Lot lot = lots.remove();
+            if (!giveToNeighbour(lot) && !giveWhole(lot) && !giveSpike(lot)) {
+                fillLightest(lot);
             }
         }
+        Levelling.run(layout, band, joined.stream().map(Lot::range).toList());
     }
 
     private List<Lot> joinedLots() {
@@ -66,54 +73,72 @@ final class Dealing {
         for (Placement piece : layout.takeLoose()) {
             boolean joins = !joined.isEmpty() && Ranges.adjoin(joined.getLast().range(), piece.range());
             Range range = joins ? Ranges.join(joined.removeLast().range(), piece.range()) : piece.range();
-            joined.add(lot(range, piece.owner()));
+            joined.add(new Lot(range, profile.weight(range), piece.owner(), false));
         }
         return joined;
     }
 
-    /** Returns what the neighbours have no room for. */
-    private Optional<Range> offerToNeighbours(Range range) {
-        Optional<Seat> before = layout.ownerBefore(range);
-        Optional<Seat> after = layout.ownerAfter(range);
-        Optional<Range> rest = Optional.of(range);
-        if (after.isPresent() && fits(after.get(), profile.weight(range), band.ceiling())) {
-            give(after.get(), range);
-            return Optional.empty();
-        }
-        if (before.isPresent()) {
-            rest = extend(before.get(), range, true);
-        }
-        return after.isPresent() ? rest.flatMap(part -> extend(after.get(), part, false)) : rest;
+    private boolean giveToNeighbour(Lot lot) {
+        Optional<Seat> before = layout.ownerBefore(lot.range()).filter(seat -> fits(seat, lot));
+        Optional<Seat> taker = before.or(() -> layout.ownerAfter(lot.range()).filter(seat -> fits(seat, lot)));
+        taker.ifPresent(seat -> give(seat, lot.range()));
+        return taker.isPresent();
     }
 
-    private Optional<Range> extend(Seat seat, Range range, boolean front) {
-        double weight = profile.weight(range);
-        if (fits(seat, weight, band.ceiling())) {
-            give(seat, range);
-            return Optional.empty();
-        }
-        double room = level - seat.weight;
-        int hash = front ? profile.cutAtMost(range, room) : profile.cutAtLeast(range, weight - room);
-        if (room < band.slack()
-                || hash == range.slice().from()
-                || hash == range.slice().until()) {
+    /** Queues what the neighbours have no room for. */
+    private void extendNeighbours(Lot lot) {
+        extend(layout.ownerBefore(lot.range()), lot.range(), true)
+                .flatMap(rest -> extend(layout.ownerAfter(rest), rest, false))
+                .ifPresent(rest -> queueRest(lot, rest));
+    }
+
+    /** Gives a neighbour as much of one end as it has room for, and returns the rest. */
+    private Optional<Range> extend(Optional<Seat> neighbour, Range range, boolean front) {
+        double room = neighbour.map(this::room).orElse(0.0);
+        if (room < band.sliver()) {
             return Optional.of(range);
         }
-        give(seat, front ? Ranges.before(range, hash) : Ranges.from(range, hash));
+        int hash = front ? profile.cutAtMost(range, room) : profile.cutAtLeast(range, profile.weight(range) - room);
+        if (hash == range.slice().from() || hash == range.slice().until()) {
+            return Optional.of(range);
+        }
+        give(neighbour.orElseThrow(), front ? Ranges.before(range, hash) : Ranges.from(range, hash));
         return Optional.of(front ? Ranges.from(range, hash) : Ranges.before(range, hash));
     }
 
     private boolean giveWhole(Lot lot) {
-        Seat taker = lastTakerFrom.get(lot.source());
-        if (taker == null || !fits(taker, lot.weight(), level + band.sliver())) {
-            taker = layout.lightestFirst().first();
-        }
-        if (!fits(taker, lot.weight(), band.ceiling())) {
+        Seat taker = lot.cut() || lot.weight() <= band.slack() ? takerOfScrap(lot) : takerOfLarge(lot);
+        if (!fits(taker, lot)) {
             return false;
         }
         give(taker, lot.range());
         lastTakerFrom.put(lot.source(), taker);
+        sourcesOf(taker).add(lot.source());
         return true;
+    }
+
+    /** Keeps the lots of one source together, up to the level. */
+    private Seat takerOfLarge(Lot lot) {
+        Seat lightest = layout.lightestFirst().first();
+        Seat last = lastTakerFrom.getOrDefault(lot.source(), lightest);
+        return last.weight + lot.weight() <= level + band.sliver() && fits(last, lot) ? last : lightest;
+    }
+
+    /** The lightest worker stays the lightest through many scraps, and each of their sources costs it a hand-over. */
+    private Seat takerOfScrap(Lot lot) {
+        int asked = 0;
+        for (Seat seat : layout.lightestFirst()) {
+            if (sourcesOf(seat).size() < FewerSources.MOST_SOURCES && fits(seat, lot)) {
+                return seat;
+            } else if (++asked == MOST_ASKED) {
+                break;
+            }
+        }
+        return layout.lightestFirst().first();
+    }
+
+    private Set<Term> sourcesOf(Seat seat) {
+        return sources.computeIfAbsent(seat.term, _ -> new TreeSet<>());
     }
 
     /** A spike that nobody has room for goes to the worker that is best able to make room in the next round. */
@@ -129,114 +154,41 @@ final class Dealing {
             }
         }
         give(taker, spike.get());
-        for (Range part : Ranges.without(lot.range(), spike.get())) {
-            offerToNeighbours(part).ifPresent(rest -> lots.addFirst(lot(rest, lot.source())));
-        }
+        Ranges.without(lot.range(), spike.get()).forEach(part -> queueRest(lot, part));
         return true;
     }
 
-    /**
-     * Shares the fewest lots among the fewest workers that leaves those workers full. A worker left with a little room
-     * would later have to take a sliver of yet another partition.
-     */
-    private void pour(Lot first) {
-        Deque<Range> poured = new ArrayDeque<>(List.of(first.range()));
-        double weight = first.weight();
-        List<Seat> takers = takers(weight, band.ceiling());
-        while (!lots.isEmpty() && poured.size() < MOST_LOTS_POURED_TOGETHER && wastesRoom(takers, weight)) {
-            weight += lots.getFirst().weight();
-            poured.add(lots.removeFirst().range());
-            takers = takers(weight, band.ceiling());
+    private void fillLightest(Lot lot) {
+        Seat seat = layout.lightestFirst().first();
+        Range range = lot.range();
+        int hash = profile.cutAtMost(range, room(seat));
+        if (hash == range.slice().from()) {
+            // A small spike is in the way, and somebody has to take it.
+            hash = Math.max(hash + 1, profile.cutAtLeast(range, room(seat)));
         }
-        double reached = levelOf(takers, weight);
-        credit = Math.max(0, credit + (reached - level) * takers.size());
-        double wanted = 0;
-        for (Seat seat : takers.subList(0, takers.size() - 1)) {
-            wanted = fill(seat, wanted + reached - seat.weight, poured);
-        }
-        for (Range range : poured) {
-            give(takers.getLast(), range);
+        give(seat, Ranges.before(range, hash));
+        if (hash < range.slice().until()) {
+            queueRest(lot, Ranges.from(range, hash));
         }
     }
 
-    private boolean wastesRoom(List<Seat> takers, double weight) {
-        double gap = level - levelOf(takers, weight);
-        return gap * takers.size() > credit + band.sliver()
-                && gap + band.slack() < lots.getLast().weight();
+    private boolean fits(Seat seat, Lot lot) {
+        return lot.weight() <= room(seat) + band.rounding();
     }
 
-    /** Gives about the wanted weight from the front of the ranges, and returns by how much it fell short. */
-    private double fill(Seat seat, double wanted, Deque<Range> ranges) {
-        double sliver = band.sliver();
-        double missing = wanted;
-        while (missing > sliver && !ranges.isEmpty()) {
-            Range range = ranges.getFirst();
-            boolean all = profile.weight(range) <= missing + sliver;
-            int hash = all ? range.slice().until() : profile.cutNearest(range, missing);
-            if (hash == range.slice().from()) {
-                break;
-            }
-            Range part = Ranges.before(ranges.removeFirst(), hash);
-            give(seat, part);
-            missing -= profile.weight(part);
-            if (hash < range.slice().until()) {
-                ranges.addFirst(Ranges.from(range, hash));
-                break;
-            }
-        }
-        return missing;
-    }
-
-    /** The fewest of the lightest workers that can share this weight within the limit and starve no other. */
-    private List<Seat> takers(double weight, double limit) {
-        List<Seat> takers = new ArrayList<>();
-        double total = weight;
-        double assured = 0;
-        for (Seat seat : layout.lightestFirst()) {
-            if (!takers.isEmpty()) {
-                double reached = total / takers.size();
-                if (reached <= seat.weight || (reached <= limit && affords(total - assured))) {
-                    break;
-                }
-            }
-            takers.add(seat);
-            total += seat.weight;
-            assured += Math.max(seat.weight, band.floor());
-        }
-        return takers;
-    }
-
-    private static double levelOf(List<Seat> takers, double weight) {
-        double total = weight;
-        for (Seat seat : takers) {
-            total += seat.weight;
-        }
-        return total / takers.size();
-    }
-
-    /** A sliver may go just over the limit: anywhere else it would add a reader for next to nothing. */
-    private boolean fits(Seat seat, double weight, double limit) {
-        return weight < band.sliver()
-                ? seat.weight + weight <= limit + band.sliver()
-                : seat.weight + weight <= limit && affords(aboveFloor(seat, weight));
-    }
-
-    private boolean affords(double weightAboveFloor) {
-        return weightAboveFloor <= Math.max(0, spare) + band.slack() / 100;
-    }
-
-    private double aboveFloor(Seat seat, double weight) {
-        return Math.max(0, seat.weight + weight - Math.max(seat.weight, band.floor()));
+    /** Up to the ceiling, as long as that starves nobody. */
+    private double room(Seat seat) {
+        boolean anyStarved = layout.lightestFirst().first().weight < band.floor() - band.sliver();
+        double affordable = Math.max(seat.weight, band.floor()) + Math.max(0, spare);
+        return (anyStarved ? Math.min(band.ceiling(), affordable) : band.ceiling()) - seat.weight;
     }
 
     private void give(Seat seat, Range range) {
-        spare -= aboveFloor(seat, profile.weight(range));
+        spare -= Math.max(0, seat.weight + profile.weight(range) - Math.max(seat.weight, band.floor()));
         layout.give(seat, range);
     }
 
-    private Lot lot(Range range, Term source) {
-        return new Lot(range, profile.weight(range), source);
+    private void queueRest(Lot lot, Range rest) {
+        lots.add(rest.equals(lot.range()) ? lot : new Lot(rest, profile.weight(rest), lot.source(), true));
     }
-
-    private record Lot(Range range, double weight, Term source) {}
 }

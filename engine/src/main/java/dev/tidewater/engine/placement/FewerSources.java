@@ -1,9 +1,6 @@
 package dev.tidewater.engine.placement;
 
-import dev.tidewater.engine.keyspace.Range;
-import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.keyspace.Term;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -15,31 +12,32 @@ import java.util.TreeMap;
  * hold a fragment or two, and handing every one back costs a connection and a hand-over for next to no weight.
  */
 final class FewerSources {
-    private static final int MOST_SOURCES = 7;
+    static final int MOST_SOURCES = 7;
+
+    /** What a giver may keep, in shares, even above a narrow band: one that is hardly over gives the smallest gift of all. */
+    private static final double BEARABLE = 1.09;
 
     private record Gift(Term from, Term to) {}
-
-    private record Piece(Range range, Gift gift) {}
 
     private FewerSources() {}
 
     /**
      * Both layouts must be sorted.
      *
-     * @param band no taker is left below its floor, and no giver above its ceiling
+     * @param band no taker is left below its floor, and no giver much above its ceiling
      */
     static List<Placement> of(
             List<Placement> current, List<Placement> planned, List<Term> workers, Profile load, Band band) {
-        List<Piece> pieces = piecesOf(current, planned);
+        List<Transfer> transfers = Transfer.between(current, planned);
         Map<Term, Double> weights = new TreeMap<>();
         workers.forEach(worker -> weights.put(worker, 0.0));
         Map<Term, Map<Term, Double>> giftsTo = new TreeMap<>();
-        for (Piece piece : pieces) {
-            double weight = load.weight(piece.range);
-            weights.merge(piece.gift.to, weight, Double::sum);
-            if (!piece.gift.from.equals(piece.gift.to)) {
-                giftsTo.computeIfAbsent(piece.gift.to, _ -> new TreeMap<>())
-                        .merge(piece.gift.from, weight, Double::sum);
+        for (Transfer transfer : transfers) {
+            double weight = load.weight(transfer.range());
+            weights.merge(transfer.to(), weight, Double::sum);
+            if (transfer.moves()) {
+                giftsTo.computeIfAbsent(transfer.to(), _ -> new TreeMap<>())
+                        .merge(transfer.from(), weight, Double::sum);
             }
         }
         Set<Gift> calledOff = new HashSet<>();
@@ -49,9 +47,9 @@ final class FewerSources {
                     .sorted(Map.Entry.comparingByValue())
                     .toList()) {
                 double weight = gift.getValue();
-                boolean bearable =
-                        weights.getOrDefault(gift.getKey(), Double.POSITIVE_INFINITY) + weight <= band.ceiling()
-                                && weights.getOrDefault(taker, 0.0) - weight >= band.floor();
+                boolean bearable = weights.getOrDefault(gift.getKey(), Double.POSITIVE_INFINITY) + weight
+                                <= Math.max(band.ceiling(), BEARABLE * band.aim())
+                        && weights.getOrDefault(taker, 0.0) - weight >= band.floor();
                 if (sources > MOST_SOURCES && bearable) {
                     sources--;
                     weights.merge(gift.getKey(), weight, Double::sum);
@@ -60,23 +58,9 @@ final class FewerSources {
                 }
             }
         });
-        return Ranges.joinNeighbours(pieces.stream()
-                .map(piece ->
-                        new Placement(piece.range, calledOff.contains(piece.gift) ? piece.gift.from : piece.gift.to))
+        return Ranges.joinNeighbours(transfers.stream()
+                .map(each -> new Placement(
+                        each.range(), calledOff.contains(new Gift(each.from(), each.to())) ? each.from() : each.to()))
                 .toList());
-    }
-
-    /** Cuts at the bounds of both layouts. */
-    private static List<Piece> piecesOf(List<Placement> current, List<Placement> planned) {
-        List<Piece> pieces = new ArrayList<>();
-        for (int old = 0, next = 0; old < current.size(); ) {
-            Placement from = current.get(old);
-            Placement to = planned.get(next);
-            Slice both = from.range().slice().intersect(to.range().slice());
-            pieces.add(new Piece(new Range(to.range().partition(), both), new Gift(from.owner(), to.owner())));
-            old += both.until() == from.range().slice().until() ? 1 : 0;
-            next += both.until() == to.range().slice().until() ? 1 : 0;
-        }
-        return pieces;
     }
 }

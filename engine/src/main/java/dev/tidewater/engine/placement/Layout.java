@@ -65,20 +65,27 @@ final class Layout {
         return entry != null && Ranges.adjoin(range, entry.getKey()) ? Optional.of(entry.getValue()) : Optional.empty();
     }
 
-    boolean isLooseBefore(Range range) {
-        return range.slice().from() > 0 && ownerBefore(range).isEmpty();
+    /** The workers that have ranges within this one, in order. None of their ranges may reach beyond it. */
+    List<Seat> ownersWithin(Range range) {
+        return within(range).values().stream().distinct().toList();
     }
 
-    boolean hasLoose() {
-        return !loose.isEmpty();
-    }
-
-    double looseWeight() {
+    /** By this layout's profile, or by another. */
+    double looseWeight(Profile measure) {
         double weight = 0;
         for (Range range : loose.keySet()) {
-            weight += profile.weight(range);
+            weight += measure.weight(range);
         }
         return weight;
+    }
+
+    /** What it would take to lift every worker to this weight. */
+    double lackOf(double weight) {
+        double lack = 0;
+        for (Seat seat : seats) {
+            lack += Math.max(0, weight - seat.weight);
+        }
+        return lack;
     }
 
     /** Hands over the loose ranges in order, each with its last owner. The caller must give them all to workers. */
@@ -111,6 +118,14 @@ final class Layout {
         seats.add(seat);
     }
 
+    /** Undoes the giving of all that lies within the range. The caller must give it again. */
+    void takeBack(Range range) {
+        new TreeMap<>(within(range)).forEach((part, seat) -> {
+            loosen(seat, part, part);
+            loose.remove(part);
+        });
+    }
+
     /** The ranges that have a worker, in order. */
     List<Placement> placements() {
         List<Placement> placements = new ArrayList<>();
@@ -118,6 +133,12 @@ final class Layout {
             placements.add(new Placement(entry.getKey(), entry.getValue().term));
         }
         return placements;
+    }
+
+    private NavigableMap<Range, Seat> within(Range range) {
+        Range firstHash = Ranges.before(range, range.slice().from() + 1);
+        Range lastHash = Ranges.from(range, range.slice().until() - 1);
+        return owners.subMap(firstHash, true, lastHash, true);
     }
 
     private void own(Seat seat, Range range) {

@@ -23,7 +23,7 @@ public final class Planner {
         requireWorkers(workers);
         List<Holding> sorted = sorted(holdings);
         List<Placement> current = placements(sorted);
-        return keepUntouched(current, Balancing.plan(sorted, workers, Ranges.joinNeighbours(current)));
+        return keepUntouched(current, new Compromise(sorted, workers, Ranges.joinNeighbours(current)).plan());
     }
 
     /** For failover: moves only the ranges that must move, cutting them if they are too few to spread evenly. */
@@ -85,8 +85,13 @@ public final class Planner {
     }
 
     private static Layout rehomed(List<Holding> sorted, List<Term> workers) {
-        Layout layout = new Layout(Weights.ofLoad(sorted, workers.size()), workers, placements(sorted));
+        Profile load = Weights.ofLoad(sorted, Weights.ofSize(sorted), workers.size());
+        Layout layout = new Layout(load, workers, placements(sorted));
         new Dealing(layout, Band.ofFailover(layout.share())).run();
+        if (Compromise.isReadTooOften(Ranges.joinNeighbours(layout.placements()), workers.size())) {
+            layout = new Layout(load, workers, placements(sorted));
+            new Dealing(layout, Band.wide(layout.share())).run();
+        }
         return layout;
     }
 

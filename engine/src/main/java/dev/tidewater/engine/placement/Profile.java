@@ -1,6 +1,5 @@
 package dev.tidewater.engine.placement;
 
-import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
 import java.util.Arrays;
@@ -17,19 +16,22 @@ final class Profile {
     record Segment(Range range, double weight, boolean spike) {}
 
     private final List<Segment> segments;
-    private final long[] starts;
+    private final int[] starts;
+    private final int[] firstOfPartition;
     private final double[] weightBefore;
     private final double[] spikeWeightBefore;
 
-    /** The segments must be sorted and weigh more than nothing. */
+    /** The segments must be sorted, skip no partition after their first, and weigh more than nothing. */
     Profile(List<Segment> segments) {
         this.segments = segments;
-        starts = new long[segments.size()];
+        starts = new int[segments.size()];
+        firstOfPartition = new int[segments.getLast().range().partition() + 2];
         weightBefore = new double[segments.size() + 1];
         spikeWeightBefore = new double[segments.size() + 1];
         for (int i = 0; i < starts.length; i++) {
             Segment segment = segments.get(i);
-            starts[i] = position(segment.range(), segment.range().slice().from());
+            starts[i] = segment.range().slice().from();
+            firstOfPartition[segment.range().partition() + 1] = i + 1;
             weightBefore[i + 1] = weightBefore[i] + segment.weight();
             spikeWeightBefore[i + 1] = spikeWeightBefore[i] + (segment.spike() ? segment.weight() : 0);
         }
@@ -107,19 +109,15 @@ final class Profile {
     }
 
     private int first(Range range) {
-        return segmentAt(position(range, range.slice().from()));
+        return segmentAt(range.partition(), range.slice().from());
     }
 
     private int last(Range range) {
-        return segmentAt(position(range, range.slice().until() - 1));
+        return segmentAt(range.partition(), range.slice().until() - 1);
     }
 
-    private int segmentAt(long position) {
-        int found = Arrays.binarySearch(starts, position);
+    private int segmentAt(int partition, int hash) {
+        int found = Arrays.binarySearch(starts, firstOfPartition[partition], firstOfPartition[partition + 1], hash);
         return found >= 0 ? found : -found - 2;
-    }
-
-    private static long position(Range range, int hash) {
-        return (long) range.partition() * Keys.HASH_LIMIT + hash;
     }
 }

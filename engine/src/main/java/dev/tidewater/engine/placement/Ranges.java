@@ -39,6 +39,11 @@ final class Ranges {
                 left.partition(), new Slice(left.slice().from(), right.slice().until()));
     }
 
+    /** How many a sorted layout has. */
+    static int partitions(List<Placement> layout) {
+        return layout.getLast().range().partition() + 1;
+    }
+
     /** Joins all neighbours that share an owner in a sorted layout. */
     static List<Placement> joinNeighbours(List<Placement> placements) {
         List<Placement> joined = new ArrayList<>();

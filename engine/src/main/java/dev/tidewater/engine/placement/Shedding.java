@@ -4,156 +4,154 @@ import dev.tidewater.engine.keyspace.Range;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
 
 /**
- * Sets loose what heavy workers must give up. Each gives whole ranges if that leaves it within the band, and otherwise
- * cuts one. What one gives too much or too little is carried to the next, so the total stays close to the minimum.
+ * Sets loose what workers are to give up. A cut adds a reader, and the way to avoid one is to give a whole range where a part
+ * would do, which moves more. So it sets aside what must move for every worker to come under the ceiling, and spends the
+ * rest of its budget on avoiding cuts, the cheapest first, and then on evenness.
  */
 final class Shedding {
-    /** How far all gifts together may exceed, and fall short of, what the starved workers lack. */
-    private static final double OVERSHOOT = 0.01;
-
-    private static final double SHORTFALL = 0.05;
-
     /** Gifts are made large enough for this many to fill a starved worker, as far as the band lets givers go. */
     private static final int GIFTS_PER_TAKER = 7;
 
     private final Layout layout;
     private final Profile profile;
+    private final Profile size;
     private final Band band;
-    private final boolean frugal;
-    private final Comparator<Range> preference;
+    private final ToDoubleFunction<Range> smallestFirst;
+    private final ToDoubleFunction<Range> largestFirst;
+    private final Trimming trimming;
 
-    /**
-     * @param preference puts first the ranges that a worker should rather give up
-     * @param frugal whether to trade evenness for fewer cuts: workers that must cut keep all they may, which lets
-     *     others give a whole range that takes them down to the floor
-     */
-    Shedding(Layout layout, Band band, Comparator<Range> preference, boolean frugal) {
-        this.frugal = frugal;
+    /** The size that may still be set loose, beyond what must be. */
+    private double spare;
+
+    /** Whole ranges that bring a worker under the ceiling, and how much more size that moves than a cut would. */
+    private record Gift(Seat giver, List<Range> ranges, double extra) {}
+
+    /** @param preference ranks lowest the ranges that a worker should rather give up */
+    Shedding(Layout layout, Band band, ToLongFunction<Range> preference, Profile size) {
         this.layout = layout;
         this.profile = layout.profile();
+        this.size = size;
         this.band = band;
-        this.preference = preference;
+        // The second term is under one, so it only breaks ties.
+        this.smallestFirst = range -> preference.applyAsLong(range) + profile.weight(range) / profile.total();
+        this.largestFirst = range -> preference.applyAsLong(range) - profile.weight(range) / profile.total();
+        this.trimming = new Trimming(layout, band, smallestFirst);
     }
 
-    void run() {
-        double lacking = -layout.looseWeight();
-        double surplus = 0;
-        int starved = 0;
-        List<Seat> givers = new ArrayList<>();
+    /** @param budget the size that may be loose in the end; with none, enough to take heavy workers a little below the aim */
+    void run(double budget) {
+        List<Seat> heavy = layout.lightestFirst().stream()
+                .filter(seat -> seat.weight > band.ceiling())
+                .toList();
+        spare = budget > 0 ? budget - layout.looseWeight(size) : cost(heavy, band.aim() - band.slack());
+        spare -= cost(heavy, band.ceiling());
+        List<Seat> cutters = giveWholeRanges(heavy);
+        giveMoreWholeRanges();
+        cut(cutters);
+        feedTheStarved();
+    }
+
+    /** Returns the workers that are left to make a cut. */
+    private List<Seat> giveWholeRanges(List<Seat> heavy) {
+        List<Gift> gifts = new ArrayList<>();
+        heavy.forEach(seat -> gifts.add(cheapestGift(seat)));
+        gifts.sort(Comparator.comparingDouble(Gift::extra));
+        List<Seat> cutters = new ArrayList<>();
+        for (Gift gift : gifts) {
+            if (gift.extra() <= Math.max(0, spare)) {
+                spare -= gift.extra();
+                gift.ranges().forEach(range -> layout.loosen(gift.giver(), range, range));
+            } else {
+                cutters.add(gift.giver());
+            }
+        }
+        return cutters;
+    }
+
+    /** Small ranges are preferred, so that fragments are the ones that move, meet and are joined. */
+    private Gift cheapestGift(Seat seat) {
+        Gift best = new Gift(seat, List.of(), Double.POSITIVE_INFINITY);
+        double ofCut = trimming.cost(seat, band.ceiling(), size);
+        double worthwhile = band.slack() * size.total() / profile.total();
+        for (ToDoubleFunction<Range> order : List.of(smallestFirst, largestFirst)) {
+            List<Range> offered = seat.rangesBy(order);
+            for (double lowest : new double[] {band.aim() - band.slack(), band.floor()}) {
+                List<Range> ranges = new ArrayList<>();
+                double kept = seat.weight;
+                double extra = -ofCut;
+                for (Range range : offered) {
+                    if (kept > band.ceiling() && kept - profile.weight(range) >= lowest) {
+                        ranges.add(range);
+                        kept -= profile.weight(range);
+                        extra += size.weight(range);
+                    }
+                }
+                if (kept <= band.ceiling() && extra < best.extra() - worthwhile) {
+                    best = new Gift(seat, ranges, extra);
+                }
+            }
+        }
+        return best;
+    }
+
+    /** From the heaviest workers that need no cut: down to the aim, or to the floor while others would stay below it. */
+    private void giveMoreWholeRanges() {
+        Queue<Seat> givers = new PriorityQueue<>(Comparator.reverseOrder());
         for (Seat seat : layout.lightestFirst()) {
-            if (seat.weight < band.floor()) {
-                lacking += band.aim() - seat.weight;
-                starved++;
-            } else if (seat.weight > band.aim()) {
-                surplus += seat.weight - band.aim();
+            if (seat.ranges.size() > 1 && seat.weight <= band.ceiling()) {
                 givers.add(seat);
             }
         }
-        double wanted = Math.clamp(lacking, 0, surplus);
-        double shortfall = Math.max(SHORTFALL * wanted, band.slack());
-        double leastGift = wanted / Math.max(1, starved) / GIFTS_PER_TAKER;
-        double owed = 0;
-        double unclaimed = wanted;
-        for (Seat seat : givers.reversed()) {
-            double excess = seat.weight - band.aim();
-            double gift = Math.clamp(leastGift, excess, excess + band.slack());
-            owed += Math.min(gift, unclaimed);
-            unclaimed -= Math.min(gift, unclaimed);
-            double due = seat.weight > band.ceiling() ? excess : 0;
-            double leeway = frugal ? band.aim() - band.floor() : band.slack();
-            double most = wanted == 0 && due > 0
-                    ? excess + leeway
-                    : Math.clamp(owed + OVERSHOOT * wanted, due, excess + leeway);
-            double least = Math.max(excess - band.slack(), Math.min(owed - shortfall, gift));
-            double aim = frugal ? least + band.sliver() / 4 : Math.clamp(owed, due, most);
+        double lacking = lacking();
+        while (!givers.isEmpty()) {
+            Seat seat = givers.remove();
+            Range range = seat.rangesBy(smallestFirst).getFirst();
+            double kept = seat.weight - profile.weight(range);
+            double lowest = lacking > 0 ? band.floor() : band.aim() - band.sliver();
+            if (size.weight(range) <= spare && kept >= lowest && seat.ranges.size() > 1) {
+                spare -= size.weight(range);
+                lacking -= profile.weight(range);
+                layout.loosen(seat, range, range);
+                givers.add(seat);
+            }
+        }
+    }
+
+    /** All to the same weight, as near the aim as what is spare pays for. */
+    private void cut(List<Seat> cutters) {
+        double toAim = cost(cutters, band.aim()) - cost(cutters, band.ceiling());
+        double depth = Math.clamp(spare / toAim * band.slack(), band.rounding(), band.slack());
+        cutters.forEach(seat -> trimming.reduce(seat, band.ceiling() - depth));
+    }
+
+    private void feedTheStarved() {
+        double lacking = lacking();
+        for (Seat seat : List.copyOf(layout.lightestFirst()).reversed()) {
             double before = seat.weight;
-            shed(seat, least, aim, most);
-            owed -= before - seat.weight;
-        }
-    }
-
-    private void shed(Seat seat, double least, double aim, double most) {
-        // The smallest go first, so that fragments are the ones that move, meet and are joined.
-        List<Range> order = new ArrayList<>(seat.ranges);
-        order.sort(preference.thenComparingDouble(profile::weight));
-        List<Range> gift = fitting(order, aim, most);
-        if (weight(gift) < least) {
-            order.sort(preference.thenComparingDouble(range -> -profile.weight(range)));
-            List<Range> largestFirst = fitting(order, aim, most);
-            gift = weight(largestFirst) >= least ? largestFirst : gift;
-        }
-        double start = seat.weight;
-        for (Range range : gift) {
-            layout.loosen(seat, range, range);
-        }
-        boolean progress = true;
-        while (progress && start - seat.weight < least) {
-            double given = start - seat.weight;
-            progress = cut(seat, least - given, aim - given);
-        }
-    }
-
-    private List<Range> fitting(List<Range> order, double aim, double most) {
-        List<Range> gift = new ArrayList<>();
-        double weight = 0;
-        for (Range range : order) {
-            double more = weight + profile.weight(range);
-            // Rounding must not decide against a range that fits exactly.
-            if (weight < aim - band.sliver() && more <= most + band.slack() / 100) {
-                gift.add(range);
-                weight = more;
+            if (lacking > 0 && before > band.aim() - band.sliver()) {
+                double gift = band.aim() / GIFTS_PER_TAKER;
+                trimming.reduce(seat, Math.clamp(before - gift, band.aim() - band.slack(), band.aim()));
+                lacking -= before - seat.weight;
             }
         }
-        return gift;
     }
 
-    /** Sets loose the best end of one range. Spikes may be in the way, so it can be too little, or as a last resort too much. */
-    private boolean cut(Seat seat, double least, double aim) {
-        List<Range> order = new ArrayList<>(seat.ranges);
-        order.sort(preference.thenComparingDouble(profile::weight));
-        List<End> small = new ArrayList<>();
-        List<End> large = new ArrayList<>();
-        for (Range range : order) {
-            double rest = profile.weight(range) - aim;
-            // An end that touches something loose will be joined to it.
-            boolean frontFirst = layout.isLooseBefore(range);
-            for (boolean front : new boolean[] {frontFirst, !frontFirst}) {
-                addEnd(small, range, front, front ? profile.cutAtMost(range, aim) : profile.cutAtLeast(range, rest));
-                addEnd(large, range, front, front ? profile.cutAtLeast(range, aim) : profile.cutAtMost(range, rest));
-            }
+    /** How much more must be loose for every worker to reach the floor. */
+    private double lacking() {
+        return layout.lackOf(band.floor()) - layout.looseWeight(profile);
+    }
+
+    private double cost(List<Seat> seats, double target) {
+        double cost = 0;
+        for (Seat seat : seats) {
+            cost += trimming.cost(seat, target, size);
         }
-        Comparator<End> byWeight = Comparator.comparingDouble(End::weight);
-        boolean overloaded = seat.weight > band.ceiling();
-        return small.stream()
-                .filter(end -> end.weight() >= least)
-                .findFirst()
-                .or(() -> small.stream().max(byWeight).filter(end -> end.weight() > band.slack() / 100))
-                .or(() -> large.stream().min(byWeight).filter(end -> overloaded))
-                .map(end -> loosen(seat, end))
-                .orElse(false);
+        return cost;
     }
-
-    private boolean loosen(Seat seat, End end) {
-        layout.loosen(seat, end.range(), end.part());
-        return true;
-    }
-
-    private void addEnd(List<End> ends, Range range, boolean front, int hash) {
-        if (hash != (front ? range.slice().from() : range.slice().until())) {
-            Range part = front ? Ranges.before(range, hash) : Ranges.from(range, hash);
-            ends.add(new End(range, part, profile.weight(part)));
-        }
-    }
-
-    private double weight(List<Range> ranges) {
-        double weight = 0;
-        for (Range range : ranges) {
-            weight += profile.weight(range);
-        }
-        return weight;
-    }
-
-    private record End(Range range, Range part, double weight) {}
 }

@@ -13,11 +13,14 @@ final class Weights {
     /** What an empty partition counts as, so that a job with next to no state is placed by hash width. */
     private static final double EMPTY_PARTITION_BYTES = 64 * 1024;
 
+    /** A range's bytes count its changes since its last snapshot, so they rise and fall by this much and mean nothing by it. */
+    private static final double RECENT_BYTES = 32 << 20;
+
     /** The share of load that is always attributed by size, so that idle ranges weigh something. */
     private static final double SIZE_SHARE = 0.02;
 
     /** Below this many events a second for each worker, size makes up the rest: a stray burst strains nobody. */
-    private static final double QUIET_RATE = 500;
+    private static final double QUIET_RATE = 1000;
 
     private static final double NOISE_DEVIATIONS = 4;
 
@@ -27,30 +30,37 @@ final class Weights {
     private Weights() {}
 
     static Profile ofSize(List<Holding> holdings) {
+        double bytes = 0;
+        double width = 0;
+        for (Holding holding : holdings) {
+            bytes += (double) holding.bytes();
+            width += width(holding);
+        }
         List<Segment> segments = new ArrayList<>();
         for (Holding holding : holdings) {
-            segments.add(new Segment(holding.range(), size(holding), false));
+            double expected = bytes / width * width(holding);
+            double believed =
+                    Math.abs((double) holding.bytes() - expected) <= RECENT_BYTES ? expected : (double) holding.bytes();
+            segments.add(new Segment(holding.range(), believed + EMPTY_PARTITION_BYTES * width(holding), false));
         }
         return new Profile(segments);
     }
 
-    static Profile ofLoad(List<Holding> holdings, int workers) {
-        double totalSize = 0;
+    /** @param size stands in for the load of ranges that are not measured yet, and of a job that is nearly idle */
+    static Profile ofLoad(List<Holding> holdings, Profile size, int workers) {
         double totalRate = 0;
         double measuredSize = 0;
         for (Holding holding : holdings) {
-            totalSize += size(holding);
             totalRate += rate(holding);
-            measuredSize += holding.load().isEmpty() ? 0 : size(holding);
+            measuredSize += holding.load().isEmpty() ? 0 : size.weight(holding.range());
         }
         double ratePerByte = measuredSize == 0 ? 0 : totalRate / measuredSize;
-        double paddingPerByte = Math.max(SIZE_SHARE * ratePerByte, QUIET_RATE * workers / totalSize - ratePerByte);
+        double paddingPerByte = Math.max(SIZE_SHARE * ratePerByte, QUIET_RATE * workers / size.total() - ratePerByte);
         List<Segment> segments = new ArrayList<>();
         for (Holding holding : holdings) {
-            double expected = ratePerByte * size(holding);
-            double rate = rate(holding);
-            double believed = holding.load().isEmpty() || withinNoise(rate, expected) ? expected : rate;
-            addSegments(holding, believed, paddingPerByte * size(holding), segments);
+            double bytes = size.weight(holding.range());
+            double rate = holding.load().isEmpty() ? ratePerByte * bytes : rate(holding);
+            addSegments(holding, rate, paddingPerByte * bytes, segments);
         }
         return new Profile(capSpikes(segments, workers));
     }
@@ -147,8 +157,8 @@ final class Weights {
         return rate;
     }
 
-    private static double size(Holding holding) {
-        return (double) holding.bytes()
-                + EMPTY_PARTITION_BYTES * holding.range().slice().width() / Keys.HASH_LIMIT;
+    /** In partitions. */
+    private static double width(Holding holding) {
+        return (double) holding.range().slice().width() / Keys.HASH_LIMIT;
     }
 }

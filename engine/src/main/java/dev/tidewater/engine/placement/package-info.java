@@ -1,8 +1,11 @@
 /**
  * Decides who is to own which range. Everything here is a pure function of its arguments.
  *
- * <p>{@code Weights} turns noisy measurements into a {@code Profile} of weight along the key hashes. On a {@code Layout},
- * {@code Shedding} takes the surplus from heavy workers and {@code Dealing} hands it to light ones. {@code Balancing}
- * decides whether and how often to do that, and {@link dev.tidewater.engine.placement.Planner} is the way in.
+ * <p>{@link dev.tidewater.engine.placement.Planner} is the way in. {@code Weights} turns measurements into a {@code Profile} of
+ * weight along the key hashes; nothing else knows what a weight stands for. {@code Compromise} makes attempts until one keeps all
+ * limits: with a narrow {@code Band} of weights for the workers, with a wide one, and after {@code Gathering} fragments.
+ *
+ * <p>An attempt is {@code Balancing}. On a {@code Layout}, {@code Shedding} takes from heavy workers, {@code Dealing} hands that to
+ * light ones with few cuts, and {@code Levelling} shifts those cuts to even them out. A failover is dealing alone.
  */
 package dev.tidewater.engine.placement;

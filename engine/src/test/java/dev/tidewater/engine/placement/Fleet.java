@@ -29,7 +29,8 @@ final class Fleet {
     private final double[] evenRate;
     private final double[] bytes;
     private final List<TreeMap<Integer, Double>> hotKeys = new ArrayList<>();
-    private boolean noisy;
+    private double secondsMeasured = Double.POSITIVE_INFINITY;
+    private double mostRecentBytes;
     private long nextTerm;
 
     final List<Term> workers = new ArrayList<>();
@@ -49,14 +50,44 @@ final class Fleet {
         }
     }
 
+    /** As in a range's first second, when its rate is least certain. */
     Fleet withNoise() {
-        noisy = true;
+        secondsMeasured = 1;
+        return this;
+    }
+
+    /** A load meter that keeps 85% each second is as steady as a count over (1 + 0.85) / (1 - 0.85) seconds. */
+    Fleet withSettledNoise() {
+        secondsMeasured = 12;
         return this;
     }
 
     Fleet withPartition(int partition, double rate, double size) {
         evenRate[partition] = rate;
         bytes[partition] = size;
+        return this;
+    }
+
+    /** Chance in hashing makes partitions differ in keys, and so in rate and size alike. */
+    Fleet withKeysDifferingBy(double deviation) {
+        for (int partition = 0; partition < partitions; partition++) {
+            double keys = Math.exp(deviation * random.nextGaussian());
+            withPartition(partition, evenRate[partition] * keys, bytes[partition] * keys);
+        }
+        return this;
+    }
+
+    /** Draws each partition's rate anew. Their sizes stay. */
+    Fleet withRatesDifferingBy(double deviation) {
+        double mean = Arrays.stream(evenRate).average().orElseThrow();
+        Arrays.setAll(evenRate, _ -> mean * Math.exp(deviation * random.nextGaussian() - deviation * deviation / 2));
+        return this;
+    }
+
+    /** So little state that a range's reported size is mostly its changes since its last snapshot, up to 32 MB. */
+    Fleet withLittleState() {
+        Arrays.fill(bytes, 1e6);
+        mostRecentBytes = 32e6;
         return this;
     }
 
@@ -80,6 +111,12 @@ final class Fleet {
     Fleet rescaleFromTheEnd(int count) {
         workers.subList(Math.min(count, workers.size()), workers.size()).clear();
         return rescale(count);
+    }
+
+    /** A worker dies, with no spare to take its place. */
+    Fleet loseOne() {
+        workers.remove(random.nextInt(workers.size()));
+        return adopt(Planner.rehome(holdings(), workers));
     }
 
     Fleet balance() {
@@ -129,6 +166,10 @@ final class Fleet {
                 .count();
     }
 
+    double timesRead() {
+        return readers() / partitions;
+    }
+
     /** The ranges that the last plan gave new bounds or a new owner. */
     List<Placement> changed() {
         Set<Placement> old = new HashSet<>(previous);
@@ -158,6 +199,18 @@ final class Fleet {
         return moves().stream().mapToDouble(Move::share).sum();
     }
 
+    /** What the last plan would have moved between even layouts, or all that its leavers held if that is more. */
+    double minimum() {
+        double before = previous.stream().map(Placement::owner).distinct().count();
+        double even = 1 - Math.min(before, workers.size()) / Math.max(before, workers.size());
+        Set<Term> staying = new HashSet<>(workers);
+        double left = moves().stream()
+                .filter(move -> !staying.contains(move.from()))
+                .mapToDouble(Move::share)
+                .sum();
+        return Math.max(even, left);
+    }
+
     long mostSources() {
         Map<Term, Set<Term>> sources = new HashMap<>();
         moves().forEach(move ->
@@ -179,11 +232,12 @@ final class Fleet {
         Arrays.fill(rates, evenRate[range.partition()] * fraction(range) / rates.length);
         keysOf(range).forEach((hash, rate) -> rates[Holding.bucketOf(range.slice(), hash)] += rate);
         List<Long> load = IntStream.range(0, rates.length)
-                .mapToObj(i ->
-                        Math.max(0, Math.round(rates[i] + (noisy ? random.nextGaussian() * Math.sqrt(rates[i]) : 0))))
+                .mapToObj(i -> Math.max(
+                        0, Math.round(rates[i] + random.nextGaussian() * Math.sqrt(rates[i] / secondsMeasured))))
                 .toList();
-        return new Holding(
-                range, Optional.of(placement.owner()).filter(term -> term.number() >= 0), load, (long) size(range));
+        double recent = mostRecentBytes == 0 ? 0 : random.nextDouble(mostRecentBytes) * fraction(range);
+        Optional<Term> owner = Optional.of(placement.owner()).filter(term -> term.number() >= 0);
+        return new Holding(range, owner, load, (long) (size(range) + recent));
     }
 
     private double rate(Range range) {

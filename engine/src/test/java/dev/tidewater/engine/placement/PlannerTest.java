@@ -25,8 +25,9 @@ class PlannerTest {
     private static final int END = Keys.HASH_LIMIT;
     private static final int BUCKET = END / Holding.LOAD_BUCKETS;
 
+    /** Four takers of one partition in five would have the input read 1.6 times. */
     @ParameterizedTest
-    @CsvSource({"40,5,4", "5,5,4", "1,3,2", "640,320,10"})
+    @CsvSource({"40,5,4", "5,5,3", "1,3,2", "640,320,10"})
     void failoverSpreadsTheDeadWorkersRangesAndTouchesNoOther(int partitions, int workers, int takers) {
         Fleet fleet = new Fleet(partitions, workers * RATE_PER_WORKER, 1).rescale(workers);
         Term dead = fleet.workers.removeFirst();
