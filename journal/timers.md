@@ -52,6 +52,10 @@ Those are single runs with the counters in. Without them, old and new side by si
 26, 32 and 36 s, with equal numbers of results. An earlier try at only keeping the pages had gained nothing, probably because it kept the wrong ones.
 `BacklogTest` shows the same without a clock: 1,000 timers took 2,309 reads in a row before.
 
+At first a round passed over the timers that a grain had not read yet, and those still waited one by one. Now each grain reads 32 ahead, and a round
+ends where the first of them knows no more. With a cache of 4 MiB and reads of 1 ms, 20,000 timers took 6,477 simulated ms before that, and 110 after.
+The table was not measured again.
+
 Reading the code turned up a second fault. A map that is used as a queue left an empty page for every 512 bytes that had ever passed through, and
 a scan from its start touched them all, so that none was evicted. An emptied page now joins an empty one before it.
 

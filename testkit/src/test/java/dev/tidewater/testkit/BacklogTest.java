@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 /** On ports that take no time but for reads from the disk, so that only the engine's own waiting shows. */
 class BacklogTest {
     private static final int EVENTS = 1000;
+    private static final Settings SMALL_CACHE = withCache(64 << 10);
     private static final Topics TOPICS = new Topics("test");
     private static final List<Address> CONTROLLERS = List.of(new Address("controller:1"));
     private static final ValueSpec<byte[]> LAST = new ValueSpec<>("last", Codecs.BYTES);
@@ -60,20 +61,6 @@ class BacklogTest {
                 context.emit(OUT, key, "set");
             });
 
-    /** The backlog is sixteen times the cache, and a tick is a second. */
-    private static final Settings SETTINGS = new Settings(
-            Duration.ofMillis(10),
-            16 << 10,
-            64 << 10,
-            Settings.DEFAULTS.snapshotJournalBytes(),
-            Settings.DEFAULTS.snapshotAge(),
-            Settings.DEFAULTS.blockBytes(),
-            Settings.DEFAULTS.transferChunkBytes(),
-            Settings.DEFAULTS.transferBytesPerSecond(),
-            Settings.DEFAULTS.moveDeadline(),
-            Duration.ofSeconds(30),
-            Settings.DEFAULTS.collectionInterval());
-
     private final ManualLoop loop = new ManualLoop();
     private final MemoryNetwork network = new MemoryNetwork(loop);
     private final MemoryStore store = new MemoryStore();
@@ -81,17 +68,18 @@ class BacklogTest {
 
     @Test
     void aWorkerThatWaitsForSnapshotsDoesNotWaitForTicksToo() {
-        start(JOB, 1 << 10);
+        // The backlog is sixteen times the cache.
+        start(JOB, EVENTS, 1 << 10, SMALL_CACHE);
 
         long firstNanos = nanosAtOutput(1);
 
         assertThat(Duration.ofNanos(nanosAtOutput(EVENTS) - firstNanos))
-                .isLessThan(SETTINGS.tickInterval().multipliedBy(2));
+                .isLessThan(SMALL_CACHE.tickInterval().multipliedBy(2));
     }
 
     @Test
     void timersThatFallDueTogetherShareTheirReadsThoughMemoryIsFull() {
-        start(TIMED_JOB, 100);
+        start(TIMED_JOB, EVENTS, 100, SMALL_CACHE);
         nanosAtOutput(EVENTS);
 
         loop.setWallMillis(1);
@@ -102,22 +90,52 @@ class BacklogTest {
                 .isLessThan(READ_TIME.multipliedBy(EVENTS));
     }
 
-    private void start(Job job, int eventBytes) {
-        for (int event = 0; event < EVENTS; event++) {
+    @Test
+    void timersBeyondThoseThatTheirGrainFirstKnewShareTheirReadsToo() {
+        int timers = 20_000;
+        start(TIMED_JOB, timers, 100, withCache(4 << 20));
+        nanosAtOutput(timers);
+
+        loop.setWallMillis(1);
+
+        long firstNanos = nanosAtOutput(timers + 1);
+        assertThat(Duration.ofNanos(nanosAtOutput(2 * timers) - firstNanos))
+                .as("the time to fire them, if hundreds share each wait")
+                .isLessThan(READ_TIME.multipliedBy(timers / 50));
+    }
+
+    /** A tick is a second. */
+    private static Settings withCache(int bytes) {
+        return new Settings(
+                Duration.ofMillis(10),
+                16 << 10,
+                bytes,
+                Settings.DEFAULTS.snapshotJournalBytes(),
+                Settings.DEFAULTS.snapshotAge(),
+                Settings.DEFAULTS.blockBytes(),
+                Settings.DEFAULTS.transferChunkBytes(),
+                Settings.DEFAULTS.transferBytesPerSecond(),
+                Settings.DEFAULTS.moveDeadline(),
+                Duration.ofSeconds(30),
+                Settings.DEFAULTS.collectionInterval());
+    }
+
+    private void start(Job job, int events, int eventBytes, Settings settings) {
+        for (int event = 0; event < events; event++) {
             log.add(new Partition("in", 0), Codecs.STRING.encode("key " + event), new byte[eventBytes]);
         }
         Address address = new Address("w:1");
-        Client client = Controller.start(portsAt(CONTROLLERS.getFirst()), SETTINGS, TOPICS.job(), job, CONTROLLERS)
+        Client client = Controller.start(portsAt(CONTROLLERS.getFirst()), settings, TOPICS.job(), job, CONTROLLERS)
                 .client();
         Worker.start(
                 portsAt(address),
-                SETTINGS,
+                settings,
                 TOPICS.job(),
                 job,
                 new WorkerInfo("w", address, "", 0, ""),
                 CONTROLLERS,
                 () -> {});
-        loop.schedule(SETTINGS.heartbeatInterval().toNanos(), () -> client.command(new Command.Rescale(1), _ -> {}));
+        loop.schedule(settings.heartbeatInterval().toNanos(), () -> client.command(new Command.Rescale(1), _ -> {}));
     }
 
     private long nanosAtOutput(int count) {

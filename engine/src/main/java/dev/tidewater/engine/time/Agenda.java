@@ -19,6 +19,9 @@ import java.util.stream.IntStream;
 
 /** One range's timers of one domain, earliest first. It must hear of every change to their cells. */
 public final class Agenda {
+    /** What each grain is to know before a look ahead, which ends where the first of them knows no more. */
+    private static final int TIMERS_AHEAD = GrainTimers.MOST_NEAR / 2;
+
     /** A grain with its bound, as it was when it last changed. */
     private record Place(byte[] bound, int grain, long millis) implements Comparable<Place> {
         @Override
@@ -61,7 +64,7 @@ public final class Agenda {
      */
     public Optional<KeyedTimer> firstDue(long limitMillis) {
         if (first.millis <= limitMillis && !grains.get(first.grain).knowsFirst()) {
-            readOn(limitMillis);
+            readOn(limitMillis, 1);
         }
         return first.millis <= limitMillis && grains.get(first.grain).knowsFirst()
                 ? Optional.of(KeyedTimer.named(first.bound))
@@ -78,7 +81,7 @@ public final class Agenda {
         reorder(grain - firstGrain);
     }
 
-    /** The next timers up to a time, in order, as far as they are known without a load. */
+    /** The next timers up to a time, in order and with none left out, as far as they are known without a load. */
     public List<KeyedTimer> upcoming(long limitMillis, int most) {
         record Cursor(byte[] name, Iterator<byte[]> rest) {}
         Queue<Cursor> cursors = new PriorityQueue<>(Comparator.comparing(Cursor::name, CellNames::compare));
@@ -87,11 +90,18 @@ public final class Agenda {
                 cursors.add(new Cursor(names.next(), names));
             }
         };
-        readOn(limitMillis);
+        readOn(limitMillis, TIMERS_AHEAD);
         grains.forEach(grain -> advance.accept(grain.known()));
+        byte[] horizon = grains.stream()
+                .map(GrainTimers::horizon)
+                .min(CellNames::compare)
+                .orElseThrow();
         List<KeyedTimer> timers = new ArrayList<>();
-        while (timers.size() < most && !cursors.isEmpty() && KeyedTimer.timeOf(cursors.element().name) <= limitMillis) {
+        while (timers.size() < most && !cursors.isEmpty()) {
             Cursor next = cursors.remove();
+            if (KeyedTimer.timeOf(next.name) > limitMillis || CellNames.compare(next.name, horizon) >= 0) {
+                break;
+            }
             timers.add(KeyedTimer.named(next.name));
             advance.accept(next.rest);
         }
@@ -99,11 +109,11 @@ public final class Agenda {
     }
 
     /** For every grain that may have something due, so that their loads go together. */
-    private void readOn(long limitMillis) {
+    private void readOn(long limitMillis, int timersEach) {
         for (int i = 0; i < grains.size(); i++) {
             int index = i;
-            if (places.get(index).millis <= limitMillis && !grains.get(index).knowsFirst()) {
-                grains.get(index).readOn(() -> {
+            if (places.get(index).millis <= limitMillis) {
+                grains.get(index).readOn(timersEach, () -> {
                     reorder(index);
                     wake.run();
                 });

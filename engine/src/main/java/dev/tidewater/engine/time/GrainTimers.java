@@ -17,7 +17,8 @@ import java.util.TreeSet;
  * <p>{@code near} holds exactly the timers whose names are before {@code horizon}. Of the rest it knows nothing.
  */
 final class GrainTimers {
-    private static final int MOST_NEAR = 64;
+    static final int MOST_NEAR = 64;
+
     private static final int READ_BYTES = 512;
     private static final int LOAD_BYTES = 16 << 10;
 
@@ -40,6 +41,10 @@ final class GrainTimers {
         return near.isEmpty() ? horizon : near.first();
     }
 
+    byte[] horizon() {
+        return horizon;
+    }
+
     long earliestMillis() {
         return near.isEmpty() && isAtEnd() ? Long.MAX_VALUE : KeyedTimer.timeOf(bound());
     }
@@ -59,13 +64,13 @@ final class GrainTimers {
         near.remove(name);
     }
 
-    /** Moves the horizon on until it has passed a timer. If that needs a load, it goes on after that. */
-    void readOn(Runnable onLoaded) {
-        CachedKey cached = cache.key(key);
-        while (near.isEmpty() && !isAtEnd()) {
+    /** Moves the horizon on until it has passed so many timers. If that needs a load, it goes on after that. */
+    void readOn(int timers, Runnable onLoaded) {
+        while (near.size() < timers && !isAtEnd()) {
+            CachedKey cached = cache.key(key);
             PageQuery query = new PageQuery(key, horizon, end, READ_BYTES);
             if (!cache.knows(cached, query)) {
-                load(cached, onLoaded);
+                load(cached, timers, onLoaded);
                 return;
             }
             cache.answer(cached, query, 0).pages().forEach(this::take);
@@ -77,13 +82,13 @@ final class GrainTimers {
         return near.iterator();
     }
 
-    private void load(CachedKey cached, Runnable onLoaded) {
+    private void load(CachedKey cached, int timers, Runnable onLoaded) {
         if (!loading) {
             loading = true;
             cache.load(cached, new PageQuery(key, horizon, end, LOAD_BYTES), () -> {
                 loading = false;
                 // At once, since a small cache might drop the pages before the range's next turn.
-                readOn(onLoaded);
+                readOn(timers, onLoaded);
                 onLoaded.run();
             });
         }
