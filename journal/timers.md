@@ -56,6 +56,8 @@ At first a round passed over the timers that a grain had not read yet, and those
 ends where the first of them knows no more. With a cache of 4 MiB and reads of 1 ms, 20,000 timers took 6,477 simulated ms before that, and 110 after.
 The table was not measured again.
 
+A reviewer then found that a round could reach past timers that their grain had not yet read, and count them as rehearsed. It now ends there (`0a146b8`).
+
 Reading the code turned up a second fault. A map that is used as a queue left an empty page for every 512 bytes that had ever passed through, and
 a scan from its start touched them all, so that none was evicted. An emptied page now joins an empty one before it.
 

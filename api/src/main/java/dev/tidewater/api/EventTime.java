@@ -58,7 +58,7 @@ public record EventTime<V>(
     }
 
     /**
-     * Makes a bad record of an event that is stamped further than this ahead of its Kafka record. It then moves no watermark.
+     * Makes a bad record of an event that is stamped further than this ahead of its Kafka record, if that has a timestamp. It then moves no watermark.
      * Without this, one event from a clock that is years ahead makes the rest of its partition late.
      */
     public EventTime<V> aheadAtMost(Duration limit) {
@@ -72,7 +72,7 @@ public record EventTime<V>(
      */
     public long millisOf(V event, long recordMillis) {
         long millis = timestamp == null ? recordMillis : timestamp.applyAsLong(event);
-        if (mostAhead != null && millis - mostAhead.toMillis() > recordMillis) {
+        if (mostAhead != null && recordMillis >= 0 && millis - mostAhead.toMillis() > recordMillis) {
             throw new BadRecordException(
                     "its time, " + millis + ", is more than " + mostAhead + " ahead of its record's, " + recordMillis);
         }

@@ -34,15 +34,17 @@ public final class KeptPages {
         memory.keepers -= pages.isEmpty() ? 0 : 1;
         pages.forEach(page -> page.kept = false);
         pages.clear();
+        memory.keptBytes -= bytes;
         bytes = 0;
     }
 
     private void keep(CachedPage page) {
-        if (bytes < limitBytes()) {
+        if (bytes < limitBytes() && memory.mayKeepMore()) {
             memory.keepers += pages.isEmpty() ? 1 : 0;
             page.kept = true;
             pages.add(page);
             bytes += page.footprint();
+            memory.keptBytes += page.footprint();
         }
     }
 }

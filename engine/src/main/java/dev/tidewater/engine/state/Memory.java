@@ -18,6 +18,8 @@ public final class Memory {
     /** How many ranges have {@link KeptPages}. */
     int keepers;
 
+    long keptBytes;
+
     final PageEditor editor = new PageEditor();
 
     public Memory(long budgetBytes) {
@@ -50,6 +52,11 @@ public final class Memory {
     /** Another quarter, among the ranges that use it. Few do at once, and none can take more than a part. */
     long keepingShare(boolean isKeeper) {
         return budgetBytes / 4 / Math.max(LEAST_KEEPERS, keepers + (isKeeper ? 0 : 1));
+    }
+
+    /** Ranges that got stuck one after another would each hold a share that was fair at the time. */
+    boolean mayKeepMore() {
+        return keptBytes < budgetBytes / 2;
     }
 
     void register(RangeCache cache) {
