@@ -52,7 +52,8 @@ abstract class Scenario implements Callable<Integer> {
         boolean completed;
         try (Site site = new Site(options, out)) {
             if (options.url == null) {
-                System.out.println("Starting " + startingWorkers() + " workers and " + spares + " spares ...");
+                System.out.println("Starting " + startingWorkers() + " workers and " + spares
+                        + (spares == 1 ? " spare ..." : " spares ..."));
             }
             if (options.shard.leads()) {
                 site.engine().start(startingWorkers(), spares);

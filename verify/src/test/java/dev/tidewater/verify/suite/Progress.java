@@ -50,6 +50,10 @@ final class Progress {
 
     /** Returns whether all passed. */
     synchronized boolean sumUp() {
+        if (outcomes.size() < batches) {
+            System.out.println("\nStopped, with " + (batches - outcomes.size()) + " of " + batches + " unfinished.");
+            return false;
+        }
         System.out.println("\nThe tests took " + since(start) + ".");
         logsOfFailures.forEach(log -> System.out.println("FAILED: see " + log));
         System.out.println(new Outcome(
@@ -57,7 +61,7 @@ final class Progress {
                 outcomes.stream().mapToInt(Outcome::failed).sum(),
                 outcomes.stream().mapToInt(Outcome::skipped).sum(),
                 List.of()));
-        return logsOfFailures.isEmpty() && outcomes.size() == batches;
+        return logsOfFailures.isEmpty();
     }
 
     private void print(String line) {

@@ -59,9 +59,6 @@ public final class Suite implements Callable<Integer> {
     private boolean help;
 
     public static void main(String[] arguments) {
-        Runtime.getRuntime()
-                .addShutdownHook(
-                        new Thread(() -> ProcessHandle.current().descendants().forEach(ProcessHandle::destroy)));
         System.exit(new CommandLine(new Suite()).execute(arguments));
     }
 
@@ -84,10 +81,17 @@ public final class Suite implements Callable<Integer> {
         Progress progress = new Progress(batches.size());
         ExecutorService ordinary = Executors.newFixedThreadPool(lanes);
         ExecutorService searches = lanes == 1 ? ordinary : Executors.newSingleThreadExecutor();
+        Scratch scratch = new Scratch(home.resolve("tidewater"));
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            ordinary.shutdownNow();
+            searches.shutdownNow();
+            scratch.stopEverything();
+        }));
         boolean shared = lanes > 1 && batches.stream().anyMatch(batch -> batch.kind() != Kind.SEARCH);
         for (Batch batch : batches) {
             boolean isSearch = batch.kind() == Kind.SEARCH;
-            (isSearch ? searches : ordinary).execute(() -> run(batch, isSearch && shared, progress));
+            ProcessBuilder command = command(batch, scratch, isSearch && shared);
+            (isSearch ? searches : ordinary).execute(() -> run(batch, command, progress));
         }
         for (ExecutorService executor : List.of(ordinary, searches)) {
             executor.shutdown();
@@ -95,7 +99,11 @@ public final class Suite implements Callable<Integer> {
                 progress.breakALongSilence();
             }
         }
-        return progress.sumUp() ? 0 : 1;
+        if (!progress.sumUp()) {
+            return 1;
+        }
+        scratch.delete();
+        return 0;
     }
 
     private boolean isWanted(Kind kind, String className) {
@@ -103,25 +111,26 @@ public final class Suite implements Callable<Integer> {
                 || names.stream().anyMatch(name -> name.equals("unit") ? kind == Kind.UNIT : className.contains(name));
     }
 
-    private void run(Batch batch, boolean givingWay, Progress progress) {
+    private void run(Batch batch, ProcessBuilder command, Progress progress) {
         Path log = logs.resolve(batch.name() + ".log");
         progress.began(batch);
         try {
-            Process process = command(batch, givingWay)
-                    .redirectErrorStream(true)
+            Process process = command.redirectErrorStream(true)
                     .redirectOutput(log.toFile())
                     .start();
             process.getOutputStream().close();
-            int exitCode = process.onExit().join().exitValue();
+            int exitCode = process.waitFor();
             progress.ended(
                     batch, Outcome.of(exitCode, new String(Files.readAllBytes(log), StandardCharsets.UTF_8)), log);
         } catch (IOException e) {
             progress.ended(batch, new Outcome(0, 1, 0, List.of(e.toString())), log);
+        } catch (InterruptedException stopping) {
+            Thread.currentThread().interrupt();
         }
     }
 
-    private ProcessBuilder command(Batch batch, boolean givingWay) throws IOException {
-        List<String> options = new ArrayList<>();
+    private ProcessBuilder command(Batch batch, Scratch scratch, boolean givingWay) throws IOException {
+        List<String> options = new ArrayList<>(List.of(scratch.jvmOption()));
         properties.forEach(property -> options.add("-D" + property));
         if (!givingWay) {
             return batch.command(options);
