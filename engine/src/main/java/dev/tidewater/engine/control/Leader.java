@@ -201,6 +201,7 @@ final class Leader implements Exchange.Handler {
     }
 
     private void tick() {
+        assignments.tick();
         detector.tick();
         reconcile();
         context.ports().loop().schedule(context.settings().tickInterval(), this::tick);

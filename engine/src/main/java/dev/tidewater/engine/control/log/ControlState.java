@@ -14,12 +14,12 @@ import dev.tidewater.engine.schema.Code;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
@@ -30,8 +30,10 @@ public final class ControlState {
 
     private static final int PLANS_KEPT = 50;
 
-    private final TreeMap<Term, Member> members = new TreeMap<>();
-    private final TreeMap<Epoch, Tenure> tenures = new TreeMap<>();
+    // Terms and epochs begin in the order of their numbers, so these two are sorted.
+    private final Map<Term, Member> members = new LinkedHashMap<>();
+    private final Map<Epoch, Tenure> tenures = new LinkedHashMap<>();
+    private final SchemaIndex schemas = new SchemaIndex();
     private final Map<Integer, Set<Epoch>> byPartition = new HashMap<>();
     private final Map<Term, Set<Epoch>> byOwner = new HashMap<>();
     private final List<Long> journalEnds = new ArrayList<>();
@@ -50,15 +52,13 @@ public final class ControlState {
             case ControlEvent.Created created -> create(created);
             case ControlEvent.Restored restored -> {
                 layout = Optional.of(restored.layout());
-                provenance = restored.provenance();
+                setProvenance(restored.provenance());
                 restored.starts().forEach(this::startFrom);
             }
             case ControlEvent.OutputAdded(Layout.Topic topic) -> layout = Optional.of(layout().with(topic));
             case ControlEvent.OfSavepoint step -> LoggedSavepoint.apply(step, savings);
             case ControlEvent.Admitted(Admission admission, Code code) -> {
-                members.put(
-                        admission.term(),
-                        new Member(admission, code, Role.SPARE, new RecoveryPoint(1, admission.startOffset())));
+                add(new Member(admission, code, Role.SPARE, new RecoveryPoint(1, admission.startOffset())));
                 nextTerm = admission.term().number() + 1;
                 while (journalEnds.size() <= admission.journal()) {
                     journalEnds.add(0L);
@@ -68,7 +68,7 @@ public final class ControlState {
                 plan = planned.plan();
                 for (Term term : planned.activated()) {
                     setRole(term, Role.ACTIVE);
-                    provenance = provenance.with(member(term).code());
+                    setProvenance(provenance.with(member(term).code()));
                 }
                 planned.released().forEach(term -> setRole(term, Role.LEAVING));
                 move(planned.moves());
@@ -78,7 +78,7 @@ public final class ControlState {
                 put(tenure(closing.epoch()).closedAt(closing));
             case ControlEvent.TermEnded(Term term, long fenceOffset) -> {
                 journalEnds.set(member(term).admission().journal(), fenceOffset);
-                members.remove(term);
+                remove(member(term));
             }
             case ControlEvent.Retired(Epoch epoch) -> remove(tenure(epoch));
             case ControlEvent.Advanced(Term term, RecoveryPoint point) ->
@@ -134,7 +134,12 @@ public final class ControlState {
 
     /** Whether newer code has been at work, which writes what this worker cannot read. */
     public boolean isOutdated(Member member) {
-        return provenance.obstacleTo(member.code()).isPresent();
+        return schemas.isOutdated(member.term());
+    }
+
+    /** One member for each schema that any has, oldest first. */
+    public Stream<Member> oneOfEachSchema() {
+        return schemas.oldestOfEach().map(this::member);
     }
 
     /** The latest, oldest first. */
@@ -269,6 +274,23 @@ public final class ControlState {
         }
     }
 
+    private void setProvenance(Provenance next) {
+        if (!next.writers().equals(provenance.writers())) {
+            schemas.setWriters(next.writers());
+        }
+        provenance = next;
+    }
+
+    private void add(Member member) {
+        members.put(member.term(), member);
+        schemas.add(member);
+    }
+
+    private void remove(Member member) {
+        members.remove(member.term());
+        schemas.remove(member);
+    }
+
     private void setRole(Term term, Role role) {
         members.put(term, member(term).withRole(role));
     }
@@ -294,15 +316,15 @@ public final class ControlState {
         plan = restated.plan();
         nextTerm = restated.nextTerm();
         nextEpoch = restated.nextEpoch();
-        members.clear();
-        restated.members().forEach(member -> members.put(member.term(), member));
+        List.copyOf(members.values()).forEach(this::remove);
+        restated.members().forEach(this::add);
         List.copyOf(tenures.values()).forEach(this::remove);
         restated.tenures().forEach(this::put);
         history.clear();
         history.addAll(restated.history());
         journalEnds.clear();
         journalEnds.addAll(restated.journalEnds());
-        provenance = restated.provenance();
+        setProvenance(restated.provenance());
         savings.clear();
         savings.addAll(restated.savings());
     }

@@ -13,6 +13,7 @@ import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.protocol.Grant;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.RangeStatus;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -24,6 +25,7 @@ public final class Assignments {
     private final ControlState state;
     private final Roster roster;
     private final Set<Term> toSend = new TreeSet<>();
+    private final List<Address> upToDate = new ArrayList<>();
 
     public Assignments(LeaderContext context, Roster roster) {
         this.context = context;
@@ -65,11 +67,15 @@ public final class Assignments {
         } else {
             presence.behindSinceNanos = Long.MAX_VALUE;
             presence.hasCaughtUp = true;
-            context.exchange()
-                    .send(
-                            member.address(),
-                            new Message.Unchanged(context.exchange().address()));
+            upToDate.add(member.address());
         }
+    }
+
+    /** Answers the heartbeats that needed no news. One by one, each answer would wake the network's thread. */
+    public void tick() {
+        Message.Unchanged unchanged = new Message.Unchanged(context.exchange().address());
+        upToDate.forEach(worker -> context.exchange().send(worker, unchanged));
+        upToDate.clear();
     }
 
     public void resend(Term term) {

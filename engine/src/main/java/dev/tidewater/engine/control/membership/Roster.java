@@ -10,6 +10,7 @@ import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.Stance;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -110,10 +111,12 @@ public final class Roster {
     }
 
     public Optional<RangeStatus> statusOf(Tenure tenure) {
-        return reportOf(tenure.owner()).stream()
-                .flatMap(report -> report.ranges().stream())
-                .filter(status -> status.epoch().equals(tenure.epoch()))
-                .findFirst();
+        for (RangeStatus status : reportOf(tenure.owner()).map(Report::ranges).orElse(List.of())) {
+            if (status.epoch().equals(tenure.epoch())) {
+                return Optional.of(status);
+            }
+        }
+        return Optional.empty();
     }
 
     public boolean hasLanded(Tenure tenure) {

@@ -61,7 +61,7 @@ final class Vetting {
     Optional<String> obstacleTo(Code code) {
         return state.provenance()
                 .obstacleTo(code)
-                .or(() -> state.members().stream()
+                .or(() -> state.oneOfEachSchema()
                         .filter(member -> !member.code().schema().equals(code.schema()))
                         .flatMap(member -> conflict(code.schema(), member).stream())
                         .findFirst());
