@@ -7,6 +7,7 @@ import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 
@@ -30,7 +31,9 @@ final class S3Clients {
                         .socketTimeout(SILENCE_TIMEOUT));
         if (endpoint != null) {
             // Many servers other than Amazon's lack chunked uploads and trailing checksums. Runs carry their own.
+            // Where a checksum is required, as for deleting many objects, older ones know only MD5.
             builder.endpointOverride(endpoint)
+                    .addPlugin(LegacyMd5Plugin.create())
                     .region(Region.US_EAST_1)
                     .serviceConfiguration(s3 -> s3.pathStyleAccessEnabled(true).chunkedEncodingEnabled(false))
                     .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)

@@ -19,6 +19,7 @@ import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.UploadPartRequest;
 
@@ -30,6 +31,7 @@ final class S3Store implements OpenStore {
     private static final Logger LOG = LoggerFactory.getLogger(S3Store.class);
     private static final long PART_BYTES = 32 << 20;
     private static final int MAX_PARTS = 10_000;
+    private static final int MAX_DELETIONS = 1_000;
 
     /** An event may be waiting, and a second try at a slow read is usually quick. */
     private static final Duration READ_PATIENCE = Duration.ofSeconds(3);
@@ -98,6 +100,17 @@ final class S3Store implements OpenStore {
                         request.bucket(bucket).key(keyPrefix + name).overrideConfiguration(within(WRITE_PATIENCE, 0))));
     }
 
+    /** Servers differ in whether they take such a request, and with which checksum, so one by one is the fallback. */
+    @Override
+    public void deleteAll(List<String> names) throws IOException {
+        for (int from = 0; from < names.size(); from += MAX_DELETIONS) {
+            List<String> some = names.subList(from, Math.min(names.size(), from + MAX_DELETIONS));
+            if (!call("delete", some.getFirst(), () -> deletesTogether(some))) {
+                OpenStore.super.deleteAll(some);
+            }
+        }
+    }
+
     @Override
     public List<String> list(String prefix) throws IOException {
         // The delimiter hides the objects of another store whose prefix lies under ours.
@@ -137,6 +150,22 @@ final class S3Store implements OpenStore {
                         e);
             }
             LOG.warn("Cannot reach {} yet, and snapshots will wait for it: {}", describe(""), e.getMessage());
+        }
+    }
+
+    private boolean deletesTogether(List<String> names) {
+        List<ObjectIdentifier> objects = names.stream()
+                .map(name -> ObjectIdentifier.builder().key(keyPrefix + name).build())
+                .toList();
+        try {
+            return s3.deleteObjects(request -> request.bucket(bucket)
+                            .delete(all -> all.objects(objects).quiet(true))
+                            .overrideConfiguration(within(WRITE_PATIENCE, 0)))
+                    .errors()
+                    .isEmpty();
+        } catch (S3Exception e) {
+            LOG.debug("Could not delete {} objects of {} together: {}", names.size(), describe(""), e.getMessage());
+            return false;
         }
     }
 

@@ -32,6 +32,14 @@ final class SpreadStore implements OpenStore {
     }
 
     @Override
+    public void deleteAll(List<String> names) throws IOException {
+        for (OpenStore share : shares) {
+            share.deleteAll(
+                    names.stream().filter(name -> holder(name).equals(share)).toList());
+        }
+    }
+
+    @Override
     public List<String> list(String prefix) throws IOException {
         // A set, in case the endpoints are gateways to one bucket after all.
         Set<String> names = new TreeSet<>();

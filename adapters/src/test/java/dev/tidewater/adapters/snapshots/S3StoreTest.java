@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import com.sun.net.httpserver.HttpServer;
 import dev.tidewater.engine.port.Disk;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -80,6 +84,44 @@ class S3StoreTest extends StoreContract {
             }
             assertThat(reader.list("run-")).hasSize(20);
             assertThat(store.list("run-")).hasSizeBetween(5, 15);
+
+            reader.deleteAll(reader.list("run-"));
+            assertThat(writer.list("run-")).isEmpty();
+        }
+    }
+
+    @Test
+    void deletesManyInOneRequest() throws IOException {
+        assertThat(requestsToDeleteTwo(200, "<DeleteResult/>")).containsExactly("POST");
+    }
+
+    @Test
+    void deletesOneByOneWhatTheServerWillNotDeleteTogether() throws IOException {
+        assertThat(requestsToDeleteTwo(501, "<Error><Code>NotImplemented</Code></Error>"))
+                .containsExactly("POST", "DELETE", "DELETE");
+        assertThat(requestsToDeleteTwo(200, "<DeleteResult><Error><Key>a</Key></Error></DeleteResult>"))
+                .containsExactly("POST", "DELETE", "DELETE");
+    }
+
+    /** The methods that reach a server which gives this answer to a request for many deletions. */
+    private static List<String> requestsToDeleteTwo(int status, String answer) throws IOException {
+        List<String> methods = new CopyOnWriteArrayList<>();
+        HttpServer stub = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", exchange -> {
+            methods.add(exchange.getRequestMethod());
+            boolean many = exchange.getRequestMethod().equals("POST");
+            byte[] body = (many ? answer : "<ListBucketResult/>").getBytes(StandardCharsets.UTF_8);
+            exchange.sendResponseHeaders(many ? status : 200, body.length);
+            exchange.getResponseBody().write(body);
+            exchange.close();
+        });
+        stub.start();
+        try (OpenStore opened = Stores.open(
+                "s3://state?endpoint=http://127.0.0.1:" + stub.getAddress().getPort())) {
+            methods.clear();
+            opened.deleteAll(List.of("a", "b"));
+            return methods;
+        } finally {
+            stub.stop(0);
         }
     }
 

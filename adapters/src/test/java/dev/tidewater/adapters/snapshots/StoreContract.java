@@ -90,6 +90,16 @@ abstract class StoreContract {
         assertThatIOException().isThrownBy(() -> store.read("a-2", 0, 1)).withMessageContaining("a-2");
     }
 
+    @Test
+    void deletesManyAtOnceThoughSomeAreMissing() throws IOException {
+        for (String name : List.of("a-1", "a-2", "a-3")) {
+            upload(name, 10);
+        }
+        store.deleteAll(List.of());
+        store.deleteAll(List.of("a-1", "absent", "a-3"));
+        assertThat(store.list("")).containsExactly("a-2");
+    }
+
     byte[] upload(String name, int size) throws IOException {
         byte[] bytes = new byte[size];
         new Random(size).nextBytes(bytes);

@@ -192,9 +192,7 @@ final class Collector {
         for (int from = 0; from < garbage.size(); from += DELETIONS_PER_TASK) {
             List<String> names = garbage.subList(from, Math.min(garbage.size(), from + DELETIONS_PER_TASK));
             Tasks.Task<Result.Done> task = () -> {
-                for (String name : names) {
-                    ports.store().delete(name);
-                }
+                ports.store().deleteAll(names);
                 return Result.Done.DONE;
             };
             deleting++;

@@ -14,5 +14,12 @@ public interface Store {
     /** Does nothing if there is no such object. */
     void delete(String name) throws IOException;
 
+    /** The same for many, which a store may do far more cheaply together. If it fails, some may have been deleted. */
+    default void deleteAll(List<String> names) throws IOException {
+        for (String name : names) {
+            delete(name);
+        }
+    }
+
     List<String> list(String prefix) throws IOException;
 }
