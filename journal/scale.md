@@ -72,3 +72,28 @@ and with less inlining, which took the compiler to 8%; and it no longer walks th
 | the usual compiler settings (99 starved workers were fenced) | 0.19 | 0.14 | 0.24 |
 | compiling once | 0.22 | 0.19 | 0.20 |
 | no optimizing compiler | 0.25 | 0.20 | 0.22 |
+
+## The controller in a shrink under load
+That measurement had no load and no S3, and it misled us. [bench/crowd](../bench/crowd/README.md) has both, and showed that the controller had not become cheaper:
+its shrink cost as much as in the build that missed the target, and steadily it cost more. [docs/scale.md](../docs/scale.md#the-controller-under-a-thousand-workers)
+has the runs. Profiles found these, and together the changes halved the shrink. They were not timed one by one.
+
+| found | cost | now |
+| --- | --- | --- |
+| After a rescale, many runs became garbage together, and each was deleted by its own request, through code in the AWS SDK that had yet to be compiled. | up to half a core for 5 s, and the compilers a quarter | `Store.deleteAll`, 256 to a request; one by one if the server refuses that |
+| Schemas were compared for each member, at every join, status and tick. | a quarter of the Java samples while workers joined, and a tenth afterwards | `SchemaIndex` judges each schema once |
+| Under "compile once", decoding allocated each record through a native call. We take it that allowing no traps turns that intrinsic off. | 7% of all its time | controllers keep the smaller inlining and have the usual traps |
+| A young generation of 25 MB was collected every second, and each time the fleet's reports were copied. | 0.02 to 0.05 cores | half of a heap of at least 256 MB |
+| Each heartbeat's answer woke the network thread. | not measured apart | answers leave together, each tick |
+
+The deletions are the likeliest cause of the 0.54 on separate machines, but no profile was taken there.
+
+Two other settings of the compiler were no better. They are only options, so there is no commit. One run each:
+
+| cores | steady | grow | shrink |
+| --- | --- | --- | --- |
+| as chosen | 0.15 | 0.24 | 0.33 |
+| optimizing only code that is ten times as hot | 0.19 | 0.31 | 0.29 |
+| no optimizing compiler | 0.22 | 0.31 | 0.32 |
+
+What is left is flat: a third is the engine, a quarter the network thread, mostly in the kernel, and in a rescale a quarter the compilers.
