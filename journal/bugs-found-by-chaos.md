@@ -101,3 +101,9 @@ admitted before and is now refused leaves as a released one does, since the upgr
 **Regression test.** The simulator fails any seed in which a worker that has held ranges gives up with an error. Few seeds get there, so
 `RejoiningTest` stages it. The fix at first blinded another check, that fit code is never refused, which listened for that same error.
 It now listens to what the controllers send; the planted bug `refuse-a-worker-that-comes-back` shows that it hears.
+
+## A false alarm: a node that is starting has no route to forbid
+The first run of `chaos --tls --disasters`, with seed 7, failed P13 in 161 of 3,489 checks. The new check demanded 403 for every command
+that came with the read token, and a node that is still starting answered 503. It had checked the token, and had no such route yet, so nothing
+was let through. The check now excuses a 503 only if it says that the node is starting, and only for a good read token. Any other could be of a
+command that takes effect (`VerdictTest`). The same command then passed.
