@@ -32,3 +32,19 @@ collisions within a lane likelier, and not helped a user who runs two `up`s at o
 
 As a trial of crowding, two lanes and `SimulationTest` ran together on four cores, a quarter of what they normally get. All 437 tests passed in 11:10
 (once; `PlantedBugsIT` and most unit tests were left out).
+A second trial, with the unit tests and without the searches or the models, passed its 1,110 in 10:26.
+
+## Measured
+One run on two cores, again from a fresh clone and an empty cache. All 1,212 tests passed in 38:39, and printed 53 lines.
+
+| | on two cores |
+| --- | ---: |
+| the strict build | 1:06 |
+| unit tests | 1:45 |
+| `ChaosIT` | 6:00 |
+| `ModelsIT` | 0:56 |
+| the other tests that start processes | 13:51 |
+| `PlantedBugsIT` | 9:55 |
+| `SimulationTest` | 5:04 |
+
+Calculated, for 32 cores: the 22 minutes that are not searches fill four lanes for five or six, and the searches' 30 core-minutes fit beside them.
