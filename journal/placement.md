@@ -82,6 +82,8 @@ No worker was over 1.14 times the mean in any of these, and a rebalance brought 
 - Fewer cuts mean more scraps for a few workers. In 200 → 320 → 200, 48 of 1,000 plans gave some worker over nine sources, and 21 at most. It was 49 and 27.
 - A plan can take several attempts. For 1,000 workers and up to 3,200 partitions, on a crowded machine, the first plan of a JVM took 155 to 313 ms (it was 73 to 206),
   the second 41 to 127, and the twentieth 18 to 45. With 16,000 partitions those are 740, 360 and 160 ms at worst (380, 200 and 145).
+  So a controller now plans for a made-up job as it starts (`PlannerDrill`, 0.2 s on another thread). With a controller's JVM options on two quiet cores, three runs of five
+  layouts each, the first real plan took 212 to 332 ms without that and 43 to 129 with it; with 16,000 partitions, 382 to 465 and 251 to 266.
 - In a nearly idle job, with 100 events/s a worker or fewer, a few shrinks left a worker at up to 1.19 times the mean.
 - One measurement cannot tell a short burst from a lasting hot key. A burst of over about a seventh of a worker's load counts as real.
 - It weighs events, not what they cost. Workers report no time spent for a range.

@@ -1,2 +1,2 @@
-/** Warms a worker's code before it joins, so that the first range it is given does not run in the interpreter. */
+/** Warms a node's code as it starts, so that a worker's first range and a controller's first plan do not run in the interpreter. */
 package dev.tidewater.node.drill;

@@ -18,6 +18,7 @@ import dev.tidewater.engine.scaling.Scaling;
 import dev.tidewater.engine.worker.Worker;
 import dev.tidewater.node.console.Console;
 import dev.tidewater.node.drill.Drill;
+import dev.tidewater.node.drill.PlannerDrill;
 import dev.tidewater.node.http.ApiServer;
 import dev.tidewater.node.metrics.Monitor;
 import dev.tidewater.node.openapi.OpenApi;
@@ -143,6 +144,7 @@ public final class Node {
     }
 
     private void control(Optional<Integer> partitionsOfNewTopics, Scaling scaling) {
+        Thread.ofPlatform().name("planner-drill").daemon().start(PlannerDrill::run);
         Services.awaitKafka(config);
         Services.prepareTopics(config, partitionsOfNewTopics);
         TcpNetwork network = bindNetwork();
