@@ -55,12 +55,12 @@ public final class Figures {
         recording.stretches(Kind.RESCALE, Kind.FAILOVER).forEach(stretch -> describe(stretch, steadyP99));
         addFaults(steady, steadyP99);
         if (!rescales.isEmpty()) {
-            add("added p99", most(rescales, stretch -> worstP99(stretch) - steadyP99), "ms", "");
+            add("added p99", most(rescales, stretch -> recording.worstP99(stretch) - steadyP99), "ms", "");
         }
         for (Stretch control : recording.stretches(Kind.CONTROL)) {
             add(
                     "control",
-                    worstP99(control) - steadyP99,
+                    recording.worstP99(control) - steadyP99,
                     "ms",
                     format("the same over %d s with no rescale", control.seconds()));
         }
@@ -109,7 +109,7 @@ public final class Figures {
         lines.add(format(
                 "%s: %+.1f ms p99 in second %d of %d; carried in %.2f s, done in %.1f s",
                 stretch.name(),
-                worstP99(stretch) - steadyP99,
+                recording.worstP99(stretch) - steadyP99,
                 worstSecond,
                 stretch.seconds(),
                 stretch.secondsToCarry(),
@@ -129,7 +129,7 @@ public final class Figures {
     private String promise(List<Stretch> rescales, double steadyP99, double longestMillis) {
         Map<String, Boolean> conditions = new LinkedHashMap<>();
         conditions.put("every answer right", recording.answers().wrong() == 0);
-        conditions.put("added p99 under 500 ms", most(rescales, this::worstP99) - steadyP99 < PROMISE_MILLIS);
+        conditions.put("added p99 under 500 ms", most(rescales, recording::worstP99) - steadyP99 < PROMISE_MILLIS);
         conditions.put("steady p99 under 500 ms", steadyP99 < PROMISE_MILLIS);
         conditions.put("no event over 2 s", longestMillis <= LONGEST_MILLIS);
         conditions.put("shares carried within 5 s", most(rescales, Stretch::secondsToCarry) <= CARRY_SECONDS);
@@ -185,14 +185,6 @@ public final class Figures {
         numbers.put((name + " " + unit).strip().toLowerCase(Locale.ROOT).replaceAll("\\W+", "_"), value);
         String number = unit.equals("s") || name.equals("cores") ? format("%.2f", value) : format("%.1f", value);
         lines.add((name + ": " + number + " " + unit).strip() + (remark.isEmpty() ? "" : " (" + remark + ")"));
-    }
-
-    private double worstP99(Stretch stretch) {
-        return recording
-                .secondsOf(stretch)
-                .mapToDouble(second -> second.millisAt(99))
-                .max()
-                .orElse(0);
     }
 
     private static double perCpuSecond(Cost cost) {

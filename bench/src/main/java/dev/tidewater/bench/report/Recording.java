@@ -118,6 +118,14 @@ public record Recording(
                         second.epochSecond() >= stretch.fromSecond() && second.epochSecond() < stretch.untilSecond());
     }
 
+    /** Of the stretch's worst second, in milliseconds. */
+    double worstP99(Stretch stretch) {
+        return secondsOf(stretch)
+                .mapToDouble(second -> second.millisAt(99))
+                .max()
+                .orElse(0);
+    }
+
     /** All the events of these stretches as one. */
     Second sum(List<Stretch> some) {
         return some.stream()

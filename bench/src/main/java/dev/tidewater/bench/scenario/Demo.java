@@ -26,15 +26,7 @@ final class Demo extends Everyday {
     }
 
     @Override
-    void play(Run run) throws InterruptedException {
-        run.settleIn();
-        run.note(
-                "Kafka, the workers and the load shared " + Runtime.getRuntime().availableProcessors()
-                        + " cores, freshly started; './tidewater bench everyday' measures properly.");
-        run.announce("Evening comes. New workers take over their keys at once, and the state follows them.");
-        run.rescale(options.workers, options.peak);
-        run.announce("Night falls. Released workers exit as soon as their last byte has moved.");
-        run.rescale(options.peak, options.workers);
-        run.control();
+    Narrator narrator() {
+        return new DemoNarrator(options);
     }
 }

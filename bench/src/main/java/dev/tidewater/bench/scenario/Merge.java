@@ -60,6 +60,7 @@ final class Merge implements Callable<Integer> {
             lines.addAll(new Figures(whole).lines());
             Files.write(out.resolve("summary.txt"), lines);
         }
-        return Scenario.print(whole);
+        BenchNarrator.printFigures(whole);
+        return Scenario.exitCode(whole);
     }
 }

@@ -21,7 +21,7 @@ final class Opening {
     /** Returns the rate at which traffic now runs. */
     static double warmUp(Run run, Options options) throws InterruptedException {
         double rate = options.rate;
-        run.announce(format("Warming up at %,d events/s", options.rate));
+        run.announce(run.narrator().warmUp());
         if (options.settle.isZero()) {
             run.goLive(options.warmUp.plus(options.steady));
             run.watch("warm-up", Stretch.Kind.WARM_UP, options.warmUp);

@@ -30,6 +30,7 @@ import java.util.stream.Stream;
 final class Run {
     private final Options options;
     private final Engine engine;
+    private final Narrator narrator;
     private final Load load;
     private final Display display;
     private final Observer observer;
@@ -38,12 +39,13 @@ final class Run {
     private Map<String, List<Integer>> touched = Map.of();
     private long nextSecond;
 
-    /** What is done to the engine at the start of a stretch. */
-    interface Disturbance {
-        void cause() throws InterruptedException;
+    /** Something that is done to the engine. */
+    interface Step {
+        void take() throws InterruptedException;
     }
 
-    Run(Options options, Engine engine) throws InterruptedException {
+    Run(Options options, Engine engine, Narrator narrator) throws InterruptedException {
+        this.narrator = narrator;
         this.options = options;
         this.engine = engine;
         this.load = new Load(options.load(), engine.bootstrap(), engine.keys(), engine.credentials());
@@ -53,6 +55,10 @@ final class Run {
 
     Engine engine() {
         return engine;
+    }
+
+    Narrator narrator() {
+        return narrator;
     }
 
     Load load() {
@@ -80,7 +86,7 @@ final class Run {
     void loadHistory() throws InterruptedException {
         long profiles = load.sendHistory();
         display.expectHistory(profiles);
-        announce(format("Loading the meters' history, as %,d profiles", profiles));
+        announce(narrator.history(profiles));
         observer.await("the history's results", load::idle, load::answered);
         if (options.pin) {
             Processes.pinEach(engine.workerProcesses());
@@ -92,7 +98,7 @@ final class Run {
     void lead() throws InterruptedException {
         observer.await("the other shards' histories", () -> load.unreadyShards() == 0, load::unreadyShards);
         if (engine.warmingUp() > 0) {
-            announce("Waiting for the spares to warm up");
+            announce(narrator.coldSpares());
             observer.await("the spares to warm up", () -> engine.warmingUp() == 0, () -> 0);
         }
         nextSecond = soon();
@@ -129,7 +135,7 @@ final class Run {
     }
 
     Stretch steady(double rate) throws InterruptedException {
-        announce("Measuring steady latency (a full bar is 500 ms)");
+        announce(narrator.steady());
         note(format("rate: %.0f events/s", rate));
         return watch("steady", Kind.STEADY, options.steady);
     }
@@ -142,7 +148,8 @@ final class Run {
     }
 
     void rescale(int from, int to) throws InterruptedException {
-        disturb(format("%s %d → %d", to > from ? "grow" : "shrink", from, to), Kind.RESCALE, () -> engine.rescale(to));
+        String name = format("%s %d → %d", to > from ? "grow" : "shrink", from, to);
+        disturb(name, narrator.rescale(name, from, to), Kind.RESCALE, () -> engine.rescale(to));
         if (progress().workers() != to) {
             note(format("caveat: %d workers were at work, not %d", progress().workers(), to));
         }
@@ -163,21 +170,23 @@ final class Run {
     }
 
     /** Causes a disturbance, and watches until some time after the engine has dealt with it. */
-    void disturb(String name, Kind kind, Disturbance disturbance) throws InterruptedException {
+    void disturb(String name, Kind kind, Step disturbance) throws InterruptedException {
+        disturb(name, name, kind, disturbance);
+    }
+
+    private void disturb(String name, String heading, Kind kind, Step disturbance) throws InterruptedException {
         observer.pauseUntil(nextMicros());
-        announce(name);
+        announce(heading);
         Cost before = observer.cost();
         Progress counted = progress();
         long startMicros = WallClock.micros();
-        disturbance.cause();
+        disturbance.take();
         observer.await("the workers to carry their shares", () -> progress().carrying(), () -> 0);
         double secondsToCarry = (WallClock.micros() - startMicros) / 1e6;
         observer.await(
                 "the move to end", () -> progress().finished(), () -> progress().bytesLeft());
         double secondsToFinish = (WallClock.micros() - startMicros) / 1e6;
-        announce(format(
-                "All shares were carried after %.2f s, and all state had landed after %.1f s",
-                secondsToCarry, secondsToFinish));
+        announce(narrator.landed(secondsToCarry, secondsToFinish));
         long until =
                 Math.max(nextSecond + options.window.toSeconds(), WallClock.second() + 1 + options.tail.toSeconds());
         close(name, kind, until, secondsToCarry, secondsToFinish, before, counted);
@@ -208,7 +217,7 @@ final class Run {
         load.give(new Cue.End());
         awaitAnswers();
         int billed = options.billAll ? options.meters : Math.min(options.billed, options.meters);
-        announce(format("Billing %,d meters, to see that their whole history is still there", billed));
+        announce(narrator.billing(billed));
         load.bill(billed);
         awaitAnswers();
         // A doubled output would come after the last one that was due.

@@ -1,7 +1,7 @@
 package dev.tidewater.bench.scenario;
 
 import dev.tidewater.bench.engine.BenchException;
-import dev.tidewater.bench.report.Figures;
+import dev.tidewater.bench.engine.Engine;
 import dev.tidewater.bench.report.Recording;
 import dev.tidewater.bench.report.ReportFiles;
 import dev.tidewater.bench.report.Words;
@@ -28,6 +28,10 @@ abstract class Scenario implements Callable<Integer> {
         return Map.of();
     }
 
+    Narrator narrator() {
+        return new BenchNarrator(options);
+    }
+
     int startingWorkers() {
         return options.workers;
     }
@@ -46,40 +50,28 @@ abstract class Scenario implements Callable<Integer> {
                 ? options.out
                 : Options.home().resolve(".run/bench/" + command.name() + "-" + options.seed);
         int spares = options.spares != null ? options.spares : neededSpares();
-        System.out.println(title);
+        Narrator narrator = narrator();
+        narrator.introduce(title);
 
         Recording recording;
         boolean completed;
         try (Site site = new Site(options, out)) {
-            if (options.url == null) {
-                System.out.println("Starting " + startingWorkers() + " workers and " + spares
-                        + (spares == 1 ? " spare ..." : " spares ..."));
-            }
-            if (options.shard.leads()) {
-                site.engine().start(startingWorkers(), spares);
-            } else {
-                site.engine().attach();
-            }
-            site.engine().console().ifPresent(page -> System.out.println("Watch it in the console: " + page));
-            site.engine().keys().ifPresent(keys -> System.out.println("Try: curl " + keys + "m00000000"));
-            Run run = new Run(options, site.engine());
+            Engine engine = site.engine();
+            narrator.whileStarting(
+                    startingWorkers(),
+                    spares,
+                    options.shard.leads() ? () -> engine.start(startingWorkers(), spares) : engine::attach);
+            narrator.showAround(engine);
+            Run run = new Run(options, engine, narrator);
             completed = perform(run);
             recording = run.finish(title, completed);
         }
         ReportFiles.write(out, recording);
-        System.out.println("Report and logs: " + out);
-        if (options.shard.count() > 1) {
-            System.out.println("What follows is of this shard's events alone; 'bench merge' gives the whole.");
-        }
-        int verdict = print(recording);
-        return completed ? verdict : Commands.FAILED;
+        narrator.conclude(recording, out);
+        return completed ? exitCode(recording) : Commands.FAILED;
     }
 
-    /** Prints the figures, last of all, and returns the exit code. */
-    static int print(Recording recording) {
-        recording.answers().examples().forEach(example -> System.out.println("WRONG: " + example));
-        System.out.println();
-        new Figures(recording).lines().forEach(System.out::println);
+    static int exitCode(Recording recording) {
         return recording.answers().wrong() == 0 ? 0 : Commands.WRONG_ANSWER;
     }
 

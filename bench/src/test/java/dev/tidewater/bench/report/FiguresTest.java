@@ -57,6 +57,18 @@ class FiguresTest {
     }
 
     @Test
+    void theSummaryShowsABadSecondAndIsOnlyForARunThatEndedWithEveryAnswerRight() {
+        slow(75, 20, 900);
+        assertThat(Summary.lines(recording(0)))
+                .anyMatch(line -> line.matches(".* p99  90\\d ms in its worst second.*"));
+        assertThat(Summary.suffices(recording(0))).isTrue();
+        assertThat(Summary.suffices(recording(1))).isFalse();
+        Recording brokenOff =
+                new Recording("test", List.of(), seconds, recording(0).answers(), List.of());
+        assertThat(Summary.suffices(brokenOff)).isFalse();
+    }
+
+    @Test
     void shardsMergeByTheirEventsAndNotByTheirPercentiles(@TempDir Path files) {
         slow(75, 15, 900);
         slow(76, 30, 120);
