@@ -35,7 +35,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
             "  test         Runs every test, or those named: 'test unit' is the quick ones.",
             "  format       Formats the sources.",
             "  maven        Runs Maven on a JDK 25, whatever the default JDK is.",
-            "  dist         Writes a copy that needs only a JDK 25."
+            "  dist         Writes a copy that needs only a JDK 25.",
+            "  version      Prints the version."
         })
 public final class Commands {
     private static final List<String> NAMES = List.of(
