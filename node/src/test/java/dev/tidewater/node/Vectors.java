@@ -31,7 +31,7 @@ final class Vectors {
 
     Vectors(StockKafka kafka) throws IOException {
         this.kafka = kafka;
-        for (String line : Files.readAllLines(Run.HOME.resolve("examples/src/test/resources/main-job-vectors.jsonl"))) {
+        for (String line : Files.readAllLines(Run.HOME.resolve("examples/src/test/resources/metering-vectors.jsonl"))) {
             unsent.add(JSON.std.mapFrom(line));
         }
         assertThat(unsent.remove()).containsEntry("partitions", PARTITIONS);

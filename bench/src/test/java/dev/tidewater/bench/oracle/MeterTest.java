@@ -18,10 +18,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class MeterTest {
     private static final ObjectMapper JSON = new ObjectMapper();
-    private static final Path VECTORS = Path.of("../examples/src/test/resources/main-job-vectors.jsonl");
+    private static final Path VECTORS = Path.of("../examples/src/test/resources/metering-vectors.jsonl");
 
     @Test
-    void agreesWithEveryVectorOfTheMainJob() throws IOException {
+    void agreesWithEveryMeteringVector() throws IOException {
         Map<String, Meter> meters = new HashMap<>();
         int checked = 0;
         for (String line : Files.readAllLines(VECTORS)) {

@@ -225,7 +225,7 @@ class MeteringTest {
     }
 
     private static List<JsonNode> vectors() throws IOException {
-        try (InputStream in = MeteringTest.class.getResourceAsStream("/main-job-vectors.jsonl")) {
+        try (InputStream in = MeteringTest.class.getResourceAsStream("/metering-vectors.jsonl")) {
             return MemoryContext.JSON.readerFor(JsonNode.class).<JsonNode>readValues(in).readAll().stream()
                     .filter(line -> line.has("case")
                             && !ENGINE_CASES.contains(line.get("case").asText()))

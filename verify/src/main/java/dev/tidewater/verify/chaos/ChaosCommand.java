@@ -126,7 +126,7 @@ public final class ChaosCommand implements Callable<Integer> {
     }
 
     private static int conclude(Path directory, boolean keep) throws IOException {
-        Verdict verdict = Verdict.of(new RecordFiles(directory.resolve("record")));
+        Verdict verdict = Judge.verdictOn(new RecordFiles(directory.resolve("record")));
         verdict.print(System.out);
         if (!verdict.passed()) {
             System.out.println("FAILED. The record, its timeline.log and the logs are in " + directory);

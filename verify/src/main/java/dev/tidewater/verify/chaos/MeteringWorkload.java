@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 
-/** The main job's clients. At the end every meter is billed and read. */
+/** The metering job's clients. At the end every meter is billed and read. */
 final class MeteringWorkload implements Workload {
     static final List<String> JOB = List.of("--job=metering");
 

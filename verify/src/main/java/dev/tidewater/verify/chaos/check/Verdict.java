@@ -2,7 +2,6 @@ package dev.tidewater.verify.chaos.check;
 
 import static java.util.stream.Collectors.groupingBy;
 
-import dev.tidewater.verify.chaos.check.shop.ShopChecks;
 import dev.tidewater.verify.chaos.record.Entry;
 import dev.tidewater.verify.chaos.record.RecordFiles;
 import dev.tidewater.verify.chaos.record.Resource;
@@ -16,45 +15,42 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.ToLongFunction;
 
-/** Runs every checker over a record, and says what they found. */
+/** Runs a job's own checks over a record, and those that fit any job, and says what they found. */
 public final class Verdict {
     public static final String EXACTLY_ONCE = "P1 exactly once";
     public static final String ORDER = "P2 order";
     public static final String READS = "P3 reads";
     public static final String OWNERSHIP = "P4 ownership";
     public static final String AUTONOMY = "P6 autonomy";
+    private static final String CONVERGENCE = "P5 convergence";
+    private static final String LEVELLING = "P7 levelling";
 
     private final Map<String, Findings> promises = new LinkedHashMap<>();
-    private final Findings exactlyOnce = promise(EXACTLY_ONCE);
-    private final Findings order = promise(ORDER);
-    private final Findings reads = promise(READS);
-    private final Findings ownership = promise(OWNERSHIP);
-    private final Findings convergence = promise("P5 convergence");
-    private final Findings autonomy = promise(AUTONOMY);
-    private final Findings levelling = promise("P7 levelling");
     private final Findings coverage = new Findings();
     private final Map<String, Long> counts = new LinkedHashMap<>();
     private final List<String> summary = new ArrayList<>();
 
-    private Verdict() {}
+    /** The checks that need to know what the job computes. */
+    public interface JobChecks {
+        void addTo(Verdict verdict) throws IOException;
+    }
 
-    public static Verdict of(RecordFiles files) throws IOException {
+    private Verdict() {
+        // Always printed, and in this order, so that one which was not exercised shows.
+        List.of(EXACTLY_ONCE, ORDER, READS, OWNERSHIP, CONVERGENCE, AUTONOMY, LEVELLING)
+                .forEach(this::promise);
+    }
+
+    public static Verdict of(RecordFiles files, JobChecks jobChecks) throws IOException {
         Verdict verdict = new Verdict();
-        if (files.read(Entry.Subject.class).contains(new Entry.Subject("shop"))) {
-            new ShopChecks(files, verdict).run();
-        } else {
-            List<Entry.Interregnum> interregna = files.read(Entry.Interregnum.class);
-            for (int partition = 0; partition < files.partitions(); partition++) {
-                verdict.checkPartition(History.read(files, partition), interregna);
-            }
-        }
+        jobChecks.addTo(verdict);
         verdict.summary.add(String.join(
                 ", ",
                 verdict.counts.entrySet().stream()
                         .map(count -> count.getValue() + " " + count.getKey())
                         .toList()));
         verdict.summarizeDisturbances(files.read(Entry.Fault.class), files.read(Entry.Order.class));
-        verdict.checkJob(files);
+        verdict.checkAnyJob(files);
         return verdict;
     }
 
@@ -85,7 +81,7 @@ public final class Verdict {
 
     /** For one partition of an input. */
     public void checkSends(List<Entry.Sent> sends, List<Entry.Input> inputs) {
-        ExactlyOnceCheck.checkInput(sends, inputs, exactlyOnce);
+        ExactlyOnceCheck.checkInput(sends, inputs, promise(EXACTLY_ONCE));
         for (Entry.Outcome outcome : Entry.Outcome.values()) {
             count(
                     "sends " + outcome.name().toLowerCase(Locale.ROOT),
@@ -97,37 +93,20 @@ public final class Verdict {
         counts.merge(name, more, Long::sum);
     }
 
-    private void checkPartition(History history, List<Entry.Interregnum> interregna) {
-        Oracle oracle = Oracle.replay(history);
-        checkSends(history.sent(), history.inputs());
-        new ExactlyOnceCheck(history, oracle, exactlyOnce).run();
-        new OrderCheck(history, oracle, order).run();
-        new ReadCheck(history, oracle, reads).run();
-        new OwnershipCheck(ownership).checkReads(history.reads());
-        AutonomyCheck.run(history, oracle, interregna, autonomy);
-        long answered = history.reads().stream().filter(Entry.Read::answered).count();
-        count("results", history.results().size());
-        count("notices", history.notices().size());
-        count("rejects", history.rejects().size());
-        count("reads answered", answered);
-        count("not answered", history.reads().size() - answered);
-        coverage.require(answered > 0, "no read of partition ", history.partition(), " was answered");
-    }
-
-    private void checkJob(RecordFiles files) throws IOException {
+    private void checkAnyJob(RecordFiles files) throws IOException {
         coverage.require(files.partitions() > 0, "nothing was sent");
         List<Entry.Goal> goals = files.read(Entry.Goal.class);
         List<Entry.Heir> heirs = files.read(Entry.Heir.class);
         byJob(files.read(Entry.Owners.class), Entry.Owners::nanos, heirs)
-                .forEach(new OwnershipCheck(ownership)::checkStatuses);
+                .forEach(new OwnershipCheck(promise(OWNERSHIP))::checkStatuses);
         byJob(files.read(Entry.Order.class), Entry.Order::nanos, heirs)
                 .forEach(orders -> new CommandCheck(promise("P12 commands")).run(orders));
         List<Entry.Trespass> trespasses = files.read(Entry.Trespass.class);
         if (!trespasses.isEmpty()) {
             new AccessCheck(promise("P13 access"), coverage).run(trespasses);
         }
-        new ConvergenceCheck(goals, files.read(Entry.Crash.class), convergence).run();
-        LevellingCheck check = new LevellingCheck(files.read(Entry.Sample.class), goals, levelling);
+        new ConvergenceCheck(goals, files.read(Entry.Crash.class), promise(CONVERGENCE)).run();
+        LevellingCheck check = new LevellingCheck(files.read(Entry.Sample.class), goals, promise(LEVELLING));
         check.run();
 
         goals.stream()

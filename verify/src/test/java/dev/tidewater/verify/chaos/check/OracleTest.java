@@ -16,7 +16,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class OracleTest {
-    private static final Path VECTORS = Path.of("../examples/src/test/resources/main-job-vectors.jsonl");
+    private static final Path VECTORS = Path.of("../examples/src/test/resources/metering-vectors.jsonl");
 
     @Test
     void agreesWithEveryVectorOfTheSpecification() throws IOException {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Named.named;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import dev.tidewater.verify.chaos.Judge;
 import dev.tidewater.verify.chaos.record.Entry;
 import dev.tidewater.verify.chaos.record.Entry.Goal.Kind;
 import dev.tidewater.verify.chaos.record.RecordFiles;
@@ -302,7 +303,7 @@ class ShopVerdictTest {
             ofJob.forEach(recorder::add);
         }
         ByteArrayOutputStream text = new ByteArrayOutputStream();
-        Verdict.of(new RecordFiles(directory)).print(new PrintStream(text, true, UTF_8));
+        Judge.verdictOn(new RecordFiles(directory)).print(new PrintStream(text, true, UTF_8));
         return text.toString(UTF_8);
     }
 

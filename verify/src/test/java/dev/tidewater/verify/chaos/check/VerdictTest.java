@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Named.named;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import dev.tidewater.verify.chaos.Judge;
 import dev.tidewater.verify.chaos.record.Entry;
 import dev.tidewater.verify.chaos.record.Entry.Goal.Kind;
 import dev.tidewater.verify.chaos.record.Entry.Outcome;
@@ -240,7 +241,7 @@ class VerdictTest {
             Stream.of(ofPartition, results, notices).flatMap(List::stream).forEach(entry -> recorder.add(0, entry));
             ofJob.forEach(recorder::add);
         }
-        return Verdict.of(new RecordFiles(directory));
+        return Judge.verdictOn(new RecordFiles(directory));
     }
 
     private String report() throws IOException {

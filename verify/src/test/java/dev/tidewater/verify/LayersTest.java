@@ -1,4 +1,4 @@
-package dev.tidewater.verify.sim;
+package dev.tidewater.verify;
 
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
@@ -6,14 +6,14 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import org.junit.jupiter.api.Test;
 
-class SimulatorLayersTest {
+class LayersTest {
     @Test
-    void itsPackagesImportOneWay() {
+    void thePackagesOfTheSimulatorAndOfChaosImportOneWay() {
         slices().matching("dev.tidewater.verify.(**)")
                 .should()
                 .beFreeOfCycles()
                 .check(new ClassFileImporter()
                         .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
-                        .importPackages("dev.tidewater.verify.sim"));
+                        .importPackages("dev.tidewater.verify.sim", "dev.tidewater.verify.chaos"));
     }
 }
