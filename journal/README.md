@@ -2,10 +2,14 @@
 
 One file for each key decision: the problem and how we knew, the options with their numbers, the wrong guesses, and why
 one won. Figures here are as they were measured then; [docs/benchmarks.md](../docs/benchmarks.md) has the current ones.
+The words are [the architecture's](../docs/architecture.md#words). "The design" is the plan that was written before any code.
 
 ## The protocol
+- [Ownership first, state later: lazy post-copy](lazy-post-copy.md)
 - [Commits are plain appends, not Kafka transactions](commit-without-transactions.md)
 - [Closing an epoch, and telling workers](closing-an-epoch.md)
+- [Reads that never go back in time](reads.md)
+- [Deleting what nobody needs](garbage.md)
 - [Forgotten producers and wrong clocks](forgotten-producers.md)
 - [A Kafka voter with an empty disk](an-emptied-voter.md)
 - [Placement](placement.md)
@@ -26,10 +30,10 @@ one won. Figures here are as they were measured then; [docs/benchmarks.md](../do
 
 ## Speed
 - [The baseline](baseline.md)
-- [Cold workers](cold-workers.md) and [the collector](collector.md)
+- [Cold workers](cold-workers.md) and [the JVM's collector](collector.md)
 - [What a first touch brings](first-touch.md)
 - [Pacing](pacing.md)
-- [Commit interval, journal size and the collector](cost-of-a-commit.md)
+- [Commit interval, journal size and the JVM's collector](cost-of-a-commit.md)
 - [What an event costs](cost-of-an-event.md)
 - [Our own Kafka client](own-kafka-client.md), [the transport](transport.md), [start-up](node-start-up.md), [metering's JSON](metering-json.md)
 - [TLS between nodes, and who counts as one](tls.md)
@@ -41,6 +45,7 @@ one won. Figures here are as they were measured then; [docs/benchmarks.md](../do
 - [The console, and measuring for it](console.md)
 
 ## Evidence, and the bugs that it found
+- [An engine that can be simulated](a-simulated-engine.md)
 - [Model checking](model-checking.md)
 - [Bugs found by the simulator](bugs-found-by-the-simulator.md), [by chaos](bugs-found-by-chaos.md) and [by fuzzing](fuzzing.md)
 - [What the first job from outside ran into](first-outside-job.md)

@@ -6,7 +6,7 @@ keep the job moving all day.
 **The signal** is where the input's partitions end. The rate of processing looked simpler, but it falls when the job is too small,
 which is when it should rise, and jumps when a failover replays. Lag counts only as the median partition's, because more workers
 do nothing for a held range or one hot key. The operator says what a worker should carry. We did not infer that from processor
-time: batching makes a busy worker cheaper for each event, and at Kestrel's size the limit is state anyway.
+time: batching makes a busy worker cheaper for each event, and at [the size that we design for](../docs/scale.md) the limit is state anyway.
 
 **The trial.** `LoadTrace` is a day of made-up load on a model of 200 workers, in which machines take two minutes to start.
 Rescales in a day, with the mean number of workers in brackets, for one seed:

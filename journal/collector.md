@@ -1,4 +1,4 @@
-# The collector
+# The JVM's collector
 
 ## The problem
 A worker on a small machine keeps 512 MB of pages in a 2 GB heap, and replaces many of them in a move. We had compared

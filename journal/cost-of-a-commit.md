@@ -1,4 +1,4 @@
-# Commit interval, journal size and the collector
+# Commit interval, journal size and the JVM's collector
 
 [What an event costs](cost-of-an-event.md) has since changed the interval, and taken up compression.
 
