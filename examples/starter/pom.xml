@@ -18,7 +18,7 @@
       <id>tidewater-jars</id>
       <url>${project.baseUri}maven</url>
       <releases>
-        <enabled>false</enabled>
+        <checksumPolicy>ignore</checksumPolicy>
       </releases>
       <snapshots>
         <updatePolicy>always</updatePolicy>
