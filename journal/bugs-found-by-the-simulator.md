@@ -78,6 +78,14 @@ copy of it has proved damaged". Regression test: `RunCopyTest`, which fails with
 A task runs in one step, so races inside one are left to the unit tests. Half the seeds start Kafka's sequences just short of the
 wrap, but no term lives until the journal's own count passes 2^31, so `SequenceWrapTest` starts one there.
 
+## Against 0518723
+**One worker too many** (seed 23663; no wrong answer). A leader gave a silent worker's range to a spare, and died before its fence was in that worker's journal.
+That it had given the worker up was not in the control log. The worker reported to the next leader, which so had five active workers where four were wanted, and
+nothing ever made a job smaller but an order. The cause is old; only the schedule was new.
+
+Logging the worker as released in the failover's plan would have prevented it, but then a worker that is merely fenced could be told to exit. So the leader now
+releases a surplus, the workers with no ranges first, once every term has reported to it. `UnfinishedFenceTest` stages it, with the worker alive and with it dead.
+
 ## Against 4b92bcb
 **A move that took over a minute** (seed 46184; no wrong answer). After forty plans in nine seconds, a range had many earlier epochs, and bits had flipped in their
 files. Each epoch offered the same damaged root, and the pause after each grew to 400 ms, so every run took 6 s. The pause is meant for the store and the disk;

@@ -3,16 +3,19 @@ package dev.tidewater.engine.control.planning;
 import dev.tidewater.engine.control.log.ControlState;
 import dev.tidewater.engine.control.log.LeaderContext;
 import dev.tidewater.engine.control.log.Member;
+import dev.tidewater.engine.control.log.Tenure;
 import dev.tidewater.engine.control.membership.Admissions;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.JobStatus.Role;
 import dev.tidewater.engine.protocol.Stance;
 import dev.tidewater.engine.scaling.Gathering;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -72,6 +75,8 @@ final class JoinsAndLeaves {
             if (allStopping) {
                 plans.enactWhenIntroduced(this::drain);
             }
+        } else if (staying.size() > room()) {
+            plans.enactWhenIntroduced(this::surplus);
         } else if (vacancies && plans.isHurried() && !useAllWorkers) {
             List<Term> workers = candidates.fill(staying, candidates.wanted(), List.of(Role.SPARE));
             if (workers.size() > staying.size() && (workers.size() == candidates.wanted() || admissions.isQuiet())) {
@@ -109,6 +114,26 @@ final class JoinsAndLeaves {
         String who =
                 leaving.size() == 1 ? state.member(leaving.getFirst()).id() + " is" : leaving.size() + " workers are";
         return Optional.of(proposer.balance(who + " stopping", wantedWith(workers), workers));
+    }
+
+    /**
+     * A leader can die between replacing a worker and fencing it. If that worker then reports to the next leader, the job has one
+     * too many. Until all have reported, the one too many may well be dead.
+     */
+    private Optional<Proposal.Change> surplus() {
+        List<Term> staying = candidates.staying();
+        if (staying.size() <= room() || !candidates.hasHeardFromAll()) {
+            return Optional.empty();
+        }
+        Set<Term> owners = state.tenures().stream()
+                .filter(Tenure::isCurrent)
+                .map(Tenure::owner)
+                .collect(Collectors.toSet());
+        List<Term> workers = staying.stream()
+                .sorted(Comparator.comparing(term -> !owners.contains(term)))
+                .limit(room())
+                .toList();
+        return Optional.of(proposer.balance("a replaced worker is back", candidates.wanted(), workers));
     }
 
     private Optional<Proposal.Change> growth() {
