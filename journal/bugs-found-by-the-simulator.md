@@ -86,6 +86,8 @@ nothing ever made a job smaller but an order. The cause is old; only the schedul
 Logging the worker as released in the failover's plan would have prevented it, but then a worker that is merely fenced could be told to exit. So the leader now
 releases a surplus, the workers with no ranges first, once every term has reported to it. `UnfinishedFenceTest` stages it, with the worker alive and with it dead.
 
+**Still open.** A reviewer staged the same with no spare. The job then has the right number of workers, but the one that came back holds nothing until the next plan.
+
 ## Against 4b92bcb
 **A move that took over a minute** (seed 46184; no wrong answer). After forty plans in nine seconds, a range had many earlier epochs, and bits had flipped in their
 files. Each epoch offered the same damaged root, and the pause after each grew to 400 ms, so every run took 6 s. The pause is meant for the store and the disk;

@@ -56,7 +56,8 @@ public interface Log {
 
     /**
      * Appends records as one batch under a producer id. Resending one of the id's last five batches unchanged succeeds
-     * without a second copy. Otherwise a broker that knows the id takes only the next sequence, and one that does not
+     * without a second copy, though a broker that has restarted may remember only the last.
+     * Otherwise a broker that knows the id takes only the next sequence, and one that does not
      * takes any. It forgets an id when the stamp on its last batch is a day old. Sequences wrap from
      * {@link Integer#MAX_VALUE} to 0.
      *
