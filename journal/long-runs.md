@@ -81,3 +81,45 @@ A seed does not fix the timing, and this time no old worker was refused, so the 
 
 At `b25a3da`, which lacks only that fix, the simulator passed every seed from 200,001 on: 24,000 of `LEDGER`, 12,000 of `ALARMS`, and 1,500 each of
 `SAVED_LEDGER` and `SAVED_ALARMS`.
+
+## The independent check before release 0.1
+By a tester who wrote none of the code, to another's plan. Each run was made once, two at a time, on a 32-core machine with a load average of about 50.
+No fault was skipped. The same tester's runs [on separate machines](faults-on-separate-machines.md#before-release-01) include one that failed.
+
+| `./tidewater chaos` at `0518723` | seed | cores | faults (during a move) | rescales | sends acknowledged | reads answered | slowest catching up after a storm | result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `--duration 36m --rate 2000 --meters 4000 --faults-at-once 3 --sigterm --disasters --tls` | 118316 | 6 | 728 (658) | 791 | 5,457,311 | 258,897 | 8.8 s | passed |
+| `--job shop --duration 5m --tls --disasters` | 729385 | 8 | 110 (78) | 130 | 709,535 | 87,685 | 6.1 s | passed |
+| `--job shop --duration 60s`, which failed at `53e1f15` | 246067 | 4 | 27 (20) | 31 | 155,869 | 22,235 | 11.4 s | passed |
+| `--job shop --duration 2m`, which failed there too | 85087 | 8 | 47 (34) | 46 | 239,469 | 34,442 | 6.4 s | passed |
+| `--duration 4m --sigterm` | 701761 | 8 | 68 (47) | 102 | 269,321 | 33,590 | 0.1 s | passed |
+| `--job shop --duration 2m` | 455744 | 8 | 47 (37) | 62 | 263,583 | 35,830 | 6.5 s | passed |
+| `--duration 7m --faults-at-once 4 --rate 3000 --meters 8000 --reads 400 --partitions 3 --max-workers 6` | 3 | 8 | 217 (211) | 206 | 1,437,425 | 89,282 | 1.3 s | passed |
+| **at `dcf5515`**, after [the last fix](bugs-found-by-the-simulator.md#against-0518723) | | | | | | | | |
+| `--duration 4m --faults-at-once 3 --sigterm --disasters --tls` | 832 | 6 | 79 (60) | 80 | 331,104 | 30,580 | 0.1 s | passed |
+| `--job shop --duration 2m --disasters` | 240900 | 8 | 48 (33) | 41 | 275,400 | 36,086 | 7.7 s | passed |
+
+At `dcf5515`, `upgrade` was also killed after 2, 5 and 8 s under load, and then run to its end. All 1,200 steps of the ledger came once and in order.
+A first attempt at this started no cluster, because the tester had changed the tree under it.
+
+The first run took 47 minutes in all. Nine times it lost every worker, controller and worker's disk, and had caught up 18 to 25 s later.
+
+| level in each third of it | first | second | third |
+| --- | --- | --- | --- |
+| journal records | 157 | 156 | 136 |
+| store, files | 65 | 67 | 68 |
+| store, MB | 24 | 29 | 35 |
+| workers' disks, MB | 27 | 30 | 23 |
+| memory, MB | 318 | 317 | 313 |
+
+The store's bytes were still rising, by 21% where the check allows 30%. The earlier hour ended at 35 MB too, but this run does not show them level.
+
+**The logs** of workers and controllers hold no error, no token and no meter's key. Each of the 543 fences for silence at `0518723` came during a fault or within 3 s of one.
+Two warnings are more alarming than what happened:
+- Seven times a worker asked the store for a run that was not there. One was trying its code before joining, and joined later; two had been fenced. The other four
+  went on. We think that their reads were in flight while a merge replaced the run, and were tried again on the new one. We did not prove it.
+- Workers that had just been fenced called 16 local copies "damaged". They were missing, since such a worker clears its disk.
+
+**A review of P13's check**, which was [changed after a false alarm](bugs-found-by-chaos.md#a-false-alarm-a-node-that-is-starting-has-no-route-to-forbid), found the change sound.
+Only `ApiServer.noRoute` says "this node is starting", and only when the token has been accepted and no handler has run. A bad token must still get 401.
+In the first two runs, all 31,320 answers to a bad token or none were 401; of those to a reader's command, 13,553 were 403 and 2,067 were that 503.
