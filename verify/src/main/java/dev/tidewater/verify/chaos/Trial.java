@@ -187,8 +187,9 @@ final class Trial implements AutoCloseable {
             }));
         }));
         Routine.sleep(duration.toMillis() / 2);
-        CompletableFuture<?> upgrade =
-                upgrades ? CompletableFuture.runAsync(this::upgrade) : CompletableFuture.completedFuture(true);
+        CompletableFuture<?> upgrade = upgrades
+                ? CompletableFuture.runAsync(this::upgrade, Trial::onOwnThread)
+                : CompletableFuture.completedFuture(true);
         Routine.sleep(duration.toMillis() / 2);
         routines.forEach(Routine::stop);
         routines.forEach(Routine::close);
@@ -265,5 +266,10 @@ final class Trial implements AutoCloseable {
         for (int i = 0; i < times; i++) {
             step.run();
         }
+    }
+
+    /** On two cores the common pool has one thread, and every wait for a process's exit needs it. */
+    private static void onOwnThread(Runnable task) {
+        Thread.ofPlatform().name("upgrade").daemon().start(task);
     }
 }
