@@ -107,3 +107,12 @@ The first run of `chaos --tls --disasters`, with seed 7, failed P13 in 161 of 3,
 that came with the read token, and a node that is still starting answered 503. It had checked the token, and had no such route yet, so nothing
 was let through. The check now excuses a 503 only if it says that the node is starting, and only for a good read token. Any other could be of a
 command that takes effect (`VerdictTest`). The same command then passed.
+
+## The checker deadlocked on two cores
+**Found** by the README's `./tidewater test` in a fresh clone on two cores, at `dcf5515`: the shop's short storm gave no verdict in 15 minutes. Its record shows that
+nodes had exited on SIGTERM, as they should, and that the checker never started them again.
+
+**Cause.** It ran its upgrade on the JDK's common pool, which on two cores has one thread. A fault that had signalled a controller held that node's lock while it waited
+for the same pool to report that `kill` had ended. The upgrade came to that node and waited for the lock, and so did the thread that restarts nodes.
+
+**Fix.** The upgrade has a thread of its own (`91e73c5`). No limit, load or seed changed.

@@ -4,7 +4,7 @@
 which takes most of a minute to send.
 
 Lazy post-copy was the premise of the project, so we built no other way. The rows are **measured on the engines that take them**, with
-1 GB a worker ([medians of three runs](../docs/benchmarks.md#against-flink-and-kafka-streams), at `46879f8`). They compare whole engines, and not just the idea.
+1 GB a worker (medians of three runs at `46879f8`; [later ones](../docs/benchmarks.md#against-flink-and-kafka-streams) are like them). They compare whole engines, and not just the idea.
 
 | option | added p99 | new workers carry their share after | |
 | --- | --- | --- | --- |

@@ -98,6 +98,10 @@ No fault was skipped. The same tester's runs [on separate machines](faults-on-se
 | **at `dcf5515`**, after [the last fix](bugs-found-by-the-simulator.md#against-0518723) | | | | | | | | |
 | `--duration 4m --faults-at-once 3 --sigterm --disasters --tls` | 832 | 6 | 79 (60) | 80 | 331,104 | 30,580 | 0.1 s | passed |
 | `--job shop --duration 2m --disasters` | 240900 | 8 | 48 (33) | 41 | 275,400 | 36,086 | 7.7 s | passed |
+| **at `dcf5515`**, by a second such tester | | | | | | | | |
+| `--duration 10m --rate 2000 --meters 4000 --faults-at-once 3 --sigterm --disasters` | 147768633 | 8 | 223 (191) | 202 | 1,486,104 | | | passed |
+| `--job shop --duration 4m --tls --disasters` | 999072105 | 8 | 90 (70) | 110 | 521,109 | | | passed |
+| `--duration 5m --faults-at-once 4` | 878547054 | 8 | 152 (133) | 194 | 353,183 | | | passed |
 
 At `dcf5515`, `upgrade` was also killed after 2, 5 and 8 s under load, and then run to its end. All 1,200 steps of the ledger came once and in order.
 A first attempt at this started no cluster, because the tester had changed the tree under it.
