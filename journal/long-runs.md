@@ -10,6 +10,8 @@ The test command runs 2,000 simulated seeds and a short chaos check. These are t
 | `191952f` | the same 100,800 | all passed, in about 600 simulated hours; each share of 4,200 reached all 115 faults and rare paths |
 | `4b92bcb` | 100,800 | one failed: [a move that took over a minute](bugs-found-by-the-simulator.md#against-4b92bcb) |
 | `99f383e` | the same 100,800 | all passed; each share of 2,520 reached all 132 |
+| `0518723` | the first 62,500 of those below | one failed: [one worker too many](bugs-found-by-the-simulator.md#against-0518723) |
+| `dcf5515` | 100,000: 64,000 `LEDGER`, 24,000 `ALARMS`, 6,400 `SAVED_LEDGER` and 5,600 `SAVED_ALARMS`, each from 1 | all passed, in 856 simulated hours |
 
 We had taken the first clean run to mean that the rare cases were found. But a seed's schedule changes with every change to the
 engine, so each long run is a new sample, and the second one found a bug that 2,000 seeds would miss 98 times in 100. Repeat it
