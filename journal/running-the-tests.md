@@ -47,4 +47,7 @@ One run on two cores, again from a fresh clone and an empty cache. All 1,212 tes
 | `PlantedBugsIT` | 9:55 |
 | `SimulationTest` | 5:04 |
 
-Calculated, for 32 cores: the 22 minutes that are not searches fill four lanes for five or six, and the searches' 30 core-minutes fit beside them.
+On 32 cores the whole command took 5:09, once, with the libraries already downloaded; on 16, the tests took 8:15.
+
+A second fresh clone on two cores, at `dcf5515`, passed the demo and 1,266 of 1,267 tests. In the other one [the checker deadlocked](bugs-found-by-chaos.md#the-checker-deadlocked-on-two-cores).
+After that fix `ChaosIT` alone was run again on two cores, and passed in 5:37.
