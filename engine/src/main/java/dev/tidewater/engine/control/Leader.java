@@ -10,9 +10,9 @@ import dev.tidewater.engine.control.log.Member;
 import dev.tidewater.engine.control.log.Tenure;
 import dev.tidewater.engine.control.membership.Admissions;
 import dev.tidewater.engine.control.membership.Assignments;
+import dev.tidewater.engine.control.membership.ClosingTerms;
 import dev.tidewater.engine.control.membership.FailureDetector;
 import dev.tidewater.engine.control.membership.Roster;
-import dev.tidewater.engine.control.membership.TermCloser;
 import dev.tidewater.engine.control.planning.Planning;
 import dev.tidewater.engine.control.savepoints.SavepointTaker;
 import dev.tidewater.engine.control.status.Overview;
@@ -45,6 +45,7 @@ final class Leader implements Exchange.Handler {
     private final Admissions admissions;
     private final Assignments assignments;
     private final FailureDetector detector;
+    private final ClosingTerms closingTerms;
     private final Planning planning;
     private final Collector collector;
 
@@ -60,9 +61,10 @@ final class Leader implements Exchange.Handler {
         this.admissions = new Admissions(context, collector::jobRoots);
         this.assignments = new Assignments(context, roster);
         this.detector = new FailureDetector(context, roster, admissions, this::fence);
+        this.closingTerms = new ClosingTerms(context);
         this.planning = new Planning(context, roster, admissions, scaling, this::fence);
         this.savepoints = new SavepointTaker(context, roster);
-        this.overview = new Overview(context, roster, admissions, planning);
+        this.overview = new Overview(context, roster, admissions, closingTerms, planning);
     }
 
     static Leader start(LeaderContext context, Scaling scaling) {
@@ -166,8 +168,8 @@ final class Leader implements Exchange.Handler {
         RecoveryPoint from = roster.giveUpOn(member);
         // If the admission never counts, a later leader gives the same number and journal to another producer id, and
         // this one would publish that term's outputs a second time.
-        decisions.whenDurable(() -> TermCloser.close(
-                context, member.admission(), from, (closings, fenceOffset) -> end(member, closings, fenceOffset)));
+        decisions.whenDurable(
+                () -> closingTerms.close(member, from, (closings, fenceOffset) -> end(member, closings, fenceOffset)));
     }
 
     private void end(Member member, Collection<Checkpoint> closings, long fenceOffset) {
@@ -203,6 +205,7 @@ final class Leader implements Exchange.Handler {
     private void tick() {
         assignments.tick();
         detector.tick();
+        closingTerms.tick();
         reconcile();
         context.ports().loop().schedule(context.settings().tickInterval(), this::tick);
     }

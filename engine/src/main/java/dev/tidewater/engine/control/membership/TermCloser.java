@@ -20,14 +20,11 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Ends a term: fence first, then read what counted, then publish what it had not. */
 public final class TermCloser implements LogScan.Visitor<JournalRecord> {
-    private static final Logger LOG = LoggerFactory.getLogger(TermCloser.class);
-
     /** Is given the last checkpoint of each epoch that the term had begun. */
     public interface Sequel {
         void onClosed(Collection<Checkpoint> closings, long fenceOffset);
@@ -37,46 +34,52 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
     private final Partition journal;
     private final Admission admission;
     private final JournalRecord.Fence fence;
-    private final long ownFenceOffset;
     private final Sequel sequel;
     private final CommitSequence commits;
+    private final Publisher publisher;
+    private final Backoff fencing;
     private final Map<Epoch, Checkpoint> checkpoints = new TreeMap<>();
     private final Deque<Commit> unpublished = new ArrayDeque<>();
+    private long ownFenceOffset;
+    private Optional<String> readProblem = Optional.empty();
 
-    private TermCloser(
-            Ports ports,
-            Partition journal,
-            Admission admission,
-            RecoveryPoint from,
-            long ownFenceOffset,
-            Sequel sequel) {
-        this.ports = ports;
-        this.journal = journal;
+    private TermCloser(LeaderContext context, Admission admission, RecoveryPoint from, Sequel sequel) {
+        this.ports = context.ports();
+        this.journal = context.journal(admission.journal());
         this.admission = admission;
         this.fence = new JournalRecord.Fence(admission.term());
-        this.ownFenceOffset = ownFenceOffset;
         this.sequel = sequel;
         this.commits = new CommitSequence(admission.term(), from.commit(), ports.witness());
+        this.publisher = Publisher.ofFencedTerm(ports, journal, admission.producerId());
+        this.fencing = new Backoff(ports.loop());
     }
 
-    public static void close(LeaderContext context, Admission admission, RecoveryPoint from, Sequel sequel) {
-        Ports ports = context.ports();
-        Partition journal = context.journal(admission.journal());
-        byte[] fence = JournalRecord.FORMAT.encode(new JournalRecord.Fence(admission.term()));
-        new Backoff(ports.loop())
-                .<Long>persist(
-                        then -> ports.log().append(journal, fence, then),
-                        offset -> LogScan.start(
-                                ports,
-                                journal,
-                                JournalRecord.FORMAT,
-                                from.seekOffset(),
-                                new TermCloser(ports, journal, admission, from, offset, sequel)));
+    static TermCloser close(LeaderContext context, Admission admission, RecoveryPoint from, Sequel sequel) {
+        TermCloser closer = new TermCloser(context, admission, from, sequel);
+        closer.appendFence(from);
+        return closer;
+    }
+
+    /** Why it is not getting on, if it is not. */
+    Optional<String> problem() {
+        return fencing.problem()
+                .map(why -> "cannot write a fence to " + journal + ": " + why)
+                .or(() -> readProblem)
+                .or(publisher::problem);
+    }
+
+    private void appendFence(RecoveryPoint from) {
+        byte[] record = JournalRecord.FORMAT.encode(new JournalRecord.Fence(admission.term()));
+        fencing.<Long>persist(then -> ports.log().append(journal, record, then), offset -> {
+            ownFenceOffset = offset;
+            LogScan.start(ports, journal, JournalRecord.FORMAT, from.seekOffset(), this);
+        });
     }
 
     /** The term ends at its first fence, which need not be this closer's: a commit between two fences is void. */
     @Override
     public boolean onRecord(long offset, JournalRecord record) {
+        readProblem = Optional.empty();
         if (!record.equals(fence)) {
             commits.accept(record).ifPresent(commit -> replay(commit, offset));
             return true;
@@ -84,7 +87,6 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
         if (offset < ownFenceOffset) {
             ports.witness().saw(Rare.SECOND_FENCE);
         }
-        Publisher publisher = Publisher.ofFencedTerm(ports, journal, admission.producerId());
         unpublished.forEach(publisher::add);
         if (publisher.backlogBytes() > 0) {
             ports.witness().saw(Rare.OUTPUTS_FINISHED_FOR_DEAD_TERM);
@@ -93,12 +95,16 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
         return false;
     }
 
+    @Override
+    public void onTrouble(String detail) {
+        readProblem = Optional.of("cannot read " + journal + ": " + detail);
+    }
+
     /** Only a later leader trims past a recovery point that this one knows, and this one is about to find that out. */
     @Override
     public void onTrimmed() {
-        LOG.error(
-                "Cannot close term {}: its journal has been trimmed, by a later controller or by something else",
-                admission.term());
+        readProblem = Optional.of(
+                "cannot read " + journal + ": it has been trimmed, by a later controller or by something else");
     }
 
     private void replay(Commit commit, long offset) {

@@ -9,6 +9,7 @@ import dev.tidewater.engine.control.log.LeaderContext;
 import dev.tidewater.engine.control.log.Member;
 import dev.tidewater.engine.control.log.Tenure;
 import dev.tidewater.engine.control.membership.Admissions;
+import dev.tidewater.engine.control.membership.ClosingTerms;
 import dev.tidewater.engine.control.membership.Roster;
 import dev.tidewater.engine.control.planning.Planning;
 import dev.tidewater.engine.keyspace.Keys;
@@ -39,6 +40,7 @@ public final class Overview {
     private final ControlState state;
     private final Roster roster;
     private final Admissions admissions;
+    private final ClosingTerms closingTerms;
     private final Planning planning;
     private final PlanProgress progress;
     private final Trends trends;
@@ -46,11 +48,13 @@ public final class Overview {
     /** What to say of each input that has gained partitions. */
     private final Map<String, String> grownInputs = new TreeMap<>();
 
-    public Overview(LeaderContext context, Roster roster, Admissions admissions, Planning planning) {
+    public Overview(
+            LeaderContext context, Roster roster, Admissions admissions, ClosingTerms closingTerms, Planning planning) {
         this.context = context;
         this.state = context.state();
         this.roster = roster;
         this.admissions = admissions;
+        this.closingTerms = closingTerms;
         this.planning = planning;
         this.progress = new PlanProgress(context, roster);
         this.trends = new Trends(context, roster);
@@ -204,7 +208,10 @@ public final class Overview {
 
     private List<String> problems(List<JobStatus.Worker> workers, long active) {
         List<String> problems = new ArrayList<>(grownInputs.values());
-        if (active < state.plan().wantedWorkers()) {
+        List<String> blockedFailovers = closingTerms.problems();
+        problems.addAll(blockedFailovers);
+        // More workers would only wait for the same failover.
+        if (active < state.plan().wantedWorkers() && blockedFailovers.isEmpty()) {
             problems.add(state.plan().wantedWorkers() + " workers are wanted and " + active + " are at work; "
                     + (active + count(workers, Role.SPARE) < state.plan().wantedWorkers()
                             ? "start more"
@@ -212,8 +219,8 @@ public final class Overview {
         }
         context.decisions().problem().ifPresent(problems::add);
         problems.addAll(admissions.problems());
-        admissions
-                .waitingIds()
+        admissions.waitingIds().stream()
+                .filter(id -> !closingTerms.isStuck(id))
                 .forEach(id -> problems.add("a worker called " + id + " cannot join while another has that id"));
         for (JobStatus.Worker worker : workers) {
             String id = worker.info().id();

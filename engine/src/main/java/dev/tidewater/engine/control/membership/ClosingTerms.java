@@ -1,0 +1,70 @@
+package dev.tidewater.engine.control.membership;
+
+import dev.tidewater.engine.checkpoint.RecoveryPoint;
+import dev.tidewater.engine.control.log.LeaderContext;
+import dev.tidewater.engine.control.log.Member;
+import dev.tidewater.engine.keyspace.Term;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The terms that this leader is closing. Nobody can take over a term's ranges, or its worker's id, until it is closed, so
+ * one that is stuck is logged and shown in the status.
+ */
+public final class ClosingTerms {
+    private static final Logger LOG = LoggerFactory.getLogger(ClosingTerms.class);
+
+    private final LeaderContext context;
+    private final Map<Term, TermCloser> closers = new TreeMap<>();
+    private final Map<Term, String> logged = new HashMap<>();
+
+    public ClosingTerms(LeaderContext context) {
+        this.context = context;
+    }
+
+    public void close(Member member, RecoveryPoint from, TermCloser.Sequel sequel) {
+        Term term = member.term();
+        closers.put(term, TermCloser.close(context, member.admission(), from, (closings, fenceOffset) -> {
+            closers.remove(term);
+            logged.remove(term);
+            sequel.onClosed(closings, fenceOffset);
+        }));
+    }
+
+    /** Logs each problem when it begins or changes. */
+    public void tick() {
+        for (Term term : closers.keySet()) {
+            problemOf(term)
+                    .filter(problem -> !problem.equals(logged.put(term, problem)))
+                    .ifPresent(problem -> LOG.warn("{}", problem));
+        }
+    }
+
+    public List<String> problems() {
+        return closers.keySet().stream()
+                .flatMap(term -> problemOf(term).stream())
+                .toList();
+    }
+
+    /** Whether a term with this worker id is stuck, which is then the reason why no other worker can have the id. */
+    public boolean isStuck(String workerId) {
+        return closers.keySet().stream()
+                .anyMatch(term -> idOf(term).equals(workerId) && problemOf(term).isPresent());
+    }
+
+    private Optional<String> problemOf(Term term) {
+        return Optional.ofNullable(closers.get(term))
+                .flatMap(TermCloser::problem)
+                .map(why -> "the failover of " + idOf(term) + " is blocked, and its ranges are down: the controller "
+                        + why);
+    }
+
+    private String idOf(Term term) {
+        return context.state().member(term).id();
+    }
+}
