@@ -4,6 +4,7 @@ import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.run.Layer;
+import dev.tidewater.engine.wire.Field;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -21,7 +22,13 @@ import java.util.stream.Stream;
  * @param spans oldest first
  */
 public record Checkpoint(
-        Epoch epoch, Range range, long offset, long watermark, List<Lead> leads, List<Layer> layers, List<Span> spans) {
+        @Field(1) Epoch epoch,
+        @Field(2) Range range,
+        @Field(3) long offset,
+        @Field(4) long watermark,
+        @Field(5) List<Lead> leads,
+        @Field(6) List<Layer> layers,
+        @Field(7) List<Span> spans) {
     public static Checkpoint empty(Epoch epoch, Range range, long offset) {
         return new Checkpoint(epoch, range, offset, Long.MIN_VALUE, List.of(), List.of(), List.of());
     }

@@ -1,10 +1,14 @@
 package dev.tidewater.engine.checkpoint;
 
 import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.wire.Field;
 
 /**
  * Part of a joined range that is ahead of the rest: its records before this offset are already in the state.
  *
  * @param watermark that of its keys, and of the whole range once it has come this far
  */
-public record Lead(Slice slice, long offset, long watermark) {}
+public record Lead(
+        @Field(1) Slice slice,
+        @Field(2) long offset,
+        @Field(3) long watermark) {}

@@ -4,13 +4,15 @@ import dev.tidewater.engine.checkpoint.Restatement;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.wire.Case;
+import dev.tidewater.engine.wire.Field;
 import dev.tidewater.engine.wire.WireFormat;
 import java.util.List;
 import java.util.Optional;
 
 /** One record of a journal partition. Terms reuse partitions, and zombies write late, so each names its term. */
 public sealed interface JournalRecord {
-    WireFormat<JournalRecord> FORMAT = new WireFormat<>(JournalRecord.class, 3);
+    WireFormat<JournalRecord> FORMAT = new WireFormat<>(JournalRecord.class, 4);
 
     /**
      * A checkpoint of every range of a term that advanced.
@@ -19,25 +21,36 @@ public sealed interface JournalRecord {
      * @param publishedThrough the outputs of all commits up to this one are in their topics
      * @param restatement includes this commit's own sections
      */
+    @Case(1)
     record Commit(
-            Term term,
-            long number,
-            long wallMillis,
-            long publishedThrough,
-            Optional<Restatement> restatement,
-            List<Section> sections,
-            List<OutputBatch> outputs)
+            @Field(1) Term term,
+            @Field(2) long number,
+            @Field(3) long wallMillis,
+            @Field(4) long publishedThrough,
+            @Field(5) Optional<Restatement> restatement,
+            @Field(6) List<Section> sections,
+            @Field(7) List<OutputBatch> outputs)
             implements JournalRecord {}
 
     /** Voids all later records of a term. */
-    record Fence(Term term) implements JournalRecord {}
+    @Case(2)
+    record Fence(@Field(1) Term term) implements JournalRecord {}
 
     /** Means nothing. The controller appends one to learn whether a partition is well, and a publisher to learn the time. */
+    @Case(3)
     record Probe() implements JournalRecord {}
 
     /** One range's part of a commit: its next input offset, its watermark, and groups of changed cells, oldest first. */
-    record Section(Epoch epoch, long offset, long watermark, byte[] groups) {}
+    record Section(
+            @Field(1) Epoch epoch,
+            @Field(2) long offset,
+            @Field(3) long watermark,
+            @Field(4) byte[] groups) {}
 
     /** Output records for one partition. Sequences here never wrap; Kafka gets their low 31 bits. */
-    record OutputBatch(Partition partition, long firstSequence, int count, byte[] records) {}
+    record OutputBatch(
+            @Field(1) Partition partition,
+            @Field(2) long firstSequence,
+            @Field(3) int count,
+            @Field(4) byte[] records) {}
 }

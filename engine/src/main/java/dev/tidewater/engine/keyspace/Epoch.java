@@ -1,6 +1,9 @@
 package dev.tidewater.engine.keyspace;
 
+import dev.tidewater.engine.wire.Inline;
+
 /** One tenure of one range by one term. Numbers are unique in a job, and a key's later epochs have higher ones. */
+@Inline
 public record Epoch(long number) implements Comparable<Epoch> {
     @Override
     public int compareTo(Epoch other) {

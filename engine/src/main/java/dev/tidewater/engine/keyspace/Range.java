@@ -1,7 +1,9 @@
 package dev.tidewater.engine.keyspace;
 
+import dev.tidewater.engine.wire.Field;
+
 /** A slice of the key hashes of one input partition: the unit of ownership, commit and recovery. */
-public record Range(int partition, Slice slice) implements Comparable<Range> {
+public record Range(@Field(1) int partition, @Field(2) Slice slice) implements Comparable<Range> {
     public static Range whole(int partition) {
         return new Range(partition, Slice.ALL);
     }

@@ -1,7 +1,9 @@
 package dev.tidewater.engine.keyspace;
 
+import dev.tidewater.engine.wire.Field;
+
 /** The key hashes from one up to but not including another. Never empty. */
-public record Slice(int from, int until) {
+public record Slice(@Field(1) int from, @Field(2) int until) {
     public static final Slice ALL = new Slice(0, Keys.HASH_LIMIT);
 
     public Slice {

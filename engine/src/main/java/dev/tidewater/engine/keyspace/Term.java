@@ -1,6 +1,9 @@
 package dev.tidewater.engine.keyspace;
 
+import dev.tidewater.engine.wire.Inline;
+
 /** One life of a worker. Numbers are unique in a job. */
+@Inline
 public record Term(long number) implements Comparable<Term> {
     @Override
     public int compareTo(Term other) {

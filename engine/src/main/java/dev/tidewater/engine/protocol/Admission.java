@@ -1,6 +1,7 @@
 package dev.tidewater.engine.protocol;
 
 import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.wire.Field;
 
 /**
  * What the controller grants a worker for one term.
@@ -9,4 +10,10 @@ import dev.tidewater.engine.keyspace.Term;
  * @param journal a partition that no other open term writes
  * @param startOffset the journal's end when the term began
  */
-public record Admission(Term term, long nonce, WorkerInfo info, int journal, long startOffset, long producerId) {}
+public record Admission(
+        @Field(1) Term term,
+        @Field(2) long nonce,
+        @Field(3) WorkerInfo info,
+        @Field(4) int journal,
+        @Field(5) long startOffset,
+        @Field(6) long producerId) {}

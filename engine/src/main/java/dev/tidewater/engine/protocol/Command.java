@@ -1,21 +1,28 @@
 package dev.tidewater.engine.protocol;
 
+import dev.tidewater.engine.wire.Case;
+import dev.tidewater.engine.wire.Field;
 import java.util.Optional;
 
 /** What an operator can ask of the controller. Each becomes one plan. */
 public sealed interface Command {
     /** Runs the job on this many workers, taking spares or releasing workers. */
-    record Rescale(int workers) implements Command {}
+    @Case(1)
+    record Rescale(@Field(1) int workers) implements Command {}
 
     /** Empties and releases one worker. A spare takes its place if there is one; otherwise the job shrinks. */
-    record Drain(String worker) implements Command {}
+    @Case(2)
+    record Drain(@Field(1) String worker) implements Command {}
 
     /** Cuts a range, named as in the status or else the busiest, in two and gives one part to another worker. */
-    record Split(Optional<String> range) implements Command {}
+    @Case(3)
+    record Split(@Field(1) Optional<String> range) implements Command {}
 
     /** Joins neighbouring ranges: all those of one partition if it is named, or else those that share a worker. */
-    record Merge(Optional<Long> partition) implements Command {}
+    @Case(4)
+    record Merge(@Field(1) Optional<Long> partition) implements Command {}
 
     /** Evens out the measured load. */
+    @Case(5)
     record Rebalance() implements Command {}
 }

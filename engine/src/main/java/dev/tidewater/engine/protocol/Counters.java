@@ -1,5 +1,6 @@
 package dev.tidewater.engine.protocol;
 
+import dev.tidewater.engine.wire.Field;
 import java.util.List;
 
 /**
@@ -12,23 +13,23 @@ import java.util.List;
  * @param late for each stage that has had any
  */
 public record Counters(
-        long events,
-        long deadLetters,
-        long commits,
-        long journalBytes,
-        long snapshots,
-        long merges,
-        long misses,
-        long firstTouchFetches,
-        long commitsBeforeLanding,
-        long movedBytes,
-        long twinReads,
-        long cacheBytes,
-        List<Late> late) {
+        @Field(1) long events,
+        @Field(2) long deadLetters,
+        @Field(3) long commits,
+        @Field(4) long journalBytes,
+        @Field(5) long snapshots,
+        @Field(6) long merges,
+        @Field(7) long misses,
+        @Field(8) long firstTouchFetches,
+        @Field(9) long commitsBeforeLanding,
+        @Field(10) long movedBytes,
+        @Field(11) long twinReads,
+        @Field(12) long cacheBytes,
+        @Field(13) List<Late> late) {
     public static final Counters ZERO = new Counters(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, List.of());
 
     /** How many events a stage has sent to its topic for late ones. */
-    public record Late(String stage, long events) {}
+    public record Late(@Field(1) String stage, @Field(2) long events) {}
 
     public long lateIn(String stage) {
         return late.stream()

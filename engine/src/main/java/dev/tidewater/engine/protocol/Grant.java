@@ -4,6 +4,7 @@ import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.wire.Field;
 import java.util.List;
 import java.util.Optional;
 
@@ -16,20 +17,24 @@ import java.util.Optional;
  * @param closed whether the control log has its closing checkpoint, so that it is kept only as a source
  */
 public record Grant(
-        Epoch epoch,
-        Range range,
-        List<Predecessor> predecessors,
-        long offsetHint,
-        List<Source> sources,
-        List<Successor> successors,
-        boolean closed) {
+        @Field(1) Epoch epoch,
+        @Field(2) Range range,
+        @Field(3) List<Predecessor> predecessors,
+        @Field(4) long offsetHint,
+        @Field(5) List<Source> sources,
+        @Field(6) List<Successor> successors,
+        @Field(7) boolean closed) {
 
     /** An epoch that must close first. */
-    public record Predecessor(Epoch epoch, Optional<Checkpoint> closing) {}
+    public record Predecessor(
+            @Field(1) Epoch epoch, @Field(2) Optional<Checkpoint> closing) {}
 
     /** A frozen copy. */
-    public record Source(Epoch epoch, Range range, Address address) {}
+    public record Source(
+            @Field(1) Epoch epoch,
+            @Field(2) Range range,
+            @Field(3) Address address) {}
 
     /** A later epoch, whose owner has no address if it is gone. */
-    public record Successor(Epoch epoch, Optional<Address> address) {}
+    public record Successor(@Field(1) Epoch epoch, @Field(2) Optional<Address> address) {}
 }

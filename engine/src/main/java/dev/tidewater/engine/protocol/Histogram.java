@@ -1,5 +1,6 @@
 package dev.tidewater.engine.protocol;
 
+import dev.tidewater.engine.wire.Field;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -22,7 +23,8 @@ public final class Histogram {
     private long sumMillis;
 
     /** A histogram as a value. Empty buckets at the end are left out. */
-    public record Counts(List<Long> buckets, long sumMillis) {
+    public record Counts(
+            @Field(1) List<Long> buckets, @Field(2) long sumMillis) {
         public long total() {
             return atMost(Long.MAX_VALUE);
         }

@@ -3,6 +3,8 @@ package dev.tidewater.engine.protocol;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.wire.Case;
+import dev.tidewater.engine.wire.Field;
 import java.util.List;
 import java.util.Optional;
 
@@ -14,16 +16,16 @@ import java.util.Optional;
  * @param history the last plans that are over, oldest first
  */
 public record JobStatus(
-        String job,
-        Address controller,
-        List<Stage> stages,
-        int wantedWorkers,
-        Capacity capacity,
-        boolean running,
-        Plan plan,
-        List<Worker> workers,
-        List<String> problems,
-        List<PastPlan> history) {
+        @Field(1) String job,
+        @Field(2) Address controller,
+        @Field(3) List<Stage> stages,
+        @Field(4) int wantedWorkers,
+        @Field(5) Capacity capacity,
+        @Field(6) boolean running,
+        @Field(7) Plan plan,
+        @Field(8) List<Worker> workers,
+        @Field(9) List<String> problems,
+        @Field(10) List<PastPlan> history) {
 
     /** Of all stages together. */
     public int partitions() {
@@ -35,7 +37,12 @@ public record JobStatus(
      * @param senders the stages that write the topic, if it is internal
      */
     public record Stage(
-            String name, String topic, int firstPartition, int partitions, boolean eventTime, List<String> senders) {
+            @Field(1) String name,
+            @Field(2) String topic,
+            @Field(3) int firstPartition,
+            @Field(4) int partitions,
+            @Field(5) boolean eventTime,
+            @Field(6) List<String> senders) {
 
         public boolean has(Range range) {
             return range.partition() >= firstPartition && range.partition() < firstPartition + partitions;
@@ -50,14 +57,14 @@ public record JobStatus(
      * @param ranges all that it moves, with those that it took over from the plan before; {@code movingRanges} have yet to land
      */
     public record Plan(
-            long number,
-            String reason,
-            long startedMillis,
-            boolean finished,
-            int movingRanges,
-            long bytesLeft,
-            int ranges,
-            long bytesLanded) {}
+            @Field(1) long number,
+            @Field(2) String reason,
+            @Field(3) long startedMillis,
+            @Field(4) boolean finished,
+            @Field(5) int movingRanges,
+            @Field(6) long bytesLeft,
+            @Field(7) int ranges,
+            @Field(8) long bytesLanded) {}
 
     /**
      * For whatever starts machines.
@@ -66,23 +73,36 @@ public record JobStatus(
      * @param wantedMachines how many workers should be running: more than the job wants shortly before a scheduled growth, so
      *     that spares are warm by then, and while released workers still hold state
      */
-    public record Capacity(String policy, int wantedMachines, Optional<Scheduled> next) {}
+    public record Capacity(
+            @Field(1) String policy,
+            @Field(2) int wantedMachines,
+            @Field(3) Optional<Scheduled> next) {}
 
     /** A change of size that is to come. */
-    public record Scheduled(long atMillis, int workers) {}
+    public record Scheduled(
+            @Field(1) long atMillis, @Field(2) int workers) {}
 
     /** What a worker is for. */
     public enum Role {
         /** Joined, and waiting to be needed. */
+        @Case(1)
         SPARE,
+        @Case(2)
         ACTIVE,
         /** Released; it exits when nobody needs its state. */
+        @Case(3)
         LEAVING,
         /** Being fenced. */
+        @Case(4)
         FAILED
     }
 
     /** A worker and the ranges that are now its own. */
     public record Worker(
-            WorkerInfo info, Term term, Role role, Stance stance, List<RangeStatus> ranges, Counters counters) {}
+            @Field(1) WorkerInfo info,
+            @Field(2) Term term,
+            @Field(3) Role role,
+            @Field(4) Stance stance,
+            @Field(5) List<RangeStatus> ranges,
+            @Field(6) Counters counters) {}
 }

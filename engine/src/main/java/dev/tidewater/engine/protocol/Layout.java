@@ -2,6 +2,7 @@ package dev.tidewater.engine.protocol;
 
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.wire.Field;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
@@ -15,16 +16,23 @@ import java.util.stream.Stream;
  * @param inputs one for each stage
  * @param outputs internal topics included
  */
-public record Layout(String instance, List<Input> inputs, List<Topic> outputs) {
+public record Layout(
+        @Field(1) String instance,
+        @Field(2) List<Input> inputs,
+        @Field(3) List<Topic> outputs) {
     /** An output, with the number of partitions that its keys are spread over. */
-    public record Topic(String name, int partitions) {}
+    public record Topic(@Field(1) String name, @Field(2) int partitions) {}
 
     /**
      * What a stage reads.
      *
      * @param timers whether its ranges are cut only between grains, so that it can have timers
      */
-    public record Input(String stage, String topic, int partitions, boolean timers) {}
+    public record Input(
+            @Field(1) String stage,
+            @Field(2) String topic,
+            @Field(3) int partitions,
+            @Field(4) boolean timers) {}
 
     /** What to tell an operator whose input topic has grown. */
     public static String repartitioned(String topic, int was, int now) {

@@ -4,13 +4,15 @@ import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.schema.Code;
+import dev.tidewater.engine.wire.Case;
+import dev.tidewater.engine.wire.Field;
 import dev.tidewater.engine.wire.WireFormat;
 import java.util.List;
 import java.util.Optional;
 
 /** Everything that crosses the network. */
 public sealed interface Message {
-    WireFormat<Message> FORMAT = new WireFormat<>(Message.class, 7);
+    WireFormat<Message> FORMAT = new WireFormat<>(Message.class, 8);
 
     /**
      * A request that wants one reply.
@@ -18,10 +20,16 @@ public sealed interface Message {
      * @param instance the job that it is meant for, since ports are reused and all jobs have the same epoch numbers; empty
      *     for a controller, whose address is configured
      */
-    record Call(long id, Address caller, String instance, Request request) implements Message {}
+    @Case(1)
+    record Call(
+            @Field(1) long id,
+            @Field(2) Address caller,
+            @Field(3) String instance,
+            @Field(4) Request request) implements Message {}
 
     /** The answer to a call. */
-    record Reply(long id, Response response) implements Message {}
+    @Case(2)
+    record Reply(@Field(1) long id, @Field(2) Response response) implements Message {}
 
     /** A message that wants no reply. Each is repeated, or has another way to arrive, in case it is lost. */
     sealed interface Notice extends Message {}
@@ -32,7 +40,14 @@ public sealed interface Message {
      * @param tried whether it has been through a {@link Trial}
      * @param obstacle what it could not decode there
      */
-    record Join(String job, long nonce, WorkerInfo info, Code code, boolean tried, Optional<String> obstacle)
+    @Case(3)
+    record Join(
+            @Field(1) String job,
+            @Field(2) long nonce,
+            @Field(3) WorkerInfo info,
+            @Field(4) Code code,
+            @Field(5) boolean tried,
+            @Field(6) Optional<String> obstacle)
             implements Notice {
         public Join afterTrial(Optional<String> found) {
             return new Join(job, nonce, info, code, true, obstacle.or(() -> found));
@@ -40,29 +55,47 @@ public sealed interface Message {
     }
 
     /** Controller to a worker whose code is new to the job: try it on this state, and ask again. */
-    record Trial(long nonce, List<Sample> samples) implements Notice {}
+    @Case(4)
+    record Trial(@Field(1) long nonce, @Field(2) List<Sample> samples) implements Notice {}
 
     /** Some of the state of the stage with this number. */
-    record Sample(int stage, Checkpoint checkpoint) {}
+    record Sample(@Field(1) int stage, @Field(2) Checkpoint checkpoint) {}
 
     /** Controller to worker: its code cannot read the job's state. */
-    record Unfit(long nonce, String reason) implements Notice {}
+    @Case(5)
+    record Unfit(@Field(1) long nonce, @Field(2) String reason) implements Notice {}
 
     /** Worker to controller. The serial counts heartbeats; the version is that of its assignment. */
-    record Heartbeat(Term term, long nonce, Address address, long serial, long version, Report report)
+    @Case(6)
+    record Heartbeat(
+            @Field(1) Term term,
+            @Field(2) long nonce,
+            @Field(3) Address address,
+            @Field(4) long serial,
+            @Field(5) long version,
+            @Field(6) Report report)
             implements Notice {}
 
     /** Controller to worker: all that it is to hold. A higher version replaces a lower. */
+    @Case(7)
     record Assignment(
-            Address controller, long version, Layout layout, Admission admission, List<Grant> grants, boolean dismissed)
+            @Field(1) Address controller,
+            @Field(2) long version,
+            @Field(3) Layout layout,
+            @Field(4) Admission admission,
+            @Field(5) List<Grant> grants,
+            @Field(6) boolean dismissed)
             implements Notice {}
 
     /** Controller to worker: its assignment is up to date. */
-    record Unchanged(Address controller) implements Notice {}
+    @Case(8)
+    record Unchanged(@Field(1) Address controller) implements Notice {}
 
     /** Controller to worker: its term is over. */
-    record Evicted(long nonce) implements Notice {}
+    @Case(9)
+    record Evicted(@Field(1) long nonce) implements Notice {}
 
     /** Old owner to new: this epoch is released, and its outputs are published. */
-    record Handover(String instance, Checkpoint closing) implements Notice {}
+    @Case(10)
+    record Handover(@Field(1) String instance, @Field(2) Checkpoint closing) implements Notice {}
 }

@@ -2,6 +2,7 @@ package dev.tidewater.engine.protocol;
 
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.wire.Field;
 import java.util.List;
 
 /**
@@ -13,20 +14,28 @@ import java.util.List;
  * @param minutes each with the mean of its rates and the worst of its seconds' waits; oldest first
  */
 public record Observation(
-        long wallMillis,
-        JobStatus status,
-        List<Move> moves,
-        List<Pace> paces,
-        List<Vitals.HotKey> hotKeys,
-        List<Vitals.Reject> rejects,
-        List<Sample> seconds,
-        List<Sample> minutes) {
+        @Field(1) long wallMillis,
+        @Field(2) JobStatus status,
+        @Field(3) List<Move> moves,
+        @Field(4) List<Pace> paces,
+        @Field(5) List<Vitals.HotKey> hotKeys,
+        @Field(6) List<Vitals.Reject> rejects,
+        @Field(7) List<Sample> seconds,
+        @Field(8) List<Sample> minutes) {
 
     /** @param from the id of the worker that had most of it; empty if none had, or an earlier leader knew */
-    public record Move(Epoch epoch, String from, long bytes, long bytesLanded) {}
+    public record Move(
+            @Field(1) Epoch epoch,
+            @Field(2) String from,
+            @Field(3) long bytes,
+            @Field(4) long bytesLanded) {}
 
     /** One worker's last second. */
-    public record Pace(Term term, long eventsPerSecond, long behindMillis, long p99Millis) {}
+    public record Pace(
+            @Field(1) Term term,
+            @Field(2) long eventsPerSecond,
+            @Field(3) long behindMillis,
+            @Field(4) long p99Millis) {}
 
     /**
      * The whole job at one time. A percentile is -1 if no event was finished.
@@ -34,12 +43,12 @@ public record Observation(
      * @param lag the records from each partition's slowest range to the partition's end, as far as that has been read
      */
     public record Sample(
-            long wallMillis,
-            int workers,
-            long eventsPerSecond,
-            long movedBytesPerSecond,
-            long lag,
-            long behindMillis,
-            long p50Millis,
-            long p99Millis) {}
+            @Field(1) long wallMillis,
+            @Field(2) int workers,
+            @Field(3) long eventsPerSecond,
+            @Field(4) long movedBytesPerSecond,
+            @Field(5) long lag,
+            @Field(6) long behindMillis,
+            @Field(7) long p50Millis,
+            @Field(8) long p99Millis) {}
 }

@@ -1,5 +1,7 @@
 package dev.tidewater.engine.protocol;
 
+import dev.tidewater.engine.wire.Field;
+
 /**
  * A plan that is over.
  *
@@ -9,11 +11,11 @@ package dev.tidewater.engine.protocol;
  * @param overtaken whether the next plan came first, and took over what had not landed
  */
 public record PastPlan(
-        long number,
-        String reason,
-        long startedMillis,
-        int workers,
-        int ranges,
-        long bytes,
-        long millis,
-        boolean overtaken) {}
+        @Field(1) long number,
+        @Field(2) String reason,
+        @Field(3) long startedMillis,
+        @Field(4) int workers,
+        @Field(5) int ranges,
+        @Field(6) long bytes,
+        @Field(7) long millis,
+        @Field(8) boolean overtaken) {}

@@ -2,6 +2,8 @@ package dev.tidewater.engine.protocol;
 
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.wire.Case;
+import dev.tidewater.engine.wire.Field;
 import java.util.List;
 import java.util.Optional;
 
@@ -16,23 +18,26 @@ import java.util.Optional;
  * @param problem why it makes no progress, if it does not
  */
 public record RangeStatus(
-        Range range,
-        Epoch epoch,
-        Phase phase,
-        long offset,
-        long lag,
-        Optional<Long> watermark,
-        List<Long> load,
-        long bytes,
-        long bytesLeft,
-        Optional<String> problem) {
+        @Field(1) Range range,
+        @Field(2) Epoch epoch,
+        @Field(3) Phase phase,
+        @Field(4) long offset,
+        @Field(5) long lag,
+        @Field(6) Optional<Long> watermark,
+        @Field(7) List<Long> load,
+        @Field(8) long bytes,
+        @Field(9) long bytesLeft,
+        @Field(10) Optional<String> problem) {
 
     /** How far a range is through a move. */
     public enum Phase {
         /** The epoch before it is not closed yet. */
+        @Case(1)
         WAITING,
         /** It is processing while its state arrives. */
+        @Case(2)
         LANDING,
+        @Case(3)
         SETTLED
     }
 

@@ -3,6 +3,7 @@ package dev.tidewater.engine.protocol;
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.checkpoint.RecoveryPoint;
 import dev.tidewater.engine.checkpoint.Restatement;
+import dev.tidewater.engine.wire.Field;
 import java.util.List;
 import java.util.Optional;
 
@@ -15,12 +16,12 @@ import java.util.Optional;
  * @param vitals about once a second
  */
 public record Report(
-        Stance stance,
-        Restatement restatement,
-        RecoveryPoint recoveryPoint,
-        List<Checkpoint> released,
-        List<RangeStatus> ranges,
-        long stalledMillis,
-        Counters counters,
-        List<String> problems,
-        Optional<Vitals> vitals) {}
+        @Field(1) Stance stance,
+        @Field(2) Restatement restatement,
+        @Field(3) RecoveryPoint recoveryPoint,
+        @Field(4) List<Checkpoint> released,
+        @Field(5) List<RangeStatus> ranges,
+        @Field(6) long stalledMillis,
+        @Field(7) Counters counters,
+        @Field(8) List<String> problems,
+        @Field(9) Optional<Vitals> vitals) {}

@@ -9,6 +9,8 @@ import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.run.Layer;
 import dev.tidewater.engine.savepoint.SavepointId;
+import dev.tidewater.engine.wire.Case;
+import dev.tidewater.engine.wire.Field;
 import java.util.List;
 import java.util.Optional;
 
@@ -18,28 +20,40 @@ public sealed interface Request {
     sealed interface OfSource extends Request {}
 
     /** First touches. Answered with {@link Response.Pages}, in the same order. */
-    record Fetch(Epoch epoch, List<Touch> touches) implements OfSource {}
+    @Case(1)
+    record Fetch(@Field(1) Epoch epoch, @Field(2) List<Touch> touches) implements OfSource {}
 
     /** @param first whether to send the rest of the key's working set too */
-    record Touch(PageQuery query, boolean first) {}
+    record Touch(@Field(1) PageQuery query, @Field(2) boolean first) {}
 
     /** The next piece of a span. Answered with {@link Response.Sections}. */
-    record ReadSpan(Span span, long fromCommit) implements OfSource {}
+    @Case(2)
+    record ReadSpan(@Field(1) Span span, @Field(2) long fromCommit) implements OfSource {}
 
     /** The next piece of what is in memory for a slice. Answered with {@link Response.WorkingSet}. */
-    record ReadWorkingSet(Epoch epoch, Slice slice, int position) implements OfSource {}
+    @Case(3)
+    record ReadWorkingSet(
+            @Field(1) Epoch epoch,
+            @Field(2) Slice slice,
+            @Field(3) int position) implements OfSource {}
 
     /** A piece of a run's file. Answered with {@link Response.Bytes}. */
-    record ReadRun(Layer layer, long position, int length) implements OfSource {}
+    @Case(4)
+    record ReadRun(
+            @Field(1) Layer layer,
+            @Field(2) long position,
+            @Field(3) int length) implements OfSource {}
 
     /** Requests that only open paths, ahead of a plan. Answered with {@link Response.Ready}. */
     sealed interface BeforeMove extends Request {}
 
     /** Controller to worker: it is likely to be given these ranges, which those workers hold now. */
-    record Prepare(List<Range> ranges, List<Address> sources) implements BeforeMove {}
+    @Case(5)
+    record Prepare(@Field(1) List<Range> ranges, @Field(2) List<Address> sources) implements BeforeMove {}
 
     /** Likely new owner to its source. */
-    record Greet(Address newOwner) implements BeforeMove {}
+    @Case(6)
+    record Greet(@Field(1) Address newOwner) implements BeforeMove {}
 
     /**
      * Of a key's owner. Answered with {@link Response.Value}.
@@ -47,7 +61,13 @@ public sealed interface Request {
      * @param stage its name; empty for the first stage that has a view
      * @param cells what to read instead of the view
      */
-    record Read(String stage, byte[] key, Optional<Selection> cells, boolean allowStale) implements Request {
+    @Case(7)
+    record Read(
+            @Field(1) String stage,
+            @Field(2) byte[] key,
+            @Field(3) Optional<Selection> cells,
+            @Field(4) boolean allowStale)
+            implements Request {
         public Read(byte[] key, boolean allowStale) {
             this("", key, Optional.empty(), allowStale);
         }
@@ -58,43 +78,58 @@ public sealed interface Request {
      *
      * @param pause whether the ranges are to process nothing more until they are resumed
      */
-    record Cut(long attempt, List<Reach> ranges, boolean pause) implements Request {}
+    @Case(8)
+    record Cut(
+            @Field(1) long attempt,
+            @Field(2) List<Reach> ranges,
+            @Field(3) boolean pause) implements Request {}
 
     /** An epoch, and an input offset that it must have come to before it is cut. */
-    record Reach(Epoch epoch, long offset) {}
+    record Reach(@Field(1) Epoch epoch, @Field(2) long offset) {}
 
     /** Answered with {@link Response.Ready} only if the attempt's ranges have been paused all the time since their cut. */
-    record Resume(long attempt) implements Request {}
+    @Case(9)
+    record Resume(@Field(1) long attempt) implements Request {}
 
     /** All that a worker is to copy. Answered at once with {@link Response.PartsCopied}. */
-    record CopyParts(SavepointId savepoint, List<Checkpoint> parts) implements Request {}
+    @Case(10)
+    record CopyParts(
+            @Field(1) SavepointId savepoint, @Field(2) List<Checkpoint> parts) implements Request {}
 
     /** Requests to the controller. */
     sealed interface OfController extends Request {}
 
     /** Who owns this key's partition? Answered with {@link Response.Owners}. */
-    record Locate(String stage, byte[] key) implements OfController {}
+    @Case(11)
+    record Locate(@Field(1) String stage, @Field(2) byte[] key) implements OfController {}
 
     /** Answered with {@link Response.Status}. */
+    @Case(12)
     record Describe() implements OfController {}
 
     /** A dry run. Answered with {@link Response.Decided}. */
-    record Preview(Command command) implements OfController {}
+    @Case(13)
+    record Preview(@Field(1) Command command) implements OfController {}
 
     /** Answered with {@link Response.Observed}, whose samples go this far back. */
-    record Observe(long lastMillis) implements OfController {}
+    @Case(14)
+    record Observe(@Field(1) long lastMillis) implements OfController {}
 
     /** Answered with {@link Response.Decided}. A repeat has the same nonce, and is not carried out again. */
-    record Order(long nonce, Command command) implements OfController {}
+    @Case(15)
+    record Order(@Field(1) long nonce, @Field(2) Command command) implements OfController {}
 
     /** Answered with {@link Response.Saves}. */
     sealed interface OfSavepoints extends OfController {}
 
     /** Begins a savepoint, whose id follows from the nonce. */
-    record Save(long nonce, String label) implements OfSavepoints {}
+    @Case(16)
+    record Save(@Field(1) long nonce, @Field(2) String label) implements OfSavepoints {}
 
     /** Gives up on a savepoint if it is under way. */
-    record AbandonSave(SavepointId id) implements OfSavepoints {}
+    @Case(17)
+    record AbandonSave(@Field(1) SavepointId id) implements OfSavepoints {}
 
+    @Case(18)
     record DescribeSaves() implements OfSavepoints {}
 }

@@ -4,43 +4,69 @@ import dev.tidewater.api.Partitioner;
 import dev.tidewater.engine.cell.KeyPages;
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.savepoint.SavepointId;
+import dev.tidewater.engine.wire.Case;
+import dev.tidewater.engine.wire.Field;
 import java.util.List;
 import java.util.Optional;
 
 /** The answers to {@link Request}s. */
 public sealed interface Response {
     /** Ask somebody else, or later. */
-    record Declined(String reason) implements Response {}
+    @Case(1)
+    record Declined(@Field(1) String reason) implements Response {}
 
-    record Pages(List<KeyPages> keys) implements Response {}
+    @Case(2)
+    record Pages(@Field(1) List<KeyPages> keys) implements Response {}
 
     /** The span is complete when {@code nextCommit} is past its last. */
-    record Sections(List<byte[]> sections, long nextCommit) implements Response {}
+    @Case(3)
+    record Sections(
+            @Field(1) List<byte[]> sections, @Field(2) long nextCommit) implements Response {}
 
     /** There is no more when {@code nextPosition} is negative. */
-    record WorkingSet(List<KeyPages> keys, int nextPosition) implements Response {}
+    @Case(4)
+    record WorkingSet(
+            @Field(1) List<KeyPages> keys, @Field(2) int nextPosition) implements Response {}
 
-    record Bytes(byte[] bytes) implements Response {}
+    @Case(5)
+    record Bytes(@Field(1) byte[] bytes) implements Response {}
 
+    @Case(6)
     record Ready() implements Response {}
 
-    record Value(ReadAnswer answer) implements Response {}
+    @Case(7)
+    record Value(@Field(1) ReadAnswer answer) implements Response {}
 
-    record Owners(String instance, Partitioner partitioner, int partitions, List<Grant.Source> owners)
+    @Case(8)
+    record Owners(
+            @Field(1) String instance,
+            @Field(2) Partitioner partitioner,
+            @Field(3) int partitions,
+            @Field(4) List<Grant.Source> owners)
             implements Response {}
 
-    record Status(JobStatus status) implements Response {}
+    @Case(9)
+    record Status(@Field(1) JobStatus status) implements Response {}
 
-    record Observed(Observation observation) implements Response {}
+    @Case(10)
+    record Observed(@Field(1) Observation observation) implements Response {}
 
-    record Decided(Verdict verdict) implements Response {}
+    @Case(11)
+    record Decided(@Field(1) Verdict verdict) implements Response {}
 
-    record Parts(List<Checkpoint> checkpoints) implements Response {}
+    @Case(12)
+    record Parts(@Field(1) List<Checkpoint> checkpoints) implements Response {}
 
-    record PartsCopied(List<Checkpoint> copies, Optional<String> problem) implements Response {}
+    @Case(13)
+    record PartsCopied(
+            @Field(1) List<Checkpoint> copies, @Field(2) Optional<String> problem) implements Response {}
 
     /** The job's latest savepoints, oldest first. */
-    record Saves(String job, Optional<String> refusal, List<SaveStatus> latest) implements Response {
+    @Case(14)
+    record Saves(
+            @Field(1) String job,
+            @Field(2) Optional<String> refusal,
+            @Field(3) List<SaveStatus> latest) implements Response {
         public Saves only(SavepointId id) {
             return new Saves(
                     job,

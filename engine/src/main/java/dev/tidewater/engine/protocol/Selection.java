@@ -2,6 +2,7 @@ package dev.tidewater.engine.protocol;
 
 import dev.tidewater.engine.cell.CellNames;
 import dev.tidewater.engine.schema.JobSchema;
+import dev.tidewater.engine.wire.Field;
 
 /**
  * Which of a key's cells a read wants. Its answer is those cells, encoded as usual; if there are more than it could hold,
@@ -10,7 +11,11 @@ import dev.tidewater.engine.schema.JobSchema;
  * @param from a name of the state; {@code until} is a later one, or the state's end
  * @param reader what the asker can decode, since in the middle of an upgrade it may be older than the owner
  */
-public record Selection(byte[] from, byte[] until, int limit, JobSchema.Formats reader) {
+public record Selection(
+        @Field(1) byte[] from,
+        @Field(2) byte[] until,
+        @Field(3) int limit,
+        @Field(4) JobSchema.Formats reader) {
     public static final int MOST_CELLS = 10_000;
 
     public Selection {

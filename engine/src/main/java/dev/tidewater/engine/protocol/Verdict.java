@@ -1,6 +1,8 @@
 package dev.tidewater.engine.protocol;
 
 import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.wire.Case;
+import dev.tidewater.engine.wire.Field;
 import java.util.List;
 import java.util.Optional;
 
@@ -11,18 +13,33 @@ public sealed interface Verdict {
      *
      * @param missingWorkers how many of the wanted workers have not joined; a later plan takes them when they do
      */
-    record Planned(long plan, int movedRanges, long movedBytes, int missingWorkers) implements Verdict {}
+    @Case(1)
+    record Planned(
+            @Field(1) long plan,
+            @Field(2) int movedRanges,
+            @Field(3) long movedBytes,
+            @Field(4) int missingWorkers) implements Verdict {}
 
     /**
      * The answer to a dry run. The real plan may differ, since load does.
      *
      * @param missingWorkers how many of the workers have yet to join
      */
-    record Foreseen(int workers, int missingWorkers, int movedRanges, List<Move> moves) implements Verdict {}
+    @Case(2)
+    record Foreseen(
+            @Field(1) int workers,
+            @Field(2) int missingWorkers,
+            @Field(3) int movedRanges,
+            @Field(4) List<Move> moves) implements Verdict {}
 
     /** Keys that get a new epoch. Those that stay on their worker, in a range with new bounds, move no bytes. */
-    record Move(Range range, Optional<String> from, String to, long bytes) {}
+    record Move(
+            @Field(1) Range range,
+            @Field(2) Optional<String> from,
+            @Field(3) String to,
+            @Field(4) long bytes) {}
 
     /** Nothing was changed. */
-    record Refused(String reason) implements Verdict {}
+    @Case(3)
+    record Refused(@Field(1) String reason) implements Verdict {}
 }

@@ -1,6 +1,7 @@
 package dev.tidewater.engine.protocol;
 
 import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.wire.Field;
 import java.util.List;
 
 /**
@@ -12,19 +13,27 @@ import java.util.List;
  * @param rejects the first few
  */
 public record Vitals(
-        long eventsPerSecond,
-        long movedBytesPerSecond,
-        long behindMillis,
-        Histogram.Counts latency,
-        List<HotKey> hotKeys,
-        List<Reject> rejects) {
+        @Field(1) long eventsPerSecond,
+        @Field(2) long movedBytesPerSecond,
+        @Field(3) long behindMillis,
+        @Field(4) Histogram.Counts latency,
+        @Field(5) List<HotKey> hotKeys,
+        @Field(6) List<Reject> rejects) {
 
     /** A longer key is cut to this length. */
     public static final int MOST_KEY_BYTES = 64;
 
     /** A key with a noticeable share of its worker's events in the last few seconds. */
-    public record HotKey(Range range, byte[] key, long eventsPerSecond) {}
+    public record HotKey(
+            @Field(1) Range range,
+            @Field(2) byte[] key,
+            @Field(3) long eventsPerSecond) {}
 
     /** A record that has been published as a dead letter. */
-    public record Reject(long wallMillis, Range range, long offset, byte[] key, String reason) {}
+    public record Reject(
+            @Field(1) long wallMillis,
+            @Field(2) Range range,
+            @Field(3) long offset,
+            @Field(4) byte[] key,
+            @Field(5) String reason) {}
 }

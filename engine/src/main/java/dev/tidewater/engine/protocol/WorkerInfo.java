@@ -1,6 +1,7 @@
 package dev.tidewater.engine.protocol;
 
 import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.wire.Field;
 
 /**
  * How a worker introduces itself.
@@ -8,4 +9,9 @@ import dev.tidewater.engine.port.Address;
  * @param id chosen by the operator; a worker that joins under an id in use waits until that one's term has ended
  * @param http the base URL of its HTTP API
  */
-public record WorkerInfo(String id, Address address, String http, long pid, String dir) {}
+public record WorkerInfo(
+        @Field(1) String id,
+        @Field(2) Address address,
+        @Field(3) String http,
+        @Field(4) long pid,
+        @Field(5) String dir) {}

@@ -1,6 +1,7 @@
 package dev.tidewater.engine.run;
 
 import dev.tidewater.engine.cell.CellReader;
+import dev.tidewater.engine.wire.Case;
 
 /**
  * Which cells a run holds. Nearly every event reads its key's values, while its collections are most of the bytes. Kept
@@ -10,9 +11,11 @@ import dev.tidewater.engine.cell.CellReader;
  */
 public enum Family {
     /** Cells that are a whole state. */
+    @Case(1)
     VALUES,
 
     /** Cells that have a sub-key. */
+    @Case(2)
     ENTRIES;
 
     public static Family of(CellReader cell) {

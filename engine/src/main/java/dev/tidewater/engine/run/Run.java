@@ -1,6 +1,7 @@
 package dev.tidewater.engine.run;
 
 import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.wire.Field;
 
 /**
  * An immutable sorted file of cells.
@@ -10,7 +11,12 @@ import dev.tidewater.engine.keyspace.Slice;
  * @param rootSize the length of the index's root, which ends the file
  * @param slice the hashes that the file may hold
  */
-public record Run(String name, long size, int rootSize, Slice slice, Family family) {
+public record Run(
+        @Field(1) String name,
+        @Field(2) long size,
+        @Field(3) int rootSize,
+        @Field(4) Slice slice,
+        @Field(5) Family family) {
     public Run {
         if (rootSize <= 0 || rootSize > size) {
             throw new IllegalArgumentException("run " + name + " of " + size + " bytes has no root of " + rootSize);

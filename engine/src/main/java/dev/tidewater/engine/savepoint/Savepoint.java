@@ -4,6 +4,7 @@ import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.run.Layer;
 import dev.tidewater.engine.run.Run;
 import dev.tidewater.engine.schema.JobSchema;
+import dev.tidewater.engine.wire.Field;
 import dev.tidewater.engine.wire.WireFormat;
 import java.util.List;
 
@@ -16,17 +17,21 @@ import java.util.List;
  * @param parts together they cover every key once; none has spans, and each has at most one run of each family
  */
 public record Savepoint(
-        SavepointId id,
-        String job,
-        String label,
-        long takenMillis,
-        List<Input> inputs,
-        List<JobSchema> writers,
-        List<Checkpoint> parts) {
-    public static final WireFormat<Savepoint> FORMAT = new WireFormat<>(Savepoint.class, 1);
+        @Field(1) SavepointId id,
+        @Field(2) String job,
+        @Field(3) String label,
+        @Field(4) long takenMillis,
+        @Field(5) List<Input> inputs,
+        @Field(6) List<JobSchema> writers,
+        @Field(7) List<Checkpoint> parts) {
+    public static final WireFormat<Savepoint> FORMAT = new WireFormat<>(Savepoint.class, 2);
 
     /** What one stage read. */
-    public record Input(String stage, String topic, boolean isInternal, int partitions) {}
+    public record Input(
+            @Field(1) String stage,
+            @Field(2) String topic,
+            @Field(3) boolean isInternal,
+            @Field(4) int partitions) {}
 
     /** One partition of a stage's input. */
     public record Place(Input input, int partition) {}

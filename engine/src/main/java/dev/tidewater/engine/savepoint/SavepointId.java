@@ -2,9 +2,11 @@ package dev.tidewater.engine.savepoint;
 
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.run.Run;
+import dev.tidewater.engine.wire.Inline;
 import java.util.regex.Pattern;
 
 /** A savepoint's name. Part of it is random, since jobs that share a store have no way to agree on names. */
+@Inline
 public record SavepointId(String text) {
     static final String PREFIX = "savepoint.";
     private static final Pattern FORM = Pattern.compile("[A-Za-z0-9-]{1,200}");

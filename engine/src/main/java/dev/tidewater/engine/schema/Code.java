@@ -1,6 +1,7 @@
 package dev.tidewater.engine.schema;
 
 import dev.tidewater.api.Job;
+import dev.tidewater.engine.wire.Field;
 import java.util.List;
 
 /**
@@ -9,7 +10,10 @@ import java.util.List;
  * @param build differs whenever the code might, as a hash of its jar does
  * @param outputs the topics that it writes
  */
-public record Code(String build, JobSchema schema, List<String> outputs) {
+public record Code(
+        @Field(1) String build,
+        @Field(2) JobSchema schema,
+        @Field(3) List<String> outputs) {
     /** @param abandoned the names of state that earlier code declared, and that an operator has said may be left unread */
     public static Code of(Job job, String build, List<String> abandoned) {
         return new Code(build, JobSchema.of(job, abandoned), job.outputTopics());

@@ -7,6 +7,8 @@ import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.ValueSpec;
+import dev.tidewater.engine.wire.Case;
+import dev.tidewater.engine.wire.Field;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -16,7 +18,8 @@ import java.util.Optional;
  *
  * @param abandoned the names of state that it may leave unread
  */
-public record JobSchema(List<StageSchema> stages, List<String> abandoned) {
+public record JobSchema(
+        @Field(1) List<StageSchema> stages, @Field(2) List<String> abandoned) {
     private static final String WITH_TIMERS = " and with onTimer(...)";
     private static final String WITHOUT_TIMERS = " and without onTimer(...)";
     /**
@@ -24,7 +27,11 @@ public record JobSchema(List<StageSchema> stages, List<String> abandoned) {
      * @param records the values in its input, if that is an internal topic
      */
     public record StageSchema(
-            String name, String wiring, String keyFormat, Optional<Formats> records, List<StateSchema> states) {
+            @Field(1) String name,
+            @Field(2) String wiring,
+            @Field(3) String keyFormat,
+            @Field(4) Optional<Formats> records,
+            @Field(5) List<StateSchema> states) {
 
         /** What it would have been with an onTimer(...) that it never used. */
         StageSchema withTimers() {
@@ -33,17 +40,25 @@ public record JobSchema(List<StageSchema> stages, List<String> abandoned) {
     }
 
     /** @param keyFormat that of a map's keys */
-    public record StateSchema(String name, Kind kind, String keyFormat, Formats values) {}
+    public record StateSchema(
+            @Field(1) String name,
+            @Field(2) Kind kind,
+            @Field(3) String keyFormat,
+            @Field(4) Formats values) {}
 
     /** How a state is laid out in cells. */
     public enum Kind {
+        @Case(1)
         VALUE,
+        @Case(2)
         MAP,
+        @Case(3)
         LIST
     }
 
     /** What a codec writes, and what else it reads. One that does not name its format is taken at its word. */
-    public record Formats(String written, List<String> older) {
+    public record Formats(
+            @Field(1) String written, @Field(2) List<String> older) {
         public static Formats of(Codec<?> codec) {
             return new Formats(
                     codec.format(), codec.olderFormats().stream().sorted().toList());

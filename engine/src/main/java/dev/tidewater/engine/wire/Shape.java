@@ -1,39 +1,44 @@
 package dev.tidewater.engine.wire;
 
-import java.lang.reflect.Constructor;
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Method;
+import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.ParameterizedType;
-import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
- * How one Java type lies in bytes. Numbers are varints; strings, byte arrays and lists start with their size; a record
- * is its components in order; a sealed interface is a hash of the record's simple name, then the record. Types may not
- * be recursive, so the depth of decoding is fixed by the type and not by the bytes.
+ * How one Java type lies in bytes; {@link WireType} has the layouts. Types may not be recursive, so the depth of decoding
+ * is fixed by the type and not by the bytes.
  */
-record Shape(BiConsumer<Object, ByteWriter> writer, Function<ByteReader, Object> reader) {
+record Shape(WireType wireType, BiConsumer<Object, ByteWriter> writer, Function<ByteReader, Object> reader) {
+    private static final Shape LONG =
+            new Shape(WireType.VARINT, (value, out) -> out.writeVarLong((Long) value), ByteReader::readVarLong);
+    private static final Shape INT =
+            new Shape(WireType.VARINT, (value, out) -> out.writeVarLong((Integer) value), Shape::readInt);
+    private static final Shape BOOLEAN =
+            new Shape(WireType.VARINT, (value, out) -> out.writeByte((Boolean) value ? 1 : 0), Shape::readBoolean);
+    private static final Shape BYTES =
+            new Shape(WireType.BYTES, (value, out) -> out.writeSized((byte[]) value), ByteReader::readSized);
+    private static final Shape STRING = new Shape(
+            WireType.BYTES,
+            (value, out) -> out.writeSized(((String) value).getBytes(StandardCharsets.UTF_8)),
+            in -> new String(in.readSized(), StandardCharsets.UTF_8));
     private static final Map<Type, Shape> SCALARS = Map.of(
-            long.class, new Shape((value, out) -> out.writeVarLong((Long) value), ByteReader::readVarLong),
-            int.class, new Shape((value, out) -> out.writeVarLong((Integer) value), in -> (int) in.readVarLong()),
-            boolean.class, new Shape((value, out) -> out.writeByte((Boolean) value ? 1 : 0), in -> in.readByte() != 0),
-            byte[].class, new Shape((value, out) -> out.writeSized((byte[]) value), ByteReader::readSized),
-            String.class,
-                    new Shape(
-                            (value, out) -> out.writeSized(((String) value).getBytes(StandardCharsets.UTF_8)),
-                            in -> new String(in.readSized(), StandardCharsets.UTF_8)));
+            long.class, LONG,
+            Long.class, LONG,
+            int.class, INT,
+            Integer.class, INT,
+            boolean.class, BOOLEAN,
+            byte[].class, BYTES,
+            String.class, STRING);
 
     void write(Object value, ByteWriter out) {
         writer.accept(value, out);
@@ -43,32 +48,54 @@ record Shape(BiConsumer<Object, ByteWriter> writer, Function<ByteReader, Object>
         return reader.apply(in);
     }
 
+    /** @throws IllegalArgumentException if anything that the type can hold lacks a number, or shares one */
     static Shape of(Type type) {
-        Shape scalar = SCALARS.get(type == Long.class ? long.class : type);
+        Shape scalar = SCALARS.get(type);
         if (scalar != null) {
             return scalar;
         }
         return switch (type) {
             case ParameterizedType list
             when list.getRawType() == List.class -> listOf(of(list.getActualTypeArguments()[0]));
-            case ParameterizedType maybe
-            when maybe.getRawType() == Optional.class -> optionalOf(of(maybe.getActualTypeArguments()[0]));
-            case Class<?> plain when plain.isEnum() -> enumOf(plain.getEnumConstants());
-            case Class<?> plain when plain.isRecord() -> recordOf(plain);
+            case Class<?> plain when plain.isEnum() && isPublicApi(plain) -> namedEnumOf(plain);
+            case Class<?> plain when plain.isEnum() -> enumOf(plain);
+            case Class<?> plain when plain.isAnnotationPresent(Inline.class) -> RecordShape.inline(plain);
+            case Class<?> plain when plain.isRecord() -> RecordShape.of(plain);
             case Class<?> plain when plain.isSealed() -> choiceOf(plain);
             default -> throw new IllegalArgumentException(type + " has no wire format");
         };
     }
 
+    private static int readInt(ByteReader in) {
+        long value = in.readVarLong();
+        if (value != (int) value) {
+            throw new MalformedException(value + " does not fit in an int");
+        }
+        return (int) value;
+    }
+
+    private static boolean readBoolean(ByteReader in) {
+        int value = in.readByte();
+        if (value > 1) {
+            throw new MalformedException(value + " is not a boolean");
+        }
+        return value == 1;
+    }
+
     private static Shape listOf(Shape element) {
         return new Shape(
+                WireType.LIST,
                 (value, out) -> {
                     List<?> list = (List<?>) value;
-                    out.writeVarLong(list.size());
+                    out.writeVarLong(element.wireType.tag(list.size()));
                     list.forEach(item -> element.write(item, out));
                 },
                 in -> {
-                    int size = in.readVarInt();
+                    int tag = in.readVarInt();
+                    int size = WireType.numberOf(tag);
+                    if (tag != element.wireType.tag(size)) {
+                        throw new MalformedException("a list of " + element.wireType + " holds " + WireType.of(tag));
+                    }
                     if (size > in.remaining()) {
                         throw new MalformedException(
                                 "a list of " + size + " cannot fit in " + in.remaining() + " bytes");
@@ -81,69 +108,49 @@ record Shape(BiConsumer<Object, ByteWriter> writer, Function<ByteReader, Object>
                 });
     }
 
-    private static Shape optionalOf(Shape element) {
-        return new Shape(
-                (value, out) -> {
-                    Optional<?> optional = (Optional<?>) value;
-                    out.writeByte(optional.isPresent() ? 1 : 0);
-                    optional.ifPresent(item -> element.write(item, out));
-                },
-                in -> in.readByte() == 0 ? Optional.empty() : Optional.of(element.read(in)));
+    private static boolean isPublicApi(Class<?> type) {
+        return type.getName().startsWith("dev.tidewater.api.");
     }
 
-    private static Shape enumOf(Object[] constants) {
-        return new Shape((value, out) -> out.writeByte(((Enum<?>) value).ordinal()), in -> {
-            int ordinal = in.readByte();
-            if (ordinal >= constants.length) {
-                throw new MalformedException("no constant has number " + ordinal);
-            }
-            return constants[ordinal];
-        });
+    /** The public API knows nothing of {@link Case}, but its names are as fixed as numbers are. */
+    private static Shape namedEnumOf(Class<?> type) {
+        Map<Object, Object> byName = new HashMap<>();
+        Stream.of(type.getEnumConstants()).forEach(constant -> byName.put(((Enum<?>) constant).name(), constant));
+        return new Shape(
+                WireType.BYTES,
+                (value, out) -> STRING.write(((Enum<?>) value).name(), out),
+                in -> known(byName, STRING.read(in), type));
     }
 
-    private static Shape recordOf(Class<?> type) {
-        RecordComponent[] components = type.getRecordComponents();
-        Shape[] shapes =
-                Stream.of(components).map(it -> of(it.getGenericType())).toArray(Shape[]::new);
-        Method[] accessors =
-                Stream.of(components).map(RecordComponent::getAccessor).toArray(Method[]::new);
-        Constructor<?> constructor = reflect(() -> type.getDeclaredConstructor(
-                Stream.of(components).map(RecordComponent::getType).toArray(Class<?>[]::new)));
-        constructor.setAccessible(true);
-        Method.setAccessible(accessors, true);
+    private static Shape enumOf(Class<?> type) {
+        Map<Object, Object> byNumber = new HashMap<>();
+        Object[] constants = type.getEnumConstants();
+        int[] numbers = new int[constants.length];
+        for (int i = 0; i < constants.length; i++) {
+            String name = ((Enum<?>) constants[i]).name();
+            numbers[i] = addCase(byNumber, RecordShape.reflect(() -> type.getField(name)), constants[i]);
+        }
         return new Shape(
-                (value, out) -> {
-                    for (int i = 0; i < shapes.length; i++) {
-                        Method accessor = accessors[i];
-                        shapes[i].write(reflect(() -> accessor.invoke(value)), out);
-                    }
-                },
-                in -> {
-                    Object[] values = new Object[shapes.length];
-                    Arrays.setAll(values, i -> shapes[i].read(in));
-                    return reflect(() -> constructor.newInstance(values));
-                });
+                WireType.VARINT,
+                (value, out) -> out.writeVarLong(numbers[((Enum<?>) value).ordinal()]),
+                in -> known(byNumber, in.readVarInt(), type));
     }
 
     private static Shape choiceOf(Class<?> type) {
-        Map<Integer, Shape> byTag = new HashMap<>();
-        leavesOf(type).forEach(leaf -> {
-            if (byTag.put(tagOf(leaf), recordOf(leaf)) != null) {
-                throw new IllegalArgumentException(leaf + " has the same tag as another " + type.getSimpleName());
-            }
+        record Leaf(int number, Shape shape) {}
+        Map<Object, Shape> byNumber = new HashMap<>();
+        Map<Class<?>, Leaf> byClass = new HashMap<>();
+        leavesOf(type).distinct().forEach(leaf -> {
+            Shape shape = RecordShape.of(leaf);
+            byClass.put(leaf, new Leaf(addCase(byNumber, leaf, shape), shape));
         });
         return new Shape(
+                WireType.CHOICE,
                 (value, out) -> {
-                    int tag = tagOf(value.getClass());
-                    Objects.requireNonNull(byTag.get(tag)).write(value, out.writeInt(tag));
+                    Leaf leaf = Objects.requireNonNull(byClass.get(value.getClass()));
+                    leaf.shape().write(value, out.writeVarLong(leaf.number()));
                 },
-                in -> {
-                    Shape shape = byTag.get(in.readInt());
-                    if (shape == null) {
-                        throw new MalformedException("an unknown kind of " + type.getSimpleName());
-                    }
-                    return shape.read(in);
-                });
+                in -> known(byNumber, in.readVarInt(), type).read(in));
     }
 
     private static Stream<Class<?>> leavesOf(Class<?> type) {
@@ -152,21 +159,23 @@ record Shape(BiConsumer<Object, ByteWriter> writer, Function<ByteReader, Object>
                 : Stream.of(type.getPermittedSubclasses()).flatMap(Shape::leavesOf);
     }
 
-    private static int tagOf(Class<?> leaf) {
-        return leaf.getSimpleName().hashCode();
-    }
-
-    private interface Reflection<T> {
-        T call() throws ReflectiveOperationException;
-    }
-
-    private static <T> T reflect(Reflection<T> reflection) {
-        try {
-            return reflection.call();
-        } catch (InvocationTargetException e) {
-            throw new MalformedException("a record refuses its components: " + e.getCause());
-        } catch (ReflectiveOperationException e) {
-            throw new IllegalStateException(e);
+    private static <T> int addCase(Map<Object, T> byNumber, AnnotatedElement element, T meaning) {
+        Case numbered = element.getAnnotation(Case.class);
+        if (numbered == null || numbered.value() <= 0) {
+            throw new IllegalArgumentException(element + " needs a @Case with a positive number");
         }
+        if (byNumber.put(numbered.value(), meaning) != null) {
+            throw new IllegalArgumentException(element + " shares @Case(" + numbered.value() + ") with another");
+        }
+        return numbered.value();
+    }
+
+    private static <T> T known(Map<Object, T> cases, Object found, Class<?> type) {
+        T meaning = cases.get(found);
+        if (meaning == null) {
+            throw new MalformedException("this build knows no case " + found + " of " + type.getSimpleName()
+                    + "; a later build may have written it");
+        }
+        return meaning;
     }
 }

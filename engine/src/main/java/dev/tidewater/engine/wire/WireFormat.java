@@ -4,8 +4,9 @@ import java.util.Optional;
 import java.util.zip.CRC32C;
 
 /**
- * A versioned, checksummed encoding of one tree of records: {@code version, body, CRC32C}. See {@link Shape} for the
- * body. Changing a record's components changes the format, so its version must change too. Thread-safe.
+ * A versioned, checksummed encoding of one tree of records: {@code version, body, CRC32C}. The body knows components by
+ * their {@link Field} numbers, and cases by their {@link Case} numbers, so both can be added under the same version.
+ * The version is for a change that an older reader must refuse rather than skip. Thread-safe.
  */
 public final class WireFormat<T> {
     private final Class<T> type;

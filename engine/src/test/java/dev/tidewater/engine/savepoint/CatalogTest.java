@@ -136,7 +136,7 @@ class CatalogTest {
         store.objects.put(
                 ID.prefix() + "manifest",
                 new ByteWriter(4).writeInt(later.length).write(later).toArray());
-        assertThat(entry().problem()).contains("has format 99, but this build reads format 1");
+        assertThat(entry().problem()).contains("has format 99, but this build reads format 2");
     }
 
     @Test

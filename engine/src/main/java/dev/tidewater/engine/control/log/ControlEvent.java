@@ -10,76 +10,114 @@ import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.PastPlan;
 import dev.tidewater.engine.savepoint.SavepointId;
 import dev.tidewater.engine.schema.Code;
+import dev.tidewater.engine.wire.Case;
+import dev.tidewater.engine.wire.Field;
 import java.util.List;
 import java.util.Optional;
 
 /** One decision. */
 public sealed interface ControlEvent {
     /** The job begins, at these input offsets. */
-    record Created(Layout layout, List<Long> startOffsets) implements ControlEvent {}
+    @Case(1)
+    record Created(@Field(1) Layout layout, @Field(2) List<Long> startOffsets) implements ControlEvent {}
 
     /** The job begins instead with these closed epochs, which are the parts of a savepoint. */
-    record Restored(Layout layout, List<Checkpoint> starts, Provenance provenance) implements ControlEvent {}
+    @Case(2)
+    record Restored(
+            @Field(1) Layout layout,
+            @Field(2) List<Checkpoint> starts,
+            @Field(3) Provenance provenance) implements ControlEvent {}
 
     /** Newer code writes one more topic. */
-    record OutputAdded(Layout.Topic topic) implements ControlEvent {}
+    @Case(3)
+    record OutputAdded(@Field(1) Layout.Topic topic) implements ControlEvent {}
 
     /** A term begins, as a spare. */
-    record Admitted(Admission admission, Code code) implements ControlEvent {}
+    @Case(4)
+    record Admitted(@Field(1) Admission admission, @Field(2) Code code) implements ControlEvent {}
 
     /** The one step: every moved range has its new owner and epoch. */
-    record Planned(Plan plan, List<Term> activated, List<Term> released, List<Move> moves) implements ControlEvent {}
+    @Case(5)
+    record Planned(
+            @Field(1) Plan plan,
+            @Field(2) List<Term> activated,
+            @Field(3) List<Term> released,
+            @Field(4) List<Move> moves)
+            implements ControlEvent {}
 
     /** An epoch's checkpoint is in its term's journal, so it no longer rests on its predecessors'. */
-    record Adopted(Epoch epoch) implements ControlEvent {}
+    @Case(6)
+    record Adopted(@Field(1) Epoch epoch) implements ControlEvent {}
 
     /** An epoch has its last checkpoint, and its outputs are published. */
-    record Closed(Checkpoint closing) implements ControlEvent {}
+    @Case(7)
+    record Closed(@Field(1) Checkpoint closing) implements ControlEvent {}
 
     /** A term is fenced at this journal offset. Each epoch that it had begun has been logged as closed. */
-    record TermEnded(Term term, long fenceOffset) implements ControlEvent {}
+    @Case(8)
+    record TermEnded(@Field(1) Term term, @Field(2) long fenceOffset) implements ControlEvent {}
 
     /** Nobody needs a closed epoch any more. */
-    record Retired(Epoch epoch) implements ControlEvent {}
+    @Case(9)
+    record Retired(@Field(1) Epoch epoch) implements ControlEvent {}
 
     /** Closing this term will start here or later, so its journal may be trimmed to here. */
-    record Advanced(Term term, RecoveryPoint point) implements ControlEvent {}
+    @Case(10)
+    record Advanced(@Field(1) Term term, @Field(2) RecoveryPoint point) implements ControlEvent {}
 
     /** A plan is over. This is only for the record. */
-    record Concluded(PastPlan plan) implements ControlEvent {}
+    @Case(11)
+    record Concluded(@Field(1) PastPlan plan) implements ControlEvent {}
 
     /** A step of the one savepoint that is under way; see {@link LoggedSavepoint}. */
     sealed interface OfSavepoint extends ControlEvent {}
 
-    record SaveBegun(SavepointId id, String label, long millis) implements OfSavepoint {}
+    @Case(12)
+    record SaveBegun(
+            @Field(1) SavepointId id,
+            @Field(2) String label,
+            @Field(3) long millis) implements OfSavepoint {}
 
-    record SaveCut(int writers, List<Checkpoint> parts) implements OfSavepoint {}
+    @Case(13)
+    record SaveCut(@Field(1) int writers, @Field(2) List<Checkpoint> parts) implements OfSavepoint {}
 
-    record PartsSaved(List<Checkpoint> copies) implements OfSavepoint {}
+    @Case(14)
+    record PartsSaved(@Field(1) List<Checkpoint> copies) implements OfSavepoint {}
 
-    record SaveEnded(Optional<String> failure) implements OfSavepoint {}
+    @Case(15)
+    record SaveEnded(@Field(1) Optional<String> failure) implements OfSavepoint {}
 
     /** Everything, so that the log before it can be trimmed. */
+    @Case(16)
     record Restated(
-            long version,
-            Optional<Layout> layout,
-            Plan plan,
-            long nextTerm,
-            long nextEpoch,
-            List<Member> members,
-            List<Tenure> tenures,
-            List<Long> journalEnds,
-            List<PastPlan> history,
-            Provenance provenance,
-            List<LoggedSavepoint> savings)
+            @Field(1) long version,
+            @Field(2) Optional<Layout> layout,
+            @Field(3) Plan plan,
+            @Field(4) long nextTerm,
+            @Field(5) long nextEpoch,
+            @Field(6) List<Member> members,
+            @Field(7) List<Tenure> tenures,
+            @Field(8) List<Long> journalEnds,
+            @Field(9) List<PastPlan> history,
+            @Field(10) Provenance provenance,
+            @Field(11) List<LoggedSavepoint> savings)
             implements ControlEvent {}
 
     /**
      * @param sizedMillis when the number of wanted workers last changed
      * @param order the nonce of the last order carried out, so that a new leader does not carry out its repeat
      */
-    record Plan(long number, String reason, long startedMillis, int wantedWorkers, long sizedMillis, long order) {}
+    record Plan(
+            @Field(1) long number,
+            @Field(2) String reason,
+            @Field(3) long startedMillis,
+            @Field(4) int wantedWorkers,
+            @Field(5) long sizedMillis,
+            @Field(6) long order) {}
 
     /** A new epoch, which succeeds the current epochs that its range overlaps. */
-    record Move(Epoch epoch, Range range, Term owner) {}
+    record Move(
+            @Field(1) Epoch epoch,
+            @Field(2) Range range,
+            @Field(3) Term owner) {}
 }

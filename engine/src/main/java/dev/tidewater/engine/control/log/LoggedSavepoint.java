@@ -4,6 +4,7 @@ import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.protocol.SaveStatus;
 import dev.tidewater.engine.savepoint.SavepointId;
+import dev.tidewater.engine.wire.Field;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,13 +23,13 @@ import java.util.stream.Collectors;
  * @param parts empty unless it is being copied
  */
 public record LoggedSavepoint(
-        SavepointId id,
-        String label,
-        long startedMillis,
-        SaveStatus.Phase phase,
-        int writers,
-        List<Checkpoint> parts,
-        String failure) {
+        @Field(1) SavepointId id,
+        @Field(2) String label,
+        @Field(3) long startedMillis,
+        @Field(4) SaveStatus.Phase phase,
+        @Field(5) int writers,
+        @Field(6) List<Checkpoint> parts,
+        @Field(7) String failure) {
     private static final int REMEMBERED = 16;
 
     public boolean isUnderWay() {

@@ -6,9 +6,14 @@ import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.protocol.Admission;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.schema.Code;
+import dev.tidewater.engine.wire.Field;
 
 /** An open term. */
-public record Member(Admission admission, Code code, JobStatus.Role role, RecoveryPoint recoveryPoint) {
+public record Member(
+        @Field(1) Admission admission,
+        @Field(2) Code code,
+        @Field(3) JobStatus.Role role,
+        @Field(4) RecoveryPoint recoveryPoint) {
     public Term term() {
         return admission.term();
     }

@@ -4,6 +4,7 @@ import dev.tidewater.engine.savepoint.SavepointId;
 import dev.tidewater.engine.schema.Code;
 import dev.tidewater.engine.schema.Compatibility;
 import dev.tidewater.engine.schema.JobSchema;
+import dev.tidewater.engine.wire.Field;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -16,7 +17,10 @@ import java.util.stream.Stream;
  *     written since.
  * @param latestBuild that of the last worker to be put to work
  */
-public record Provenance(Optional<SavepointId> origin, List<JobSchema> writers, Optional<String> latestBuild) {
+public record Provenance(
+        @Field(1) Optional<SavepointId> origin,
+        @Field(2) List<JobSchema> writers,
+        @Field(3) Optional<String> latestBuild) {
     static final Provenance NONE = new Provenance(Optional.empty(), List.of(), Optional.empty());
 
     Provenance with(Code code) {

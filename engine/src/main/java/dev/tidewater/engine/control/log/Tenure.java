@@ -5,19 +5,20 @@ import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.run.Layer;
+import dev.tidewater.engine.wire.Field;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
 /** An epoch, from the plan that makes it until nobody needs it. */
 public record Tenure(
-        Epoch epoch,
-        Range range,
-        Term owner,
-        List<Epoch> predecessors,
-        List<Epoch> successors,
-        boolean adopted,
-        Optional<Checkpoint> closing) {
+        @Field(1) Epoch epoch,
+        @Field(2) Range range,
+        @Field(3) Term owner,
+        @Field(4) List<Epoch> predecessors,
+        @Field(5) List<Epoch> successors,
+        @Field(6) boolean adopted,
+        @Field(7) Optional<Checkpoint> closing) {
 
     public boolean isCurrent() {
         return successors.isEmpty();
