@@ -7,9 +7,11 @@ import dev.tidewater.engine.schema.JobSchema;
 import dev.tidewater.engine.wire.Field;
 import dev.tidewater.engine.wire.WireFormat;
 import java.util.List;
+import java.util.Map;
 
 /**
- * A savepoint's manifest.
+ * A savepoint's manifest. Every build reads the manifests of all earlier ones, so a field that is added here, or to a
+ * record that this one holds, must be able to be absent: an {@code Optional} where absence means "not known".
  *
  * @param label whatever the operator wanted to remember it by
  * @param inputs one for each stage; their partitions are numbered one after another in the parts' ranges
@@ -24,7 +26,8 @@ public record Savepoint(
         @Field(5) List<Input> inputs,
         @Field(6) List<JobSchema> writers,
         @Field(7) List<Checkpoint> parts) {
-    public static final WireFormat<Savepoint> FORMAT = new WireFormat<>(Savepoint.class, 2);
+    public static final WireFormat<Savepoint> FORMAT =
+            new WireFormat<>(Savepoint.class, 2, Map.of(ManifestV1.VERSION, ManifestV1::upgrade));
 
     /** What one stage read. */
     public record Input(

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.wire;
 
+import java.util.Map;
 import java.util.Optional;
 import java.util.zip.CRC32C;
 
@@ -9,18 +10,26 @@ import java.util.zip.CRC32C;
  * The version is for a change that an older reader must refuse rather than skip. Thread-safe.
  */
 public final class WireFormat<T> {
+    /** Rewrites the body of an earlier version as one of this version. */
+    public interface Upgrade {
+        void rewrite(ByteReader in, ByteWriter out);
+    }
+
     private final Class<T> type;
     private final int version;
     private final Shape shape;
+    private final Map<Integer, Upgrade> upgrades;
 
     public WireFormat(Class<T> type, int version) {
+        this(type, version, Map.of());
+    }
+
+    /** @param upgrades by the earlier version that each reads; any other version is refused */
+    public WireFormat(Class<T> type, int version, Map<Integer, Upgrade> upgrades) {
+        this.upgrades = upgrades;
         this.type = type;
         this.version = version;
         this.shape = Shape.of(type);
-    }
-
-    int version() {
-        return version;
     }
 
     public byte[] encode(T value) {
@@ -54,15 +63,27 @@ public final class WireFormat<T> {
 
     private T read(ByteReader in) {
         int found = in.readByte();
-        if (found != version) {
-            throw new MalformedException(
-                    "a " + type.getSimpleName() + " has format " + found + ", but this build reads format " + version);
-        }
-        T value = type.cast(shape.read(in));
-        if (in.remaining() > 0) {
+        ByteReader body = found == version ? in : upgrade(found, in);
+        T value = type.cast(shape.read(body));
+        if (in.remaining() > 0 || body.remaining() > 0) {
             throw new MalformedException("a " + type.getSimpleName() + " is followed by stray bytes");
         }
         return value;
+    }
+
+    private ByteReader upgrade(int found, ByteReader in) {
+        Upgrade upgrade = upgrades.get(found);
+        if (upgrade == null) {
+            String advice = found < version
+                    ? "An earlier release of Tidewater wrote it. To move a job to this release, take a savepoint with"
+                            + " the earlier one, and start a new job from that savepoint"
+                    : "A later release of Tidewater wrote it, so run that release";
+            throw new MalformedException("a %s has format %d, but this build reads format %d. %s"
+                    .formatted(type.getSimpleName(), found, version, advice));
+        }
+        ByteWriter out = new ByteWriter(in.remaining());
+        upgrade.rewrite(in, out);
+        return new ByteReader(out.array(), 0, out.size());
     }
 
     private static int checksum(byte[] bytes, int offset, int length) {
