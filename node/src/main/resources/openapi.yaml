@@ -151,6 +151,22 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Plan"}
         "409": {$ref: "#/components/responses/Refused"}
+  /v1/skip-record:
+    post:
+      operationId: skipRecord
+      summary: Skips the one record or timer that blocks a range, and keeps all state.
+      description: >-
+        Name it as the status does, with either an offset or a timer. It is dropped unless dead_letter is true. It is refused if
+        no worker reports that it is blocked or stuck there, unless force is true.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/SkipRecord"}
+            example: {stage: metering, topic: events, partition: 3, offset: 1041, confirm: true}
+      responses:
+        "200": {$ref: "#/components/responses/Remedy"}
+        "409": {$ref: "#/components/responses/Refused"}
   /v1/health:
     get:
       operationId: health
@@ -224,6 +240,9 @@ components:
       content:
         application/json:
           schema: {anyOf: [{$ref: "#/components/schemas/Planned"}, {$ref: "#/components/schemas/Preview"}]}
+    Remedy:
+      description: What the remedy gives up. It has been applied, and is durable, only if the request had confirm set to true.
+      content: {application/json: {schema: {$ref: "#/components/schemas/RemedyResult"}}}
     Refused:
       description: Nothing has changed.
       content: *failure

@@ -78,8 +78,8 @@ class ArchitectureTest {
 
     @Test
     void theControllersPartsImportOnlyDownwards() {
-        partUsesNoneOf("log", "membership|planning|savepoints|status").check(ENGINE);
-        partUsesNoneOf("membership", "planning|savepoints|status").check(ENGINE);
+        partUsesNoneOf("log", "membership|planning|savepoints|remedies|status").check(ENGINE);
+        partUsesNoneOf("membership", "planning|savepoints|remedies|status").check(ENGINE);
         partUsesNoneOf("planning", "savepoints|status").check(ENGINE);
         partUsesNoneOf("savepoints", "planning|status").check(ENGINE);
     }

@@ -12,6 +12,8 @@ import dev.tidewater.engine.protocol.Grant;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Observation;
 import dev.tidewater.engine.protocol.ReadAnswer;
+import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.protocol.RemedyAnswer;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.Settings;
@@ -106,6 +108,15 @@ public final class Client {
     /** Finds out what a command would do, and changes nothing. */
     public void preview(Command command, Consumer<Result<Verdict>> then) {
         askVerdict(new Request.Preview(command), then);
+    }
+
+    /** Unless it is confirmed, this changes nothing. If a confirmed one fails, it may or may not have been applied. */
+    public void remedy(Remedy remedy, boolean confirmed, Consumer<Result<RemedyAnswer>> then) {
+        Request request = new Request.ApplyRemedy(random.nextLong(), remedy, confirmed);
+        this.<Response.Remedied>persist(
+                attempt -> tryController(request, Response.Remedied.class, attempt),
+                deadline(),
+                result -> then.accept(result.map(Response.Remedied::answer)));
     }
 
     private void askVerdict(Request request, Consumer<Result<Verdict>> then) {

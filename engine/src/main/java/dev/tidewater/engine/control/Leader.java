@@ -14,6 +14,7 @@ import dev.tidewater.engine.control.membership.ClosingTerms;
 import dev.tidewater.engine.control.membership.FailureDetector;
 import dev.tidewater.engine.control.membership.Roster;
 import dev.tidewater.engine.control.planning.Planning;
+import dev.tidewater.engine.control.remedies.Remedies;
 import dev.tidewater.engine.control.savepoints.SavepointTaker;
 import dev.tidewater.engine.control.status.Overview;
 import dev.tidewater.engine.keyspace.Term;
@@ -51,6 +52,7 @@ final class Leader implements Exchange.Handler {
 
     private final Overview overview;
     private final SavepointTaker savepoints;
+    private final Remedies remedies;
 
     private Leader(LeaderContext context, Scaling scaling) {
         this.context = context;
@@ -64,6 +66,7 @@ final class Leader implements Exchange.Handler {
         this.closingTerms = new ClosingTerms(context);
         this.planning = new Planning(context, roster, admissions, scaling, this::fence);
         this.savepoints = new SavepointTaker(context, roster);
+        this.remedies = new Remedies(context, roster);
         this.overview = new Overview(context, roster, admissions, closingTerms, planning);
     }
 
@@ -117,6 +120,8 @@ final class Leader implements Exchange.Handler {
                 replyWhenDurable(new Response.Observed(observe(lastMillis)), reply);
             case Request.Order order ->
                 planning.take(order, verdict -> replyWhenDurable(new Response.Decided(verdict), reply));
+            case Request.ApplyRemedy remedy ->
+                remedies.serve(remedy, answer -> replyWhenDurable(new Response.Remedied(answer), reply));
             case Request.OfSource _,
                     Request.BeforeMove _,
                     Request.Read _,
@@ -206,6 +211,7 @@ final class Leader implements Exchange.Handler {
         assignments.tick();
         detector.tick();
         closingTerms.tick();
+        remedies.tick();
         reconcile();
         context.ports().loop().schedule(context.settings().tickInterval(), this::tick);
     }

@@ -75,6 +75,10 @@ public final class InputQueue {
         readEarly.forEach(this::offer);
     }
 
+    public Range range() {
+        return range;
+    }
+
     public boolean isEmpty() {
         return shares.isEmpty();
     }

@@ -84,7 +84,8 @@ public sealed interface Message {
             @Field(3) Layout layout,
             @Field(4) Admission admission,
             @Field(5) List<Grant> grants,
-            @Field(6) boolean dismissed)
+            @Field(6) boolean dismissed,
+            @Field(7) List<AppliedRemedy> remedies)
             implements Notice {}
 
     /** Controller to worker: its assignment is up to date. */

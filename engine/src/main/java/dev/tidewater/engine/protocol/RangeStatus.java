@@ -16,6 +16,7 @@ import java.util.Optional;
  * @param load see {@link dev.tidewater.engine.placement.Holding#load}
  * @param bytesLeft state that has yet to land
  * @param problem why it makes no progress, if it does not
+ * @param blockedOn the record or timer that it cannot get past, if skipping that would help
  */
 public record RangeStatus(
         @Field(1) Range range,
@@ -27,7 +28,23 @@ public record RangeStatus(
         @Field(7) List<Long> load,
         @Field(8) long bytes,
         @Field(9) long bytesLeft,
-        @Field(10) Optional<String> problem) {
+        @Field(10) Optional<String> problem,
+        @Field(11) Optional<CallSite> blockedOn) {
+
+    /** A range that is not blocked on a record or a timer. */
+    public RangeStatus(
+            Range range,
+            Epoch epoch,
+            Phase phase,
+            long offset,
+            long lag,
+            Optional<Long> watermark,
+            List<Long> load,
+            long bytes,
+            long bytesLeft,
+            Optional<String> problem) {
+        this(range, epoch, phase, offset, lag, watermark, load, bytes, bytesLeft, problem, Optional.empty());
+    }
 
     /** How far a range is through a move. */
     public enum Phase {

@@ -14,6 +14,7 @@ import java.util.Optional;
  * @param released closing checkpoints whose outputs are published, until the controller has logged them
  * @param stalledMillis how long its commit in flight, or a release, has been waiting for Kafka
  * @param vitals about once a second
+ * @param skippedTimers the nonces of the standing remedies whose timers it has skipped, in commits that count
  */
 public record Report(
         @Field(1) Stance stance,
@@ -24,4 +25,5 @@ public record Report(
         @Field(6) long stalledMillis,
         @Field(7) Counters counters,
         @Field(8) List<String> problems,
-        @Field(9) Optional<Vitals> vitals) {}
+        @Field(9) Optional<Vitals> vitals,
+        @Field(10) List<Long> skippedTimers) {}

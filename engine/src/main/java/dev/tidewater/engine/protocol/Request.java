@@ -119,6 +119,17 @@ public sealed interface Request {
     @Case(15)
     record Order(@Field(1) long nonce, @Field(2) Command command) implements OfController {}
 
+    /**
+     * Answered with {@link Response.Remedied}. A repeat has the same nonce, and is not carried out again.
+     *
+     * @param confirmed if not, nothing changes
+     */
+    @Case(19)
+    record ApplyRemedy(
+            @Field(1) long nonce,
+            @Field(2) Remedy remedy,
+            @Field(3) boolean confirmed) implements OfController {}
+
     /** Answered with {@link Response.Saves}. */
     sealed interface OfSavepoints extends OfController {}
 

@@ -54,6 +54,9 @@ public sealed interface Response {
     @Case(11)
     record Decided(@Field(1) Verdict verdict) implements Response {}
 
+    @Case(15)
+    record Remedied(@Field(1) RemedyAnswer answer) implements Response {}
+
     @Case(12)
     record Parts(@Field(1) List<Checkpoint> checkpoints) implements Response {}
 

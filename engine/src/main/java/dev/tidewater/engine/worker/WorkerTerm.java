@@ -27,6 +27,7 @@ import dev.tidewater.engine.worker.committing.CommitDraft;
 import dev.tidewater.engine.worker.committing.Committer;
 import dev.tidewater.engine.worker.processing.HeldRange;
 import dev.tidewater.engine.worker.processing.MissHabits;
+import dev.tidewater.engine.worker.processing.Skips;
 import dev.tidewater.engine.worker.processing.Workshop;
 import dev.tidewater.engine.worker.vitals.Pulse;
 import dev.tidewater.engine.worker.vitals.Sampler;
@@ -112,6 +113,7 @@ final class WorkerTerm implements Exchange.Handler {
                 inputs,
                 draft,
                 committer,
+                new Skips(),
                 this::wake,
                 link::reportSoon);
         this.snapshots = new Snapshots(facilities, ranges.values());
@@ -221,6 +223,7 @@ final class WorkerTerm implements Exchange.Handler {
             end(Ending.DISMISSED);
             return;
         }
+        workshop.skips().update(assignment.remedies());
         Set<Epoch> granted = assignment.grants().stream().map(Grant::epoch).collect(Collectors.toSet());
         for (Epoch epoch : List.copyOf(ranges.keySet())) {
             if (!granted.contains(epoch)) {
@@ -320,7 +323,8 @@ final class WorkerTerm implements Exchange.Handler {
                 Duration.ofNanos(committer.stalledNanos()).toMillis(),
                 facilities.tally().toCounters(facilities.memory().usedBytes()),
                 committer.problems(),
-                vitals);
+                vitals,
+                workshop.skips().skippedTimers());
     }
 
     private void end(Ending ending) {

@@ -46,6 +46,7 @@ public final class Commands {
             "get",
             "rescale",
             "repartition",
+            "skip-record",
             "savepoint",
             "upgrade",
             "worker",
@@ -123,6 +124,7 @@ public final class Commands {
             case "get" -> new GetCommand();
             case "rescale" -> new RescaleCommand();
             case "repartition" -> new RepartitionCommand();
+            case "skip-record" -> new SkipRecordCommand();
             case "savepoint" -> new SavepointCommand();
             case "upgrade" -> new UpgradeCommand();
             case "worker" -> new WorkerCommand();

@@ -13,7 +13,8 @@ enum Exit {
     UNHEALTHY(3, "status --check: the job is not healthy."),
     NO_SUCH_KEY(4, "get: the job has no state for the key."),
     UNAVAILABLE(5, "No node could answer. A command may still take effect; try 'status'."),
-    TIMED_OUT(6, "--wait: the plan goes on, but --timeout has passed.");
+    TIMED_OUT(6, "--wait: the plan goes on, but --timeout has passed."),
+    UNCONFIRMED(7, "A remedy was described but not carried out, for want of --yes.");
 
     private final int code;
     private final String meaning;

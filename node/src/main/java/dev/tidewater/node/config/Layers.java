@@ -26,7 +26,9 @@ import picocli.CommandLine.Model.OptionSpec;
  */
 public final class Layers {
     static final String CONFIG = "--config";
-    static final Set<String> ONLY_FLAGS = Set.of(CONFIG, "--help");
+
+    /** A confirmation that came from a file or the environment would confirm what nobody has read. */
+    static final Set<String> ONLY_FLAGS = Set.of(CONFIG, "--help", "--yes");
 
     private final List<String> commandWords;
     private final List<String> rest;

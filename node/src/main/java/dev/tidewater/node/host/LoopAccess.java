@@ -6,6 +6,8 @@ import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Observation;
 import dev.tidewater.engine.protocol.ReadAnswer;
+import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.protocol.RemedyAnswer;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.Verdict;
@@ -58,6 +60,11 @@ final class LoopAccess implements JobAccess, EngineAccess {
     @Override
     public Result<Verdict> preview(Command command) {
         return ask(then -> client.preview(command, then));
+    }
+
+    @Override
+    public Result<RemedyAnswer> remedy(Remedy remedy, boolean confirmed) {
+        return ask(then -> client.remedy(remedy, confirmed, then));
     }
 
     Result<Observation> observe(Duration samples) {

@@ -4,6 +4,8 @@ import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.ReadAnswer;
+import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.protocol.RemedyAnswer;
 import dev.tidewater.engine.protocol.Verdict;
 
 /** The engine's client for threads other than its loop. Each call blocks, for a few seconds at most. */
@@ -15,6 +17,8 @@ public interface JobAccess {
     Result<Verdict> command(Command command);
 
     Result<Verdict> preview(Command command);
+
+    Result<RemedyAnswer> remedy(Remedy remedy, boolean confirmed);
 
     /** Whether this node has finished compiling its code, or has given that up for real work. */
     boolean isWarm();

@@ -18,8 +18,11 @@ import dev.tidewater.node.document.Capacity;
 import dev.tidewater.node.document.KeyPath;
 import dev.tidewater.node.document.Planned;
 import dev.tidewater.node.document.Preview;
+import dev.tidewater.node.document.RemedyRequest;
+import dev.tidewater.node.document.RemedyResult;
 import dev.tidewater.node.document.Repartition;
 import dev.tidewater.node.document.Rescale;
+import dev.tidewater.node.document.SkipRecord;
 import dev.tidewater.node.document.Status;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +45,7 @@ final class JobRoutes {
                 Route.get("/v1/status", READ, _ -> status()),
                 Route.get("/v1/capacity", READ, _ -> unlessFailed(job.status(), it -> Response.ok(Capacity.of(it)))),
                 Route.get("/v1/ready", OPEN, _ -> readiness()),
+                Route.post(SkipRecord.PATH, OPERATE, request -> remedy(request.bodyAs(SkipRecord.class))),
                 Route.post("/v1/rescale", OPERATE, this::rescale),
                 Route.post("/v1/repartition", OPERATE, this::repartition));
     }
@@ -85,6 +89,15 @@ final class JobRoutes {
     private Response repartition(Request request) {
         Repartition body = request.bodyAs(Repartition.class);
         return command(body.toCommand(), body.dryRun().orElse(false));
+    }
+
+    private Response remedy(RemedyRequest body) {
+        return unlessFailed(
+                job.remedy(body.toRemedy(), body.confirm().orElse(false)), answer -> switch (answer.kind()) {
+                    case REFUSED -> Response.error(HTTP_CONFLICT, answer.text());
+                    case UNCONFIRMED -> Response.ok(new RemedyResult(false, answer.text()));
+                    case APPLIED -> Response.ok(new RemedyResult(true, answer.text()));
+                });
     }
 
     private Response command(Command command, boolean dryRun) {

@@ -6,9 +6,11 @@ import dev.tidewater.node.document.Capacity;
 import dev.tidewater.node.document.Failure;
 import dev.tidewater.node.document.Planned;
 import dev.tidewater.node.document.Preview;
+import dev.tidewater.node.document.RemedyResult;
 import dev.tidewater.node.document.Repartition;
 import dev.tidewater.node.document.Rescale;
 import dev.tidewater.node.document.SavepointInfo;
+import dev.tidewater.node.document.SkipRecord;
 import dev.tidewater.node.document.Status;
 import dev.tidewater.node.http.Response;
 import dev.tidewater.node.http.Route;
@@ -30,6 +32,7 @@ public final class OpenApi {
             Failure.class,
             Planned.class,
             Preview.class,
+            RemedyResult.class,
             Repartition.class,
             Rescale.class,
             SavepointInfo.All.class,
@@ -37,6 +40,7 @@ public final class OpenApi {
             SavepointInfo.Order.class,
             Scene.class,
             Scene.Trends.class,
+            SkipRecord.class,
             Status.class);
 
     private OpenApi() {}

@@ -10,6 +10,8 @@ import dev.tidewater.node.document.Json;
 import dev.tidewater.node.document.KeyPath;
 import dev.tidewater.node.document.Planned;
 import dev.tidewater.node.document.Preview;
+import dev.tidewater.node.document.RemedyRequest;
+import dev.tidewater.node.document.RemedyResult;
 import dev.tidewater.node.document.Repartition;
 import dev.tidewater.node.document.Rescale;
 import dev.tidewater.node.document.Status;
@@ -80,6 +82,10 @@ public final class RemoteJob {
 
     public Planned repartition(Repartition request) {
         return call("POST", "/v1/repartition", Json.write(request)).as(Planned.class);
+    }
+
+    public <T extends Record & RemedyRequest> RemedyResult remedy(String path, T request) {
+        return call("POST", path, Json.write(request)).as(RemedyResult.class);
     }
 
     /** @param query that of {@code GET /v1/state}, already escaped */

@@ -10,6 +10,8 @@ import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.ReadAnswer;
+import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.protocol.RemedyAnswer;
 import dev.tidewater.engine.protocol.Verdict;
 import dev.tidewater.node.document.Planned;
 import dev.tidewater.node.document.Preview;
@@ -142,6 +144,7 @@ class ApiServerTest {
             POST | /v1/rescale     | {}                     | 400 | missing
             POST | /v1/rescale     | {                      | 400 | not JSON
             POST | /v1/rescale     | ''                     | 400 | the document
+            POST | /v1/skip-record | {"stage":"s","topic":"t","partition":0} | 400 | either an offset or a timer
             POST | /v1/repartition | {"action":"shuffle"}   | 400 | split, merge
             POST | /v1/repartition | {"action":"drain"}     | 400 | name the worker
             GET  | /v1/rescale     | ''                     | 405 | POST
@@ -215,6 +218,13 @@ class ApiServerTest {
         public Result<Verdict> preview(Command command) {
             Verdict.Move move = new Verdict.Move(Range.whole(3), Optional.of("w1"), "w2", 70);
             return Result.ok(new Verdict.Foreseen(2, 0, 1, List.of(move)));
+        }
+
+        @Override
+        public Result<RemedyAnswer> remedy(Remedy remedy, boolean confirmed) {
+            asked.add(remedy);
+            RemedyAnswer.Kind kind = confirmed ? RemedyAnswer.Kind.APPLIED : RemedyAnswer.Kind.UNCONFIRMED;
+            return Result.ok(new RemedyAnswer(kind, "It is lost."));
         }
 
         @Override

@@ -6,6 +6,7 @@ import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.Admission;
+import dev.tidewater.engine.protocol.AppliedRemedy;
 import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.PastPlan;
 import dev.tidewater.engine.savepoint.SavepointId;
@@ -69,6 +70,14 @@ public sealed interface ControlEvent {
     @Case(11)
     record Concluded(@Field(1) PastPlan plan) implements ControlEvent {}
 
+    /** An operator has confirmed a remedy. It stands until it is spent. */
+    @Case(17)
+    record RemedyApplied(@Field(1) AppliedRemedy applied) implements ControlEvent {}
+
+    /** The remedy with this nonce has had its whole effect. */
+    @Case(18)
+    record RemedySpent(@Field(1) long nonce) implements ControlEvent {}
+
     /** A step of the one savepoint that is under way; see {@link LoggedSavepoint}. */
     sealed interface OfSavepoint extends ControlEvent {}
 
@@ -100,7 +109,8 @@ public sealed interface ControlEvent {
             @Field(8) List<Long> journalEnds,
             @Field(9) List<PastPlan> history,
             @Field(10) Provenance provenance,
-            @Field(11) List<LoggedSavepoint> savings)
+            @Field(11) List<LoggedSavepoint> savings,
+            @Field(12) LoggedRemedies remedies)
             implements ControlEvent {}
 
     /**

@@ -6,6 +6,7 @@ import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.Admission;
+import dev.tidewater.engine.protocol.AppliedRemedy;
 import dev.tidewater.engine.protocol.JobStatus.Role;
 import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.PastPlan;
@@ -40,6 +41,7 @@ public final class ControlState {
     private final List<PastPlan> history = new ArrayList<>();
     private final List<LoggedSavepoint> savings = new ArrayList<>();
     private Provenance provenance = Provenance.NONE;
+    private LoggedRemedies remedies = LoggedRemedies.NONE;
     private long version;
     private Optional<Layout> layout = Optional.empty();
     private ControlEvent.Plan plan = new ControlEvent.Plan(0, "no plan yet", 0, 0, 0, 0);
@@ -87,6 +89,8 @@ public final class ControlState {
                 history.add(past);
                 history.subList(0, Math.max(0, history.size() - PLANS_KEPT)).clear();
             }
+            case ControlEvent.RemedyApplied(AppliedRemedy applied) -> remedies = remedies.with(applied);
+            case ControlEvent.RemedySpent(long nonce) -> remedies = remedies.withSpent(nonce);
             case ControlEvent.Restated restated -> restore(restated);
         }
     }
@@ -103,7 +107,8 @@ public final class ControlState {
                 List.copyOf(journalEnds),
                 List.copyOf(history),
                 provenance,
-                List.copyOf(savings));
+                List.copyOf(savings),
+                remedies);
     }
 
     /** Counts events, across all leaders. */
@@ -126,6 +131,10 @@ public final class ControlState {
     /** Oldest first. */
     public List<PastPlan> history() {
         return history;
+    }
+
+    public LoggedRemedies remedies() {
+        return remedies;
     }
 
     public Provenance provenance() {
@@ -325,6 +334,7 @@ public final class ControlState {
         journalEnds.clear();
         journalEnds.addAll(restated.journalEnds());
         setProvenance(restated.provenance());
+        remedies = restated.remedies();
         savings.clear();
         savings.addAll(restated.savings());
     }

@@ -49,6 +49,11 @@ public final class Assignments {
                 changed(state.tenure(epoch).range());
             case ControlEvent.TermEnded ended ->
                 state.tenuresOf(ended.term()).forEach(tenure -> changed(tenure.range()));
+            case ControlEvent.RemedyApplied _, ControlEvent.RemedySpent _ ->
+                state.members().stream()
+                        .map(Member::term)
+                        .filter(roster::isAlive)
+                        .forEach(this::changed);
             case ControlEvent.Created _,
                     ControlEvent.Restored _,
                     ControlEvent.OutputAdded _,
@@ -105,7 +110,8 @@ public final class Assignments {
                         state.layout(),
                         member.admission(),
                         grants,
-                        state.isDismissed(member));
+                        state.isDismissed(member),
+                        state.remedies().standing());
                 Roster.Presence presence = roster.of(term);
                 context.decisions().whenDurable(() -> {
                     presence.behindSinceNanos = Math.min(presence.behindSinceNanos, context.nanos());

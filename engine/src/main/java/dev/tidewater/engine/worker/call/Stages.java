@@ -3,9 +3,11 @@ package dev.tidewater.engine.worker.call;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.port.Loop;
+import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.time.BoundedLateness;
 import dev.tidewater.engine.time.Frontier;
+import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.time.WatermarkRule;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +29,15 @@ public final class Stages {
                     + ", which are not those of the running job. Run the same job on every node");
         }
         job.stages().forEach(stage -> calls.add(new JobCall<>(job, stage, layout, loop::wallMillis)));
+    }
+
+    /** @param partition as the job numbers them */
+    public CallSite siteOf(int partition, long offset) {
+        return CallSite.ofRecord(of(partition).stage().name(), layout.locate(partition), offset);
+    }
+
+    public CallSite siteOf(int partition, KeyedTimer timer) {
+        return CallSite.ofTimer(of(partition).stage().name(), layout.locate(partition), timer.name());
     }
 
     public Layout layout() {

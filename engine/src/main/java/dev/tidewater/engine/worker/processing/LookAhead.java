@@ -68,6 +68,13 @@ final class LookAhead {
         if (stopped || batch.records().offsets()[index] < input.position()) {
             return;
         }
+        long offset = batch.records().offsets()[index];
+        if (!workshop.skips().isEmpty()
+                && workshop.skips()
+                        .find(workshop.stages().siteOf(input.range().partition(), offset))
+                        .isPresent()) {
+            return;
+        }
         CachedKey key = keyOf(cache, batch, index);
         if (key.isLoading()) {
             // Its own miss may be another, and one that is left until its turn costs the range a round trip.

@@ -11,9 +11,11 @@ import dev.tidewater.engine.lineage.Lineage;
 import dev.tidewater.engine.migration.RangeState;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.ReadAnswer;
+import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.Tally;
 import dev.tidewater.engine.state.CachedKey;
 import dev.tidewater.engine.state.RangeCache;
@@ -68,6 +70,7 @@ public final class Processor {
     private long stopWatermark;
 
     private String hold = "";
+    private Optional<CallSite> blockedOn = Optional.empty();
     private long holdUntilNanos;
 
     Processor(Workshop workshop, Checkpoint start, InputQueue input, RangeState state) {
@@ -181,7 +184,8 @@ public final class Processor {
                 load.rates(),
                 state.lineage().bytes(),
                 state.bytesLeft(),
-                (hold.isEmpty() ? input.problem() : Optional.of(hold)).or(state::problem));
+                (hold.isEmpty() ? input.problem() : Optional.of(hold)).or(state::problem),
+                hold.isEmpty() ? Optional.empty() : blockedOn);
     }
 
     private long position() {
@@ -235,6 +239,11 @@ public final class Processor {
     /** Returns whether the event is done with. */
     private boolean apply(InputBatch batch, int index) {
         Records records = batch.records();
+        Optional<Remedy.SkipRecord> skip =
+                workshop.skips().isEmpty() ? Optional.empty() : workshop.skips().find(siteOfHead());
+        if (skip.isPresent()) {
+            return !skip.get().deadLetter() || reject(records, index, Skips.REASON);
+        }
         CachedKey key;
         if (!call.isKeyed()) {
             key = cache.key(NO_KEY);
@@ -243,6 +252,7 @@ public final class Processor {
         } else if (isMisplaced(records, index)) {
             PartitionCheck check =
                     workshop.inputs().partitionCheck(sealed.range().partition());
+            blockedOn = Optional.empty();
             hold = check.problem().orElse("");
             return check.isUnchangedAfter(batch) && reject(records, index, rejects.misplaced());
         } else {
@@ -257,9 +267,9 @@ public final class Processor {
             }
             case Outcome.Late _ ->
                 rejects.addLate(records, index, input.watermark())
-                        || hold("a late event is too large to be passed on", null);
+                        || hold(siteOfHead(), "a late event is too large to be passed on", null);
             case Outcome.Rejected(String reason) -> reject(records, index, reason);
-            case Outcome.Failed(Throwable error) -> hold("the function threw " + error, error);
+            case Outcome.Failed(Throwable error) -> hold(siteOfHead(), "the function threw " + error, error);
         };
     }
 
@@ -277,6 +287,16 @@ public final class Processor {
         }
         Timer timer = due.get().timer();
         CachedKey key = cache.key(due.get().key());
+        Optional<Remedy.SkipRecord> skip =
+                workshop.skips().isEmpty() ? Optional.empty() : workshop.skips().find(siteOf(due.get()));
+        if (skip.isPresent()) {
+            if (skip.get().deadLetter() && !rejects.add(due.get(), input.position(), Skips.REASON)) {
+                return hold(siteOf(due.get()), "no dead-letter topic can take " + timer, null);
+            }
+            own.write(key, timer, false);
+            workshop.skips().onTimerSkipped(siteOf(due.get()), workshop.committer());
+            return true;
+        }
         switch (call.fire(key, timer, Math.max(input.watermark(), sealed.watermarkOf(key.hash())))) {
             case Outcome.Done _, Outcome.Late _ -> {
                 // First, since the call may have set the same timer again.
@@ -289,12 +309,15 @@ public final class Processor {
             }
             case Outcome.Rejected(String reason) -> {
                 if (!rejects.add(due.get(), input.position(), reason)) {
-                    return hold(timer + " failed (" + reason + ") and no dead-letter topic can take it", null);
+                    return hold(
+                            siteOf(due.get()),
+                            timer + " failed (" + reason + ") and no dead-letter topic can take it",
+                            null);
                 }
                 own.write(key, timer, false);
             }
             case Outcome.Failed(Throwable error) -> {
-                return hold("for " + timer + " the function threw " + error, error);
+                return hold(siteOf(due.get()), "for " + timer + " the function threw " + error, error);
             }
         }
         load.count(key.hash());
@@ -314,14 +337,25 @@ public final class Processor {
 
     private boolean reject(Records records, int index, String reason) {
         if (!rejects.add(records, index, reason)) {
-            return hold("a bad record (" + reason + ") has no dead-letter topic that can take it", null);
+            return hold(siteOfHead(), "a bad record (" + reason + ") has no dead-letter topic that can take it", null);
         }
         sampler.onRejected(sealed.range(), records, index, reason);
         return true;
     }
 
-    private boolean hold(String why, @Nullable Throwable error) {
-        String message = "held at offset " + input.position() + ": " + why;
+    private CallSite siteOfHead() {
+        return workshop.stages()
+                .siteOf(sealed.range().partition(), input.headBatch().records().offsets()[input.headIndex()]);
+    }
+
+    private CallSite siteOf(KeyedTimer timer) {
+        return workshop.stages().siteOf(sealed.range().partition(), timer);
+    }
+
+    private boolean hold(CallSite site, String why, @Nullable Throwable error) {
+        String message =
+                "held at offset " + input.position() + ": " + why + ". To go on without it: " + site.skipCommand();
+        blockedOn = Optional.of(site);
         if (hold.isEmpty()) {
             LOG.error("{} {} is {}", sealed.range(), sealed.epoch(), message, error);
         }

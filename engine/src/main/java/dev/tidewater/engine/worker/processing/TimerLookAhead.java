@@ -35,6 +35,7 @@ final class TimerLookAhead {
         }
     }
 
+    private final Workshop workshop;
     private final Loop loop;
     private final Tally tally;
     private final JobCall<?, ?> call;
@@ -45,6 +46,7 @@ final class TimerLookAhead {
     private long usualBytesPerTimer = 512;
 
     TimerLookAhead(Workshop workshop, JobCall<?, ?> call, InputQueue input, RangeCache cache, RangeTimers timers) {
+        this.workshop = workshop;
         this.loop = workshop.facilities().ports().loop();
         this.tally = workshop.facilities().tally();
         this.call = call;
@@ -87,6 +89,12 @@ final class TimerLookAhead {
     /** Runs a timer again after each load, until it has no more misses. */
     private void rehearse(Round its, KeyedTimer due) {
         if (its != round) {
+            return;
+        }
+        if (!workshop.skips().isEmpty()
+                && workshop.skips()
+                        .find(workshop.stages().siteOf(input.range().partition(), due))
+                        .isPresent()) {
             return;
         }
         CachedKey key = cache.key(due.key());

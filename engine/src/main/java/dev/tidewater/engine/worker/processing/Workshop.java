@@ -21,5 +21,6 @@ public record Workshop(
         Inputs inputs,
         CommitDraft draft,
         Committer committer,
+        Skips skips,
         Runnable wake,
         Runnable reportSoon) {}

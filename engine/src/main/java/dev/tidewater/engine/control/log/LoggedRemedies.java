@@ -1,0 +1,38 @@
+package dev.tidewater.engine.control.log;
+
+import dev.tidewater.engine.protocol.AppliedRemedy;
+import dev.tidewater.engine.wire.Field;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * The remedies that operators have confirmed, oldest first.
+ *
+ * @param standing those that are still in force; every assignment carries them
+ * @param spent the latest of the others, so that a repeated request is recognised
+ */
+public record LoggedRemedies(
+        @Field(1) List<AppliedRemedy> standing, @Field(2) List<AppliedRemedy> spent) {
+    static final LoggedRemedies NONE = new LoggedRemedies(List.of(), List.of());
+
+    private static final int MAX_SPENT = 100;
+
+    public Optional<AppliedRemedy> find(long nonce) {
+        return Stream.concat(standing.stream(), spent.stream())
+                .filter(applied -> applied.nonce() == nonce)
+                .findFirst();
+    }
+
+    LoggedRemedies with(AppliedRemedy applied) {
+        return new LoggedRemedies(
+                Stream.concat(standing.stream(), Stream.of(applied)).toList(), spent);
+    }
+
+    LoggedRemedies withSpent(long nonce) {
+        return new LoggedRemedies(
+                standing.stream().filter(applied -> applied.nonce() != nonce).toList(),
+                Stream.concat(spent.stream().skip(spent.size() < MAX_SPENT ? 0 : 1), find(nonce).stream())
+                        .toList());
+    }
+}

@@ -1,0 +1,114 @@
+package dev.tidewater.engine.control.remedies;
+
+import dev.tidewater.api.Stage;
+import dev.tidewater.engine.control.log.ControlState;
+import dev.tidewater.engine.control.log.LeaderContext;
+import dev.tidewater.engine.control.log.Tenure;
+import dev.tidewater.engine.control.membership.Roster;
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.protocol.CallSite;
+import dev.tidewater.engine.protocol.Layout;
+import dev.tidewater.engine.protocol.RangeStatus;
+import dev.tidewater.engine.protocol.Remedy;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Handles {@link Remedy.SkipRecord}. The skip stands, and so reaches every later owner together with its range, until a commit
+ * that counts has gone past the record.
+ */
+final class RecordSkipper {
+    private final LeaderContext context;
+    private final ControlState state;
+    private final Roster roster;
+
+    RecordSkipper(LeaderContext context, Roster roster) {
+        this.context = context;
+        this.state = context.state();
+        this.roster = roster;
+    }
+
+    Assessment assess(Remedy.SkipRecord skip) {
+        return refusal(skip)
+                .<Assessment>map(Assessment.Refused::new)
+                .orElseGet(() -> new Assessment.Possible(consequence(skip), () -> {}));
+    }
+
+    boolean isSpent(long nonce, Remedy.SkipRecord skip) {
+        return skip.site().isTimer()
+                ? tenuresAt(skip.site())
+                        .flatMap(tenure -> roster.reportOf(tenure.owner()).stream())
+                        .anyMatch(report -> report.skippedTimers().contains(nonce))
+                : isPassed(skip.site());
+    }
+
+    private Optional<String> refusal(Remedy.SkipRecord skip) {
+        CallSite site = skip.site();
+        if (partitionOf(site).isEmpty()) {
+            return Optional.of("the job has no stage " + site.stage() + " that reads " + site.partition());
+        }
+        if (skip.deadLetter() && deadLetterTopic(site).isEmpty()) {
+            return Optional.of(
+                    "stage " + site.stage() + " has no dead-letter topic, so the record can only be dropped");
+        }
+        if (!site.isTimer() && isPassed(site)) {
+            return Optional.of("the job has already gone past " + site);
+        }
+        List<CallSite> blockers = tenuresAt(site)
+                .flatMap(tenure -> roster.statusOf(tenure).flatMap(RangeStatus::blockedOn).stream())
+                .toList();
+        if (skip.force() || blockers.contains(site)) {
+            return Optional.empty();
+        }
+        return Optional.of("no range is blocked on " + site
+                + (blockers.isEmpty() ? "" : ", but one is on " + blockers.getFirst())
+                + ". If it kills every worker that runs it, so that none can say so, add --force");
+    }
+
+    private String consequence(Remedy.SkipRecord skip) {
+        CallSite site = skip.site();
+        return "The job's code is not run for " + site + ", so whatever it would have written or emitted is lost. "
+                + (skip.deadLetter()
+                        ? "It goes to topic " + deadLetterTopic(site).orElseThrow() + "."
+                        : "It is dropped, and no copy is kept.")
+                + " All state is kept.";
+    }
+
+    /** Offsets in reports are those of commits that count, so no later owner can come to the record again. */
+    private boolean isPassed(CallSite site) {
+        return tenuresAt(site)
+                .allMatch(tenure -> roster.statusOf(tenure)
+                        .filter(status -> status.offset() > site.offset())
+                        .isPresent());
+    }
+
+    private Stream<Tenure> tenuresAt(CallSite site) {
+        return partitionOf(site).stream().boxed().flatMap(partition -> state.currentIn(Range.whole(partition)));
+    }
+
+    /** As the job numbers them. */
+    private OptionalInt partitionOf(CallSite site) {
+        Layout layout = state.layout();
+        int index = site.partition().index();
+        return IntStream.range(0, layout.inputs().size())
+                .filter(stage -> {
+                    Layout.Input input = layout.inputs().get(stage);
+                    return input.stage().equals(site.stage())
+                            && input.topic().equals(site.partition().topic())
+                            && index >= 0
+                            && index < input.partitions();
+                })
+                .map(stage -> layout.firstPartitionOf(stage) + index)
+                .findFirst();
+    }
+
+    private Optional<String> deadLetterTopic(CallSite site) {
+        return context.job().stages().stream()
+                .filter(stage -> stage.name().equals(site.stage()))
+                .findFirst()
+                .map(Stage::deadLetterTopic);
+    }
+}

@@ -1,0 +1,97 @@
+package dev.tidewater.engine.control.remedies;
+
+import dev.tidewater.engine.control.log.ControlEvent;
+import dev.tidewater.engine.control.log.ControlState;
+import dev.tidewater.engine.control.log.LeaderContext;
+import dev.tidewater.engine.control.membership.Roster;
+import dev.tidewater.engine.protocol.AppliedRemedy;
+import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.protocol.RemedyAnswer;
+import dev.tidewater.engine.protocol.Request;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Carries out each confirmed remedy once, and keeps it in force until its handler says that it is spent. */
+public final class Remedies {
+    private static final Logger LOG = LoggerFactory.getLogger(Remedies.class);
+
+    /** Every assignment carries them all. */
+    private static final int MAX_STANDING = 256;
+
+    private final LeaderContext context;
+    private final ControlState state;
+    private final RecordSkipper skipper;
+
+    public Remedies(LeaderContext context, Roster roster) {
+        this.context = context;
+        this.state = context.state();
+        this.skipper = new RecordSkipper(context, roster);
+    }
+
+    /** The caller must hold the answer back until all that has been decided is durable. */
+    public void serve(Request.ApplyRemedy request, Consumer<RemedyAnswer> then) {
+        earlierAnswer(request)
+                .ifPresentOrElse(
+                        then,
+                        // An assessment may take a while, and a repeat of the request may overtake it.
+                        () -> assess(
+                                request.remedy(),
+                                assessment -> then.accept(
+                                        earlierAnswer(request).orElseGet(() -> conclude(request, assessment)))));
+    }
+
+    public void tick() {
+        for (AppliedRemedy applied : state.remedies().standing()) {
+            if (isSpent(applied)) {
+                context.decisions().decide(new ControlEvent.RemedySpent(applied.nonce()));
+            }
+        }
+    }
+
+    /** A handler may ask Kafka first, but must judge by the state as it is when it answers. */
+    private void assess(Remedy remedy, Consumer<Assessment> then) {
+        switch (remedy) {
+            case Remedy.SkipRecord skip -> then.accept(skipper.assess(skip));
+        }
+    }
+
+    /** One that takes effect wholly through its handler's own decisions is spent at once. */
+    private boolean isSpent(AppliedRemedy applied) {
+        return switch (applied.remedy()) {
+            case Remedy.SkipRecord skip -> skipper.isSpent(applied.nonce(), skip);
+        };
+    }
+
+    private Optional<RemedyAnswer> earlierAnswer(Request.ApplyRemedy request) {
+        return state.remedies()
+                .find(request.nonce())
+                .or(() -> state.remedies().standing().stream()
+                        .filter(applied -> applied.remedy().equals(request.remedy()))
+                        .findFirst())
+                .map(applied -> new RemedyAnswer(RemedyAnswer.Kind.APPLIED, applied.consequence()));
+    }
+
+    private RemedyAnswer conclude(Request.ApplyRemedy request, Assessment assessment) {
+        return switch (assessment) {
+            case Assessment.Refused(String reason) -> new RemedyAnswer(RemedyAnswer.Kind.REFUSED, reason);
+            case Assessment.Possible _
+            when state.remedies().standing().size() >= MAX_STANDING ->
+                new RemedyAnswer(
+                        RemedyAnswer.Kind.REFUSED,
+                        MAX_STANDING + " remedies have yet to take effect; wait until the job has got past some");
+            case Assessment.Possible possible
+            when !request.confirmed() -> new RemedyAnswer(RemedyAnswer.Kind.UNCONFIRMED, possible.consequence());
+            case Assessment.Possible(String consequence, Runnable decide) -> {
+                LOG.warn("An operator has confirmed a remedy. {}", consequence);
+                long now = context.ports().loop().wallMillis();
+                context.decisions()
+                        .decide(new ControlEvent.RemedyApplied(
+                                new AppliedRemedy(request.nonce(), now, request.remedy(), consequence)));
+                decide.run();
+                yield new RemedyAnswer(RemedyAnswer.Kind.APPLIED, consequence);
+            }
+        };
+    }
+}

@@ -1,0 +1,63 @@
+package dev.tidewater.engine.worker.processing;
+
+import dev.tidewater.engine.protocol.AppliedRemedy;
+import dev.tidewater.engine.protocol.CallSite;
+import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.worker.committing.Committer;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * The records and timers that operators have said to skip, as one term knows them. A skip takes effect in the commit that
+ * moves past its record or deletes its timer, so it counts exactly once, as a call would.
+ */
+public final class Skips {
+    /** The reason on a dead letter. */
+    static final String REASON = "an operator skipped it";
+
+    private List<AppliedRemedy> standing = List.of();
+
+    /** A job may set the same timer again, and that one is to fire. The value is whether the skip's commit counts. */
+    private final Map<Long, Boolean> usedOnTimers = new TreeMap<>();
+
+    public void update(List<AppliedRemedy> remedies) {
+        standing = remedies.stream()
+                .filter(applied -> applied.remedy() instanceof Remedy.SkipRecord)
+                .toList();
+        usedOnTimers.keySet().removeIf(nonce -> standing.stream().noneMatch(applied -> applied.nonce() == nonce));
+    }
+
+    /** The nonces of the skips of timers that have been committed, until the controller has logged them as spent. */
+    public List<Long> skippedTimers() {
+        return usedOnTimers.keySet().stream().filter(usedOnTimers::get).toList();
+    }
+
+    /** It nearly always is, and then an event costs only this check. */
+    boolean isEmpty() {
+        return standing.isEmpty();
+    }
+
+    /** The latest order counts, since a record that the dead-letter topic cannot take may then be dropped. */
+    Optional<Remedy.SkipRecord> find(CallSite site) {
+        return ordersFor(site)
+                .map(applied -> (Remedy.SkipRecord) applied.remedy())
+                .reduce((_, later) -> later);
+    }
+
+    void onTimerSkipped(CallSite site, Committer committer) {
+        for (AppliedRemedy applied : ordersFor(site).toList()) {
+            usedOnTimers.put(applied.nonce(), false);
+            committer.afterNextCommit(() -> usedOnTimers.replace(applied.nonce(), true));
+        }
+    }
+
+    private Stream<AppliedRemedy> ordersFor(CallSite site) {
+        return standing.stream()
+                .filter(applied -> applied.remedy() instanceof Remedy.SkipRecord skip
+                        && skip.site().equals(site)
+                        && !usedOnTimers.containsKey(applied.nonce()));
+    }
+}

@@ -1,0 +1,41 @@
+package dev.tidewater.node.document;
+
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.protocol.CallSite;
+import dev.tidewater.engine.protocol.Remedy;
+import java.util.Optional;
+
+/**
+ * The body of {@code POST /v1/skip-record}.
+ *
+ * @param timer in place of an offset, as the status gives it
+ */
+public record SkipRecord(
+        String stage,
+        String topic,
+        int partition,
+        Optional<Long> offset,
+        Optional<String> timer,
+        Optional<Boolean> deadLetter,
+        Optional<Boolean> force,
+        Optional<Boolean> confirm)
+        implements RemedyRequest {
+    public static final String PATH = "/v1/skip-record";
+
+    @Override
+    public Remedy toRemedy() {
+        if (offset.isPresent() == timer.isPresent()) {
+            throw new IllegalArgumentException("name either an offset or a timer");
+        }
+        if (offset.orElse(0L) < 0) {
+            throw new IllegalArgumentException("an offset cannot be negative");
+        }
+        if (timer.filter(name -> name.matches("[0-9a-f]+") && name.length() % 2 == 0)
+                        .isEmpty()
+                && timer.isPresent()) {
+            throw new IllegalArgumentException("name the timer in hexadecimal, as the status does");
+        }
+        CallSite site = new CallSite(stage, new Partition(topic, partition), offset.orElse(-1L), timer.orElse(""));
+        return new Remedy.SkipRecord(site, deadLetter.orElse(false), force.orElse(false));
+    }
+}
