@@ -142,7 +142,7 @@ final class BrokerReads {
         for (Read read : sent) {
             PartitionData share = Fetch.share(read.leader(), response);
             if (share.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()) {
-                offsets.explainOutOfRange(read.partition(), read.offset(), read.then());
+                offsets.explainOutOfRange(read.leader().partitionWithId(), read.offset(), read.then());
             } else {
                 inRange.add(read);
                 results.add(decode(read, share));

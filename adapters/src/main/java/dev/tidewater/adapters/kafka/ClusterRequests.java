@@ -1,5 +1,6 @@
 package dev.tidewater.adapters.kafka;
 
+import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Result;
 import java.util.List;
 import java.util.function.Consumer;
@@ -31,9 +32,9 @@ final class ClusterRequests {
         this.timers = timers;
     }
 
-    void countPartitions(String topic, Consumer<Result<Integer>> then) {
+    void describeTopic(String topic, Consumer<Result<Log.TopicInfo>> then) {
         // A topic made a moment ago may not have reached this broker.
-        repeat(attempt -> askCount(topic, attempt), count -> count instanceof Result.Ok, then);
+        repeat(attempt -> askAbout(topic, attempt), info -> info instanceof Result.Ok, then);
     }
 
     void growTopic(String topic, int partitions, Consumer<Result<Result.Done>> then) {
@@ -68,7 +69,7 @@ final class ClusterRequests {
 
     private void awaitCount(String topic, int partitions, Consumer<Result<Result.Done>> then) {
         this.<Integer>repeat(
-                attempt -> askCount(topic, attempt),
+                attempt -> askAbout(topic, info -> attempt.accept(info.map(Log.TopicInfo::partitions))),
                 result -> result instanceof Result.Ok<Integer>(Integer count) && count >= partitions,
                 Answers.onOk(
                         then,
@@ -78,12 +79,14 @@ final class ClusterRequests {
                                         : Answers.unavailable(topic + " has only " + count + " partitions so far"))));
     }
 
-    private void askCount(String topic, Consumer<Result<Integer>> then) {
+    private void askAbout(String topic, Consumer<Result<Log.TopicInfo>> then) {
         Consumer<Result<MetadataResponse>> answer = Answers.onOk(then, response -> {
             MetadataResponseTopic found = response.data().topics().iterator().next();
             then.accept(
                     found.errorCode() == Errors.NONE.code()
-                            ? Result.ok(found.partitions().size())
+                            ? Result.ok(new Log.TopicInfo(
+                                    Leader.idOf(found.topicId()),
+                                    found.partitions().size()))
                             : Routes.topicFailure(found));
         });
         MetadataRequest.Builder request = MetadataRequest.Builder.forTopicNames(List.of(topic), false);

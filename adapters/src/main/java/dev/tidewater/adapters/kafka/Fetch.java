@@ -31,7 +31,7 @@ final class Fetch {
                 leader.partition().topic(), leader.partition().index());
         FetchRequest.PartitionData other = wanted.get(key);
         if (other != null) {
-            return other.fetchOffset == offset;
+            return other.fetchOffset == offset && other.topicId.equals(leader.topicId());
         }
         if (leader.topicId().equals(Uuid.ZERO_UUID)) {
             version = LAST_VERSION_WITH_TOPIC_NAMES;

@@ -102,8 +102,8 @@ public final class KafkaLog implements Log, AutoCloseable {
     }
 
     @Override
-    public void countPartitions(String topic, Consumer<Result<Integer>> then) {
-        io.submit(() -> cluster.countPartitions(topic, io.onLoop(then)));
+    public void describeTopic(String topic, Consumer<Result<TopicInfo>> then) {
+        io.submit(() -> cluster.describeTopic(topic, io.onLoop(then)));
     }
 
     @Override

@@ -55,8 +55,8 @@ final class Routes {
     }
 
     void find(Partition partition, Consumer<Result<Leader>> then) {
-        Leader leader = leaders.get(partition);
-        if (leader == null) {
+        Leader leader = leaders.get(partition.withoutId());
+        if (leader == null || !leader.serves(partition)) {
             findAfresh(partition, then);
         } else {
             then.accept(Result.ok(leader));
@@ -132,9 +132,13 @@ final class Routes {
         List<Waiter> waiting = List.copyOf(waiters);
         waiters.clear();
         for (Waiter waiter : waiting) {
-            Leader leader = leaders.get(waiter.partition());
+            Leader leader = leaders.get(waiter.partition().withoutId());
             if (leader != null && result instanceof Result.Ok) {
-                waiter.then().accept(Result.ok(leader));
+                waiter.then()
+                        .accept(
+                                leader.serves(waiter.partition())
+                                        ? Result.ok(leader)
+                                        : waiter.partition().recreatedAs(Leader.idOf(leader.topicId())));
             } else if (timers.nowMillis() < waiter.deadlineMillis()) {
                 waiters.add(waiter);
             } else {

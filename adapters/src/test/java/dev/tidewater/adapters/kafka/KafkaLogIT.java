@@ -12,6 +12,7 @@ import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.wire.ByteWriter;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -83,6 +85,36 @@ class KafkaLogIT extends LogContract {
         assertThat(seen.subList(1, seen.size() - 1)).isEqualTo(sent);
         assertThat(List.of(seen.getFirst().value(), seen.getLast().value())).containsExactly("before", "after");
         assertThat(readToEnd(partition, 1234).getFirst()).isEqualTo(sent.get(1233));
+    }
+
+    @Test
+    void aReadThatNamesATopicIdNeverReturnsTheRecordsOfALaterTopic() throws Exception {
+        Partition byName = newPartition();
+        String topic = byName.topic();
+        Partition original = new Partition(topic, 0, idOf(topic));
+        append(original, "old");
+        assertThat(readToEnd(original, 0)).extracting(Seen::value).containsExactly("old");
+
+        kafka.admin.deleteTopics(List.of(topic)).all().get();
+        kafka.admin
+                .createTopics(List.of(new NewTopic(topic, 1, (short) 1)))
+                .all()
+                .get();
+        try (KafkaProducer<String, String> producer = kafka.producer(Map.of())) {
+            producer.send(new ProducerRecord<>(topic, "new")).get();
+        }
+
+        assertThat(faultOf(read(original, 0, READ_BYTES))).isEqualTo(Result.Fault.RECREATED);
+        assertThat(faultOf(this.<Long>settle(then -> log().append(original, new byte[1], then))))
+                .isEqualTo(Result.Fault.RECREATED);
+        assertThat(readToEnd(new Partition(topic, 0, idOf(topic)), 0))
+                .extracting(Seen::value)
+                .containsExactly("new");
+    }
+
+    private TopicId idOf(String topic) {
+        return valueOf(this.<Log.TopicInfo>settle(then -> log().describeTopic(topic, then)))
+                .id();
     }
 
     @Test

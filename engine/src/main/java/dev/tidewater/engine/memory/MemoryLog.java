@@ -6,6 +6,7 @@ import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.wire.ByteReader;
 import dev.tidewater.engine.wire.ByteWriter;
 import java.time.Duration;
@@ -116,8 +117,8 @@ public class MemoryLog implements Log {
     }
 
     @Override
-    public void countPartitions(String topic, Consumer<Result<Integer>> then) {
-        answer(then, partitionCounts.getOrDefault(topic, partitionsOfNewTopics));
+    public void describeTopic(String topic, Consumer<Result<TopicInfo>> then) {
+        answer(then, new TopicInfo(TopicId.UNKNOWN, partitionCounts.getOrDefault(topic, partitionsOfNewTopics)));
     }
 
     @Override

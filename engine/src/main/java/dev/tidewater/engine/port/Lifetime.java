@@ -144,8 +144,8 @@ public final class Lifetime {
         }
 
         @Override
-        public void countPartitions(String topic, Consumer<Result<Integer>> then) {
-            outer.log().countPartitions(topic, whileAlive(then));
+        public void describeTopic(String topic, Consumer<Result<TopicInfo>> then) {
+            outer.log().describeTopic(topic, whileAlive(then));
         }
 
         @Override

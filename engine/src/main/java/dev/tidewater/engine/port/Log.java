@@ -6,12 +6,19 @@ import java.util.function.Consumer;
 /**
  * Kafka, as the engine needs it. Every call gets exactly one answer within a few seconds, and the engine does the
  * retrying. Calls in flight together take effect in any order. Writes wait for all in-sync replicas.
+ *
+ * <p>A call for a {@link Partition} that has a topic id fails with {@link Result.Fault#RECREATED} once the name is
+ * another topic's. A read never returns that topic's records. Kafka's other requests go by name, so they may still reach
+ * it until this client has heard of the change, which its first failed read tells it.
  */
 public interface Log {
     int MAX_APPEND_BYTES = 16 << 20;
 
     /** A partition's first offset, and the one after its last replicated record. */
     record Extent(long start, long end) {}
+
+    /** A topic as one broker knows it. */
+    record TopicInfo(TopicId id, int partitions) {}
 
     /**
      * The time of day by the brokers' clocks, to within about a second either way. Until an append to a job's own topics
@@ -41,8 +48,12 @@ public interface Log {
     /** Deletes the records before an offset. */
     void trim(Partition partition, long offset, Consumer<Result<Result.Done>> then);
 
-    /** Asks a broker, not a cache. */
-    void countPartitions(String topic, Consumer<Result<Integer>> then);
+    /** Asks a broker, not a cache. That broker may be behind the others. */
+    void describeTopic(String topic, Consumer<Result<TopicInfo>> then);
+
+    default void countPartitions(String topic, Consumer<Result<Integer>> then) {
+        describeTopic(topic, result -> then.accept(result.map(TopicInfo::partitions)));
+    }
 
     /** Adds partitions to a topic unless it has this many already. */
     void growTopic(String topic, int partitions, Consumer<Result<Result.Done>> then);

@@ -23,6 +23,8 @@ public sealed interface Result<T> {
         TRIMMED,
         /** The broker expects another sequence number from this producer. */
         OUT_OF_SEQUENCE,
+        /** The topic of this name has another id than the call named. A broker that is behind may say so wrongly. */
+        RECREATED,
         /** Trying again will not help until somebody acts: a missing topic, no permission, an offset past the end. */
         REFUSED
     }

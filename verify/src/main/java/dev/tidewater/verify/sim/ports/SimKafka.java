@@ -3,6 +3,7 @@ package dev.tidewater.verify.sim.ports;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.World;
 import java.util.ArrayList;
@@ -17,10 +18,12 @@ public final class SimKafka {
 
     private final World world;
     private final Map<String, List<SimPartition>> topics = new HashMap<>();
+    private final Map<String, TopicId> ids = new HashMap<>();
     private final List<Broker> brokers = new ArrayList<>();
     private final List<SimPartition.Observer> observers = new ArrayList<>();
     private final int firstSequence;
     private long lastProducerId;
+    private long lastTopicId;
 
     public SimKafka(World world, int firstSequence) {
         this.firstSequence = firstSequence;
@@ -36,6 +39,7 @@ public final class SimKafka {
 
     /** Creates the topic if need be. */
     public void grow(String topic, int count) {
+        ids.computeIfAbsent(topic, _ -> new TopicId(0, ++lastTopicId));
         List<SimPartition> partitions = topics.computeIfAbsent(topic, _ -> new ArrayList<>());
         while (partitions.size() < count) {
             Partition name = new Partition(topic, partitions.size());
@@ -46,10 +50,20 @@ public final class SimKafka {
 
     /** Deletes a topic that nobody is using, and creates it again with one partition. */
     public void empty(String topic) {
+        recreate(topic, 1);
+    }
+
+    /** Deletes a topic and creates it again, which gives it another id. */
+    public void recreate(String topic, int count) {
         List<SimPartition> old = partitions(topic);
         brokers.forEach(broker -> broker.led.removeAll(old));
         topics.remove(topic);
-        grow(topic, 1);
+        ids.remove(topic);
+        grow(topic, count);
+    }
+
+    public TopicId idOf(String topic) {
+        return ids.getOrDefault(topic, TopicId.UNKNOWN);
     }
 
     private void announce(Partition partition, long offset, Entry entry) {
@@ -83,7 +97,9 @@ public final class SimKafka {
     <T> void route(Partition name, Consumer<Result<T>> then, Consumer<SimPartition> request) {
         List<SimPartition> partitions = partitions(name.topic());
         Broker leader = leaderOf(name);
-        if (name.index() >= partitions.size()) {
+        if (name.topicId().contradicts(idOf(name.topic()))) {
+            then.accept(name.recreatedAs(idOf(name.topic())));
+        } else if (name.index() >= partitions.size()) {
             then.accept(Result.failed(Result.Fault.REFUSED, "there is no partition " + name));
         } else if (leader.losses > 0) {
             world.timeline()

@@ -93,10 +93,10 @@ public final class SimLog implements Log {
     }
 
     @Override
-    public void countPartitions(String topic, Consumer<Result<Integer>> then) {
+    public void describeTopic(String topic, Consumer<Result<TopicInfo>> then) {
         call(then, answer -> {
             int count = kafka.partitions(topic).size();
-            answer.accept(count == 0 ? noSuchTopic(topic) : Result.ok(count));
+            answer.accept(count == 0 ? noSuchTopic(topic) : Result.ok(new TopicInfo(kafka.idOf(topic), count)));
         });
     }
 
