@@ -3,7 +3,9 @@ package dev.tidewater.testkit;
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.client.Client;
 import dev.tidewater.engine.control.Controller;
+import dev.tidewater.engine.control.savepoints.Origin;
 import dev.tidewater.engine.memory.MemoryDisk;
+import dev.tidewater.engine.memory.MemoryLog;
 import dev.tidewater.engine.memory.MemoryStore;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Lifetime;
@@ -17,10 +19,12 @@ import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.protocol.Verdict;
 import dev.tidewater.engine.protocol.WorkerInfo;
+import dev.tidewater.engine.scaling.Scaling;
 import dev.tidewater.engine.worker.Worker;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -54,6 +58,13 @@ final class Cluster {
 
     private static final long MOST_TIMER_CALLS = 1_000_000;
 
+    /** Fills the store and the log before the job is created, and names the savepoint that it starts from, if any. */
+    interface Past {
+        Past NONE = (_, _) -> Optional.empty();
+
+        Optional<Origin> layOut(MemoryStore store, MemoryLog log);
+    }
+
     private record Node(String id, Address address, Lifetime lifetime) {}
 
     private final Supplier<Job> jobs;
@@ -68,12 +79,14 @@ final class Cluster {
     private int workersStarted;
     private @Nullable Throwable thrown;
 
-    Cluster(Supplier<Job> jobs, LongSupplier timerCalls, int partitions) {
+    Cluster(Supplier<Job> jobs, LongSupplier timerCalls, int partitions, Past past) {
         this.timerCalls = timerCalls;
         this.jobs = jobs;
         Job job = jobs.get();
         this.log = new WatchedLog(loop, TOPICS, job.outputTopics(), partitions);
-        this.client = Controller.start(portsAt(CONTROLLERS.getFirst()), SETTINGS, TOPICS.job(), job, CONTROLLERS)
+        Optional<Origin> origin = past.layOut(store, log);
+        Ports ports = portsAt(CONTROLLERS.getFirst());
+        this.client = Controller.start(ports, SETTINGS, TOPICS.job(), job, CONTROLLERS, origin, Scaling.MANUAL)
                 .client();
         this.worker = startWorker();
         command(new Command.Rescale(1));

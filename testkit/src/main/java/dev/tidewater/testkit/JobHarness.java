@@ -41,11 +41,11 @@ public final class JobHarness {
     private boolean gathering;
     private int sent;
 
-    private JobHarness(Supplier<Job> jobs, Disruption disruption, int partitions) {
+    JobHarness(Supplier<Job> jobs, Disruption disruption, int partitions, Cluster.Past past) {
         this.job = jobs.get().requireWhole();
         this.disruption = disruption;
         this.partitions = partitions;
-        this.cluster = new Cluster(() -> inspection.of(jobs.get()), inspection::timerCalls, partitions);
+        this.cluster = new Cluster(() -> inspection.of(jobs.get()), inspection::timerCalls, partitions, past);
     }
 
     /** @param jobs must build the job anew each time, since each worker gets its own */
@@ -62,7 +62,7 @@ public final class JobHarness {
         if (partitions < 1) {
             throw new IllegalArgumentException("a topic needs at least one partition, not " + partitions);
         }
-        return new JobHarness(jobs, disruption, partitions);
+        return new JobHarness(jobs, disruption, partitions, Cluster.Past.NONE);
     }
 
     /** The codecs need not be the job's: others can write what a real producer would, or what it should not. */

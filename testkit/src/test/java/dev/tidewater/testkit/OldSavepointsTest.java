@@ -1,0 +1,104 @@
+package dev.tidewater.testkit;
+
+import static dev.tidewater.testkit.EveryKindOfState.ANSWERS;
+import static dev.tidewater.testkit.EveryKindOfState.FAR_OFF_MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Parameters;
+import dev.tidewater.api.Partitioner;
+import dev.tidewater.engine.control.savepoints.Origin;
+import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.memory.MemoryDisk;
+import dev.tidewater.engine.memory.MemoryLog;
+import dev.tidewater.engine.memory.MemoryStore;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.savepoint.Catalog;
+import dev.tidewater.engine.savepoint.SavepointId;
+import dev.tidewater.engine.schema.JobSchema;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URISyntaxException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Assertions;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Restores savepoints that earlier releases really wrote. The README beside them says how they were made. */
+class OldSavepointsTest {
+    private static final int PARTITIONS = 2;
+    private static final int SAVED_EVENTS = 200;
+    private static final int ALL_EVENTS = 320;
+
+    @ParameterizedTest
+    @ValueSource(strings = "0.1.0")
+    void aRestoredJobAnswersAsTheReleaseThatSavedItWentOnTo(String release) throws IOException, URISyntaxException {
+        Path directory =
+                Path.of(getClass().getResource("/savepoints/" + release).toURI());
+        JobHarness job = new JobHarness(
+                OldSavepointsTest::job, Disruption.NONE, PARTITIONS, (store, log) -> layOut(directory, store, log));
+        Input<String, String> events = job.input("events", Codecs.STRING, Codecs.STRING);
+
+        job.atOnce(() -> EveryKindOfState.events(SAVED_EVENTS, ALL_EVENTS)
+                .forEach(event -> events.send(event.getKey(), event.getValue())));
+        assertThat(answers(job))
+                .containsExactlyInAnyOrderElementsOf(Files.readAllLines(directory.resolve("later-answers.txt")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = "0.1.0")
+    void savedTimersFireAndSavedStateExpiresInProcessingTime(String release) throws URISyntaxException {
+        Path directory =
+                Path.of(getClass().getResource("/savepoints/" + release).toURI());
+        JobHarness job = new JobHarness(
+                OldSavepointsTest::job, Disruption.NONE, PARTITIONS, (store, log) -> layOut(directory, store, log));
+        assertThat(job.state("events", "u4", EveryKindOfState.FIRST)).isEqualTo(4000);
+
+        job.advanceTo(FAR_OFF_MILLIS);
+
+        assertThat(answers(job))
+                .containsExactlyInAnyOrderElementsOf(IntStream.range(0, 7)
+                        .mapToObj(user -> "u" + user + " timer PROCESSING_TIME " + FAR_OFF_MILLIS + " far off")
+                        .toList());
+        assertThat(job.state("events", "u4", EveryKindOfState.FIRST)).isNull();
+    }
+
+    private static Job job() {
+        return new EveryKindOfState().job(Parameters.none());
+    }
+
+    private static List<String> answers(JobHarness job) {
+        return job.take(ANSWERS).stream()
+                .map(answer -> answer.getKey() + " " + answer.getValue())
+                .toList();
+    }
+
+    /** The saved events are in the log too, so a wrong offset would repeat or skip some. */
+    private static Optional<Origin> layOut(Path directory, MemoryStore store, MemoryLog log) {
+        for (Map.Entry<String, String> event : EveryKindOfState.events(0, SAVED_EVENTS)) {
+            byte[] key = Codecs.STRING.encode(event.getKey());
+            int partition = Keys.partition(Partitioner.MURMUR2, key, 0, key.length, PARTITIONS);
+            log.add(new Partition("events", partition), key, Codecs.STRING.encode(event.getValue()));
+        }
+        try (Stream<Path> files = Files.list(directory.resolve("store"))) {
+            for (Path file : files.toList()) {
+                String name = file.getFileName().toString();
+                byte[] bytes = Files.readAllBytes(file);
+                MemoryDisk disk = new MemoryDisk();
+                disk.write(name, 0, bytes, bytes.length);
+                store.upload(name, disk, bytes.length);
+            }
+            SavepointId id = new Catalog(store).list().getFirst().id();
+            return Optional.of(new Origin(id, JobSchema.of(job(), List.of()), false, Assertions::fail));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
