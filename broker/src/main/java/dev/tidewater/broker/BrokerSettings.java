@@ -3,6 +3,7 @@ package dev.tidewater.broker;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Properties;
+import kafka.server.KafkaConfig;
 
 /**
  * Where a node's settings differ from Kafka's defaults, and why.
@@ -10,12 +11,14 @@ import java.util.Properties;
  * @param voters the quorum, or empty for a lone node
  */
 record BrokerSettings(Path directory, int id, String host, int port, int controllerPort, List<Voter> voters) {
+    private static final String AUTO_JOIN = "controller.quorum.auto.join.enable";
+
     Voter self() {
         return new Voter(id, host, controllerPort);
     }
 
     boolean isOneOfSeveralVoters() {
-        return voters.size() > 1 && votes();
+        return hasDynamicQuorum() && votes();
     }
 
     /** Exists once Kafka has formatted the disk. */
@@ -33,6 +36,11 @@ record BrokerSettings(Path directory, int id, String host, int port, int control
             addQuickFailover(settings);
         }
         return settings;
+    }
+
+    /** Kafka 3.9's voters cannot join a quorum by themselves, so there none may lose its disk. */
+    private boolean hasDynamicQuorum() {
+        return voters.size() > 1 && KafkaConfig.configNames().contains(AUTO_JOIN);
     }
 
     private boolean votes() {
@@ -57,13 +65,14 @@ record BrokerSettings(Path directory, int id, String host, int port, int control
 
     /** A fixed list of voters knows them only by number, so it would count the vote of one that has lost its log. */
     private void addQuorum(Properties settings) {
-        if (voters.size() > 1) {
+        if (hasDynamicQuorum()) {
             List<String> addresses = voters.stream().map(Voter::address).toList();
             settings.setProperty("controller.quorum.bootstrap.servers", String.join(",", addresses));
-            settings.setProperty("controller.quorum.auto.join.enable", Boolean.toString(votes()));
+            settings.setProperty(AUTO_JOIN, Boolean.toString(votes()));
         } else {
-            Voter only = voters.isEmpty() ? self() : voters.getFirst();
-            settings.setProperty("controller.quorum.voters", only.id() + "@" + only.address());
+            List<String> fixed = (voters.isEmpty() ? List.of(self()) : voters)
+                    .stream().map(voter -> voter.id() + "@" + voter.address()).toList();
+            settings.setProperty("controller.quorum.voters", String.join(",", fixed));
         }
     }
 

@@ -68,6 +68,11 @@ final class BrokerProcess implements AutoCloseable {
         }
     }
 
+    /** Chosen by {@code TIDEWATER_KAFKA=3.9}, or by the system property {@code tidewater.kafka} in one test's JVM. */
+    static boolean isKafka39() {
+        return "3.9".equals(System.getProperty("tidewater.kafka", System.getenv("TIDEWATER_KAFKA")));
+    }
+
     static List<Integer> freePorts(int count) {
         return Stream.generate(FreePorts::reserve).limit(count).toList();
     }
@@ -105,9 +110,10 @@ final class BrokerProcess implements AutoCloseable {
 
     void launch() throws IOException {
         Path target = Path.of(System.getProperty("tidewater.home"), "broker", "target");
+        Path libraries = isKafka39() ? target.resolveSibling("kafka-3.9/target") : target;
         String classpath = target.resolve("classes")
                 + File.pathSeparator
-                + Files.readString(target.resolve("classpath.txt")).strip();
+                + Files.readString(libraries.resolve("classpath.txt")).strip();
         String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
         List<String> command = new ArrayList<>(List.of(java, "-Xmx768m", "-XX:TieredStopAtLevel=1", "-cp", classpath));
         command.addAll(List.of("dev.tidewater.broker.Broker", "--dir=" + directory, "--port=" + port));

@@ -2,6 +2,7 @@ package dev.tidewater.adapters.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,6 +22,7 @@ class EmptiedVoterIT {
 
     @Test
     void itDoesNotHelpAVoterThatIsBehindToLead(@TempDir Path directory) throws Exception {
+        assumeFalse(BrokerProcess.isKafka39(), "an emptied voter cannot join Kafka 3.9's quorum by itself");
         try (KafkaFixture kafka = new KafkaFixture(directory, 3)) {
             // The first is the one that founds a quorum, if it takes the cluster to be new.
             BrokerProcess emptied = kafka.brokers.get(0);

@@ -71,6 +71,10 @@ public final class ChaosCommand implements Callable<Integer> {
         require(
                 options.bootstrap == null || !(options.sigterm || options.disasters || options.tls),
                 "--sigterm, --disasters and --tls are for the run's own cluster, and not for --bootstrap");
+        require(List.of("3.9", "4.4").contains(options.kafka), "--kafka must be 3.9 or 4.4");
+        require(
+                !options.disasters || options.kafka.equals("4.4"),
+                "--disasters empties a broker's disk, and an emptied voter cannot join Kafka 3.9's quorum by itself");
         require(options.bootstrap != null || options.secrets == null, "--secrets goes with --bootstrap; try --tls");
         require((options.bootstrap == null) == options.urls.isEmpty(), "--bootstrap and --url go together");
         require(
@@ -118,7 +122,8 @@ public final class ChaosCommand implements Callable<Integer> {
                 options.maxWorkers + 1,
                 options.partitions,
                 options.settings,
-                options.tls);
+                options.tls,
+                options.kafka);
         try (Cluster cluster = new Cluster(launcher, directory, shape, recorder);
                 JobApi api = new JobApi(cluster.urls(), cluster.credentials(), recorder)) {
             Trial.run(options, cluster.kafka(), api, Optional.of(cluster), recorder);

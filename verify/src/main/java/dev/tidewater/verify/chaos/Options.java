@@ -33,6 +33,12 @@ final class Options {
     boolean tls;
 
     @Option(
+            names = "--kafka",
+            paramLabel = "VERSION",
+            description = "Of the brokers: 4.4, or 3.9, which needs the source tree. Default: ${DEFAULT-VALUE}.")
+    String kafka = System.getenv().getOrDefault("TIDEWATER_KAFKA", "4.4");
+
+    @Option(
             names = "--duration",
             converter = Span.class,
             description = "Of the faults, as 90s, 10m or 1h. Default: 3m.")

@@ -47,9 +47,16 @@ public final class Cluster implements AutoCloseable {
      *
      * @param job the options that name it
      * @param settings {@code name=value}, each overriding one of the small settings above
+     * @param kafka the brokers' version
      */
     public record Shape(
-            List<String> job, int controllers, int workers, int partitions, List<String> settings, boolean tls) {}
+            List<String> job,
+            int controllers,
+            int workers,
+            int partitions,
+            List<String> settings,
+            boolean tls,
+            String kafka) {}
 
     private record Place(String name, Endpoint endpoint, Endpoint second) {}
 
@@ -61,6 +68,7 @@ public final class Cluster implements AutoCloseable {
 
     private final Path launcher;
     private final Path directory;
+    private final Shape shape;
     private final Recorder recorder;
     private final List<String> urls = new ArrayList<>();
     private final Set<String> hosts = new TreeSet<>();
@@ -70,12 +78,13 @@ public final class Cluster implements AutoCloseable {
     public Cluster(Path launcher, Path directory, Shape shape, Recorder recorder) throws IOException {
         this.launcher = launcher;
         this.directory = directory;
+        this.shape = shape;
         this.recorder = recorder;
         sandbox = Sandbox.isInside() ? Optional.of(new Sandbox()) : Optional.empty();
         store = new StoreServer(directory.resolve("store"), sandbox.isPresent() ? Sandbox.STORE_HOST : "127.0.0.1");
         secrets = shape.tls() ? Optional.of(new Secrets(directory.resolve("secrets"))) : Optional.empty();
         layOutBrokers();
-        layOutJob(shape);
+        layOutJob();
         assign(shape.job());
         if (secrets.isPresent()) {
             secrets.get().issue(launcher, hosts, kafka());
@@ -217,7 +226,7 @@ public final class Cluster implements AutoCloseable {
         }
     }
 
-    private void layOutJob(Shape shape) throws IOException {
+    private void layOutJob() throws IOException {
         List<Place> controllerPlaces = places("control", shape.controllers());
         List<String> shared = new ArrayList<>(List.of(
                 "--bootstrap=" + kafka().bootstrap(),
@@ -262,6 +271,7 @@ public final class Cluster implements AutoCloseable {
         environment.putIfAbsent("TIDEWATER_BROKER_OPTS", JVM + " -Xms256m -Xmx512m");
         environment.putIfAbsent("TIDEWATER_CONTROLLER_OPTS", JVM + " -Xms64m -Xmx192m");
         environment.putIfAbsent("TIDEWATER_WORKER_OPTS", JVM + " -Xms128m -Xmx384m");
+        environment.put("TIDEWATER_KAFKA", shape.kafka());
         environment.put("AWS_ACCESS_KEY_ID", StoreServer.KEY);
         environment.put("AWS_SECRET_ACCESS_KEY", StoreServer.KEY);
         return new Node(place.name(), place.endpoint(), directory.resolve(place.name()), launch, recorder);
