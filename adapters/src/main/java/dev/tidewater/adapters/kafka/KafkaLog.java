@@ -40,7 +40,7 @@ public final class KafkaLog implements Log, AutoCloseable {
         connections = new Connections(config, timers);
         Brokers brokers = new Brokers(bootstrap, connections);
         routes = new Routes(brokers, connections, timers);
-        offsets = new Offsets(routes, connections);
+        offsets = new Offsets(routes, connections, timers);
         trims = new Trims(routes, offsets, connections);
         reads = new Reads(routes, offsets, connections, timers);
         appends = new Writes(Lane.APPEND, routes, connections, timers, clock);
@@ -94,6 +94,11 @@ public final class KafkaLog implements Log, AutoCloseable {
     @Override
     public void extent(Partition partition, Consumer<Result<Extent>> then) {
         io.submit(() -> offsets.extent(partition, io.onLoop(then)));
+    }
+
+    @Override
+    public void estimateExtent(Partition partition, Consumer<Result<Extent>> then) {
+        io.submit(() -> offsets.estimateExtent(partition, io.onLoop(then)));
     }
 
     @Override
@@ -153,6 +158,7 @@ public final class KafkaLog implements Log, AutoCloseable {
         publishes.dispatch();
         reads.dispatch();
         trims.dispatch();
+        offsets.dispatch();
         routes.dispatch();
     }
 

@@ -5,7 +5,8 @@ import dev.tidewater.engine.port.TopicId;
 import org.apache.kafka.common.Uuid;
 
 /**
- * Where a partition is served. Naming the epoch in a request makes a deposed leader refuse it.
+ * Where a partition is served. A broker that knows of another epoch refuses a request that names this one. One that was
+ * deposed and has not heard goes on answering: see {@link LeaderCheck}.
  *
  * @param epoch the leader's epoch, or -1 if the broker does not tell
  */

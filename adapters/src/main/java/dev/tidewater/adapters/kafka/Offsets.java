@@ -3,43 +3,52 @@ package dev.tidewater.adapters.kafka;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Result;
-import java.util.List;
 import java.util.function.Consumer;
-import org.apache.kafka.common.IsolationLevel;
-import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
-import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
-import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
-import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
-import org.apache.kafka.common.requests.ListOffsetsResponse;
 
 /**
  * Finds the ends of partitions.
  *
  * <p>A new leader's high watermark trails its predecessor's until its followers have fetched. A Fetch response reports
  * it all the same, but ListOffsets fails until it has caught up, so every decision about an end is made here.
+ * A deposed leader answers both, so an end counts only after a {@link LeaderCheck}.
  */
 final class Offsets {
     private final Routes routes;
-    private final Connections connections;
+    private final BrokerViews views;
+    private final LeaderCheck leaderCheck;
+    private final OffsetQueries queries;
 
-    Offsets(Routes routes, Connections connections) {
+    Offsets(Routes routes, Connections connections, Timers timers) {
         this.routes = routes;
-        this.connections = connections;
+        this.views = new BrokerViews(connections, timers);
+        this.leaderCheck = new LeaderCheck(views::ask);
+        this.queries = new OffsetQueries(connections);
+    }
+
+    void dispatch() {
+        views.dispatch();
+        queries.dispatch();
     }
 
     void extent(Partition partition, Consumer<Result<Log.Extent>> then) {
+        routes.find(partition, Answers.onOk(then, leader -> confirmedExtentAt(leader, routes.watching(then))));
+    }
+
+    void estimateExtent(Partition partition, Consumer<Result<Log.Extent>> then) {
         routes.find(partition, Answers.onOk(then, leader -> extentAt(leader, routes.watching(then))));
     }
 
+    /** Every record that was acknowledged before this call is before the answer, in this leader's log. */
     void end(Leader leader, Consumer<Result<Long>> then) {
-        list(leader, ListOffsetsRequest.LATEST_TIMESTAMP, then);
+        leaderCheck.confirm(
+                leader, Answers.onOk(then, _ -> queries.add(leader, ListOffsetsRequest.LATEST_TIMESTAMP, then)));
     }
 
     /** The first replicated record stamped at or after a time, or -1. */
     void firstSince(Leader leader, long millis, Consumer<Result<Long>> then) {
         // Negative times are Kafka's codes for other questions.
-        list(leader, Math.max(0, millis), then);
+        queries.add(leader, Math.max(0, millis), then);
     }
 
     /** Answers a call that was told "out of range", which does not say on which side. */
@@ -57,42 +66,24 @@ final class Offsets {
             }
         });
         // The broker that said so may be a deposed leader that does not know it yet.
-        routes.findAfresh(partition, Answers.onOk(explain, leader -> extentAt(leader, explain)));
+        routes.findAfresh(
+                partition, Answers.onOk(explain, leader -> confirmedExtentAt(leader, routes.watching(explain))));
+    }
+
+    private void confirmedExtentAt(Leader leader, Consumer<Result<Log.Extent>> then) {
+        leaderCheck.confirm(leader, Answers.onOk(then, _ -> extentAt(leader, then)));
     }
 
     /** Asks for the start first, so that it cannot have overtaken the end. */
     private void extentAt(Leader leader, Consumer<Result<Log.Extent>> then) {
-        list(
+        queries.add(
                 leader,
                 ListOffsetsRequest.EARLIEST_TIMESTAMP,
                 Answers.onOk(
                         then,
-                        start -> end(
+                        start -> queries.add(
                                 leader,
+                                ListOffsetsRequest.LATEST_TIMESTAMP,
                                 Answers.onOk(then, end -> then.accept(Result.ok(new Log.Extent(start, end)))))));
-    }
-
-    private void list(Leader leader, long timestamp, Consumer<Result<Long>> then) {
-        Partition partition = leader.partition();
-        ListOffsetsPartition target = new ListOffsetsPartition()
-                .setPartitionIndex(partition.index())
-                .setCurrentLeaderEpoch(leader.epoch())
-                .setTimestamp(timestamp);
-        ListOffsetsRequest.Builder request = ListOffsetsRequest.Builder.forConsumer(
-                        true, IsolationLevel.READ_UNCOMMITTED)
-                .setTimeoutMs(Connections.BROKER_TIMEOUT_MILLIS)
-                .setTargetTimes(List.of(
-                        new ListOffsetsTopic().setName(partition.topic()).setPartitions(List.of(target))));
-        Consumer<Result<ListOffsetsResponse>> answer = Answers.onOk(then, response -> {
-            ListOffsetsPartitionResponse found =
-                    response.topics().getFirst().partitions().getFirst();
-            Errors error = Errors.forCode(found.errorCode());
-            then.accept(
-                    error == Errors.NONE
-                            ? Result.ok(found.offset())
-                            : Answers.failure("find an offset in " + partition, error));
-        });
-        connections.send(
-                leader.broker(), Lane.QUERY, request, Connections.TIMEOUT_MILLIS, ListOffsetsResponse.class, answer);
     }
 }

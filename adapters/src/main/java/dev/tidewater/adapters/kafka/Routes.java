@@ -19,6 +19,9 @@ import org.apache.kafka.common.requests.MetadataResponse;
  * Who leads each partition. It asks again when a call fails, while one waits for a leader, when the cluster's members have
  * changed, and now and then regardless. While a call is stalled (a paused broker gives no other sign) it asks only for the
  * members: brokers that are merely slow would never recover from a whole fleet asking them about every partition.
+ *
+ * <p>A leader that was deposed and has not heard gives no sign at all: its partitions just seem quiet. So each question goes to
+ * the next broker in turn, one is asked every second, and no answer can bring back an older leader epoch.
  */
 final class Routes {
     /** Also how long a new topic or partition has to reach the broker we ask before it counts as missing. */
@@ -32,6 +35,8 @@ final class Routes {
 
     private static final long WATCH_INTERVAL_MILLIS = 250;
     private static final long MAX_AGE_MILLIS = 30_000;
+    private static final long MIN_AGE_MILLIS = 1000;
+    private static final long AGE_MILLIS_PER_PARTITION = 20;
 
     private record Waiter(Partition partition, long deadlineMillis, Consumer<Result<Leader>> then) {}
 
@@ -40,12 +45,17 @@ final class Routes {
     private final Timers timers;
     private final Set<String> topics = new HashSet<>();
     private final Map<Partition, Leader> leaders = new HashMap<>();
+
+    /** By partition and topic id. Outlasts a partition's entry in {@link #leaders}, which goes while it has no leader. */
+    private final Map<Partition, Integer> newestEpochs = new HashMap<>();
+
     private final List<Waiter> waiters = new ArrayList<>();
     private Map<Integer, Endpoint> members = Map.of();
     private boolean asking;
     private boolean askingForMembers;
     private boolean doubted = true;
     private long askedMillis = -MAX_AGE_MILLIS;
+    private long askedForMembersMillis;
 
     Routes(Brokers brokers, Connections connections, Timers timers) {
         this.brokers = brokers;
@@ -90,9 +100,7 @@ final class Routes {
             timers.wakeBy(dueMillis);
             return;
         }
-        if (now - dueMillis < 2 * WATCH_INTERVAL_MILLIS) {
-            brokers.rotate();
-        }
+        brokers.rotate();
         asking = true;
         doubted = false;
         askedMillis = now;
@@ -102,8 +110,12 @@ final class Routes {
     }
 
     private void watch() {
-        doubted |= timers.nowMillis() - askedMillis > MAX_AGE_MILLIS;
-        if (connections.isAnyStalled() && !asking && !askingForMembers) {
+        long now = timers.nowMillis();
+        long maxAgeMillis = Math.clamp(leaders.size() * AGE_MILLIS_PER_PARTITION, MIN_AGE_MILLIS, MAX_AGE_MILLIS);
+        doubted |= now - askedMillis >= maxAgeMillis;
+        // Kafka drops a broker that it has lost touch with from the members, so that small question will do in between.
+        boolean due = !doubted && now - Math.max(askedMillis, askedForMembersMillis) >= MIN_AGE_MILLIS;
+        if ((due || connections.isAnyStalled()) && !asking && !askingForMembers) {
             askForMembers();
         }
         timers.after(WATCH_INTERVAL_MILLIS, this::watch);
@@ -111,6 +123,7 @@ final class Routes {
 
     private void askForMembers() {
         askingForMembers = true;
+        askedForMembersMillis = timers.nowMillis();
         brokers.rotate();
         MetadataRequest.Builder request = MetadataRequest.Builder.forTopicNames(List.of(), false);
         connections.send(
@@ -153,10 +166,11 @@ final class Routes {
         }
         for (MetadataResponsePartition each : topic.partitions()) {
             Partition partition = new Partition(topic.name(), each.partitionIndex());
-            Leader known = leaders.get(partition);
-            if (known != null && known.topicId().equals(topic.topicId()) && known.epoch() > each.leaderEpoch()) {
+            Partition identified = new Partition(topic.name(), each.partitionIndex(), Leader.idOf(topic.topicId()));
+            if (newestEpochs.merge(identified, each.leaderEpoch(), Math::max) > each.leaderEpoch()) {
                 continue;
             }
+
             Endpoint broker = members.get(each.leaderId());
             if (broker == null) {
                 leaders.remove(partition);

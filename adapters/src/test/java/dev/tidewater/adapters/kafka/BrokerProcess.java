@@ -41,6 +41,28 @@ final class BrokerProcess implements AutoCloseable {
             Stream.of(settings).forEach(setting -> arguments.add("--set=" + setting));
             brokers.add(new BrokerProcess(directory.resolve("broker-" + index), ports.get(index), arguments));
         }
+        return startAll(brokers);
+    }
+
+    /** Starts a cluster whose only controller is node 1, which all reach through a proxy. */
+    static List<BrokerProcess> startWithControllerBehind(Path directory, int size, int proxyPort, int controllerPort)
+            throws IOException {
+        List<BrokerProcess> brokers = new ArrayList<>();
+        for (int port : freePorts(size)) {
+            List<String> arguments = new ArrayList<>(List.of(
+                    "--id=" + (brokers.size() + 1),
+                    "--controller-port=" + controllerPort,
+                    "--voters=1@127.0.0.1:" + proxyPort));
+            if (brokers.isEmpty()) {
+                arguments.add("--set=advertised.listeners=PLAINTEXT://127.0.0.1:%d,CONTROLLER://127.0.0.1:%d"
+                        .formatted(port, proxyPort));
+            }
+            brokers.add(new BrokerProcess(directory.resolve("broker-" + brokers.size()), port, arguments));
+        }
+        return startAll(brokers);
+    }
+
+    private static List<BrokerProcess> startAll(List<BrokerProcess> brokers) throws IOException {
         try {
             for (BrokerProcess broker : brokers) {
                 broker.launch();

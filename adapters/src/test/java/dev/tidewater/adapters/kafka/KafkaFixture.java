@@ -30,7 +30,11 @@ final class KafkaFixture implements AutoCloseable {
     private int topics;
 
     KafkaFixture(Path directory, int size, String... settings) throws IOException {
-        brokers = BrokerProcess.startCluster(directory, size, settings);
+        this(BrokerProcess.startCluster(directory, size, settings));
+    }
+
+    KafkaFixture(List<BrokerProcess> brokers) {
+        this.brokers = brokers;
         config = Map.of(
                 "bootstrap.servers",
                 brokers.stream().map(BrokerProcess::address).collect(Collectors.joining(",")));

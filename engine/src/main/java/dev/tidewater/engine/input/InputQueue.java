@@ -17,6 +17,9 @@ public final class InputQueue {
         boolean see(InputBatch batch, int index);
     }
 
+    /** A watermark that holds if the partition has no record at this offset. */
+    record IdleClaim(InputQueue queue, long offset, long watermark) {}
+
     /** The range's records in one batch. */
     private static final class Share {
         final InputBatch batch;
@@ -45,10 +48,15 @@ public final class InputQueue {
     private @Nullable WatermarkRule rule;
     private long readOffset;
     private long readWatermark = WatermarkRule.NONE;
+    private long idleWatermark = WatermarkRule.NONE;
     private long endOffset = UNSEEN;
     private long queuedBytes;
 
     String problem = "";
+
+    /** Why the watermark stands still although the partition seems idle. */
+    String idleProblem = "";
+
     long retryAtNanos = Long.MIN_VALUE;
 
     /** Whether a read of its partition has been answered since {@link Inputs#watchEnds} last looked. */
@@ -135,7 +143,7 @@ public final class InputQueue {
     }
 
     public Optional<String> problem() {
-        return problem.isEmpty() ? Optional.empty() : Optional.of(problem);
+        return Optional.of(problem.isEmpty() ? idleProblem : problem).filter(text -> !text.isEmpty());
     }
 
     /** Shows each record once, in order, as far as a given distance from the head. */
@@ -188,13 +196,26 @@ public final class InputQueue {
         if (readOffset < records.nextOffset()) {
             Share share = rule == null || start == null ? shareOf(batch) : timedShareOf(batch, rule, start);
             readOffset = records.nextOffset();
+            idleWatermark = WatermarkRule.NONE;
+            idleProblem = "";
             if (share.count > 0 || start == null) {
                 shares.add(share);
                 queuedBytes += batch.bytes();
             }
         } else if (rule != null && records.count() == 0 && readOffset >= records.endOffset()) {
-            readWatermark = Math.max(readWatermark, rule.atEnd(batch.askedMillis(), batch.readJobNanos()));
+            idleWatermark = rule.atEnd(batch.askedMillis(), batch.readJobNanos());
         }
+    }
+
+    /** The watermark that would hold if the partition really ends where the last read said, unless that is no gain. */
+    Optional<IdleClaim> takeIdleClaim() {
+        long watermark = idleWatermark;
+        idleWatermark = WatermarkRule.NONE;
+        return watermark > readWatermark ? Optional.of(new IdleClaim(this, readOffset, watermark)) : Optional.empty();
+    }
+
+    void raiseWatermark(long watermark) {
+        readWatermark = Math.max(readWatermark, watermark);
     }
 
     private Share shareOf(InputBatch batch) {

@@ -40,6 +40,7 @@ public final class Inputs {
     private final Map<Integer, List<InputQueue>> queues = new TreeMap<>();
     private final Map<Integer, List<Long>> readsInFlight = new HashMap<>();
     private final List<PartitionCheck> partitionChecks;
+    private final IdlePartitions idlePartitions;
     private long serial;
     private long lastRoundNanos;
     private long lastWatchNanos;
@@ -70,6 +71,7 @@ public final class Inputs {
         this.partitionChecks = layout.inputs().stream()
                 .map(input -> new PartitionCheck(ports, input.topic(), input.partitions(), () -> serial, onInput))
                 .toList();
+        this.idlePartitions = new IdlePartitions(ports.log(), onInput);
         this.lastRoundNanos = ports.loop().nanos();
         this.lastWatchNanos = lastRoundNanos;
     }
@@ -154,7 +156,7 @@ public final class Inputs {
 
     private void watchEnd(InputQueue queue) {
         watchesInFlight++;
-        ports.log().extent(layout.locate(queue.partition()), result -> {
+        ports.log().estimateExtent(layout.locate(queue.partition()), result -> {
             watchesInFlight--;
             if (result instanceof Result.Ok<Log.Extent>(Log.Extent extent)) {
                 queue.watchedEnd = extent.end();
@@ -169,7 +171,8 @@ public final class Inputs {
             // Always the same one, or a spare would end up with connections to every broker.
             sampled = sampled >= 0 ? sampled : ports.random().nextInt(layout.inputPartitions());
             Partition partition = layout.locate(sampled);
-            ports.log().extent(partition, extent -> sample(partition, extent.map(Log.Extent::end), SAMPLE_READS));
+            ports.log()
+                    .estimateExtent(partition, extent -> sample(partition, extent.map(Log.Extent::end), SAMPLE_READS));
         }
     }
 
@@ -227,6 +230,7 @@ public final class Inputs {
                             queue.offer(batch);
                         }
                     }
+                    idlePartitions.confirm(layout, partition, open);
                 }
                 case Result.Failed<Records> failed ->
                     open.stream()

@@ -139,6 +139,11 @@ public final class Lifetime {
         }
 
         @Override
+        public void estimateExtent(Partition partition, Consumer<Result<Extent>> then) {
+            outer.log().estimateExtent(partition, whileAlive(then));
+        }
+
+        @Override
         public void trim(Partition partition, long offset, Consumer<Result<Result.Done>> then) {
             outer.log().trim(partition, offset, whileAlive(then));
         }

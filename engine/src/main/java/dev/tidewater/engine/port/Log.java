@@ -39,11 +39,21 @@ public interface Log {
     /**
      * Reads replicated records from an offset on, leaving out aborted transactions and stopping at open ones. The limit
      * is soft: one record always fits. At the end of the log it waits briefly, and may answer with no records. A read
-     * that has records to return is not delayed by others that wait, even on the same partition.
+     * that has records to return is not delayed by others that wait, even on the same partition. Finding no
+     * records does not prove that there are none: for a few seconds the answer may come from a deposed leader.
      */
     void read(Partition partition, long offset, int maxBytes, Consumer<Result<Records>> then);
 
+    /**
+     * Finds an end that is past every record acknowledged, to anybody, before this call. It fails rather than take the word
+     * of a leader that may have been deposed, so like a write it needs the partition's replicas.
+     */
     void extent(Partition partition, Consumer<Result<Extent>> then);
+
+    /** Asks only the broker that is thought to lead, whose answer may be out of date. Nothing may be concluded from its end. */
+    default void estimateExtent(Partition partition, Consumer<Result<Extent>> then) {
+        extent(partition, then);
+    }
 
     /** Deletes the records before an offset. */
     void trim(Partition partition, long offset, Consumer<Result<Result.Done>> then);

@@ -5,7 +5,7 @@ package dev.tidewater.engine.port;
  * longer than {@code count}. A length of -1 means null.
  *
  * @param nextOffset where to read on from; offsets may have gaps, so it can advance with no records
- * @param endOffset the end of the partition when it was read
+ * @param endOffset the end of the partition by the word of one broker, which may be out of date; see {@link Log#extent}
  */
 public record Records(
         int count,

@@ -43,7 +43,7 @@ final class Greetings {
                 reply.accept(new Response.Ready());
             }
         };
-        partitions.forEach(partition -> facilities.ports().log().extent(partition, count::accept));
+        partitions.forEach(partition -> facilities.ports().log().estimateExtent(partition, count::accept));
         for (Address source : prepare.sources()) {
             facilities.ports().network().connect(source);
             facilities

@@ -47,7 +47,7 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
     public static void start(Ports ports, Settings settings, Partition log, Heir heir) {
         new Backoff(ports.loop())
                 .<Log.Extent>persist(
-                        then -> ports.log().extent(log, then),
+                        then -> ports.log().estimateExtent(log, then),
                         extent -> LogScan.start(
                                 ports,
                                 log,

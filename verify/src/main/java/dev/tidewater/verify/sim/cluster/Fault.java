@@ -36,6 +36,8 @@ public enum Fault {
     PAUSE_BROKER,
     /** Replication stops, and then the leader is lost with its tail. */
     LOSE_BROKER_WITH_TAIL,
+    /** A broker loses its partitions without hearing of it, and goes on answering from logs that no longer grow. */
+    DEPOSE_BROKER,
     /** Something that is not Tidewater writes to a journal or to the control log. */
     FOREIGN_RECORDS,
     STORE_DOWN,

@@ -95,6 +95,7 @@ final class Sabotage {
             case FLAKY_KAFKA ->
                 raise(Mishap.REQUEST_LOST, Mishap.REQUEST_LATE, Mishap.ANSWER_LOST, Mishap.REPLICATION_SLOW);
             case LOSE_BROKER -> endLater("broker loss", someBroker().lose());
+            case DEPOSE_BROKER -> endLater("deposed broker", someBroker().depose());
             case PAUSE_BROKER -> endLater("broker pause", someBroker().pause());
             case LOSE_BROKER_WITH_TAIL -> {
                 SimKafka.Broker broker = someBroker();

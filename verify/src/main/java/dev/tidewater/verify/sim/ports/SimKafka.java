@@ -113,10 +113,17 @@ public final class SimKafka {
         }
     }
 
+    /** The partition itself, or the frozen copy of a deposed leader that this client still takes for the real one. */
+    SimPartition reachedBy(SimLog client, Partition name, SimPartition current) {
+        List<DeposedLeader> deposed = leaderOf(name).deposed;
+        return deposed.isEmpty() ? current : deposed.getLast().reachedBy(client, current);
+    }
+
     /** Each of its faults returns what ends it. */
     public final class Broker {
         private final List<SimPartition> led = new ArrayList<>();
         private final List<Runnable> backlog = new ArrayList<>();
+        private final List<DeposedLeader> deposed = new ArrayList<>();
         private int losses;
         private int pauses;
         private int stalls;
@@ -131,6 +138,15 @@ public final class SimKafka {
                 led.forEach(SimPartition::changeLeader);
                 resume.run();
             };
+        }
+
+        /** Other brokers take over at once, but it does not hear, and clients go on asking it. */
+        public Runnable depose() {
+            DeposedLeader unaware = new DeposedLeader(world, led);
+            deposed.clear();
+            deposed.add(unaware);
+            led.forEach(SimPartition::changeLeader);
+            return () -> deposed.remove(unaware);
         }
 
         /** Requests queue up, and take effect in any order when it wakes, long after their senders gave up. */

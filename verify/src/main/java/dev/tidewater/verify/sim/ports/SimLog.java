@@ -79,17 +79,31 @@ public final class SimLog implements Log {
 
     @Override
     public void read(Partition partition, long offset, int maxBytes, Consumer<Result<Records>> then) {
-        call(partition, then, (leader, answer) -> leader.read(offset, maxBytes, answer));
+        call(
+                partition,
+                then,
+                (leader, answer) -> leader.read(
+                        offset,
+                        maxBytes,
+                        result -> answer.accept(
+                                leader.isFrozen() && result instanceof Result.Failed
+                                        ? unconfirmed(partition)
+                                        : result)));
     }
 
     @Override
     public void extent(Partition partition, Consumer<Result<Extent>> then) {
+        callConfirmed(partition, then, (leader, answer) -> answer.accept(Result.ok(leader.extent())));
+    }
+
+    @Override
+    public void estimateExtent(Partition partition, Consumer<Result<Extent>> then) {
         call(partition, then, (leader, answer) -> answer.accept(Result.ok(leader.extent())));
     }
 
     @Override
     public void trim(Partition partition, long offset, Consumer<Result<Done>> then) {
-        call(partition, then, (leader, answer) -> answer.accept(leader.trim(offset)));
+        callConfirmed(partition, then, (leader, answer) -> answer.accept(leader.trim(offset)));
     }
 
     @Override
@@ -157,7 +171,7 @@ public final class SimLog implements Log {
     @Override
     public void lastSequence(
             Partition partition, long producerId, long sinceMillis, Consumer<Result<OptionalInt>> then) {
-        call(
+        callConfirmed(
                 partition,
                 then,
                 (leader, answer) -> answer.accept(Result.ok(leader.lastSequence(producerId, sinceMillis))));
@@ -165,7 +179,33 @@ public final class SimLog implements Log {
 
     private <T> void call(
             Partition partition, Consumer<Result<T>> then, BiConsumer<SimPartition, Consumer<Result<T>>> request) {
-        call(then, answer -> kafka.route(partition, answer, leader -> request.accept(leader, answer)));
+        call(
+                then,
+                answer -> kafka.route(partition, answer, current -> {
+                    SimPartition leader = kafka.reachedBy(this, partition, current);
+                    if (leader.isFrozen()
+                            && leader.extent().end() < current.extent().end()) {
+                        world.coverage().reached(Situation.DEPOSED_LEADER_ASKED_WHILE_BEHIND);
+                    }
+                    request.accept(leader, answer);
+                }));
+    }
+
+    /** For what the real adapter asks the other replicas about, who know when the leader has been deposed. */
+    private <T> void callConfirmed(
+            Partition partition, Consumer<Result<T>> then, BiConsumer<SimPartition, Consumer<Result<T>>> request) {
+        call(partition, then, (leader, answer) -> {
+            if (leader.isFrozen()) {
+                answer.accept(unconfirmed(partition));
+            } else {
+                request.accept(leader, answer);
+            }
+        });
+    }
+
+    private <T> Result<T> unconfirmed(Partition partition) {
+        world.coverage().reached(Situation.DEPOSED_LEADER_NOT_CONFIRMED);
+        return Result.failed(Result.Fault.UNAVAILABLE, "cannot confirm the leader of " + partition);
     }
 
     private <T> void call(Consumer<Result<T>> then, Consumer<Consumer<Result<T>>> request) {

@@ -61,6 +61,7 @@ public final class SimPartition {
     private long start;
     private int leadership;
     private boolean stalled;
+    private boolean frozen;
 
     SimPartition(World world, Partition name, Observer observer) {
         this.world = world;
@@ -200,6 +201,23 @@ public final class SimPartition {
     void resume() {
         stalled = false;
         replicateSoon();
+    }
+
+    /** What a leader that is deposed now, and does not hear of it, goes on serving. */
+    SimPartition frozenCopy() {
+        SimPartition copy = new SimPartition(world, name, (_, _, _) -> {});
+        copy.batches.addAll(batches);
+        copy.forgottenBefore.putAll(forgottenBefore);
+        copy.ownClockLagMillis = ownClockLagMillis;
+        copy.replicatedBatches = replicatedBatches;
+        copy.start = start;
+        copy.stalled = true;
+        copy.frozen = true;
+        return copy;
+    }
+
+    boolean isFrozen() {
+        return frozen;
     }
 
     /** A follower takes over with whatever part of the tail it had. Writers that were waiting hear nothing. */
