@@ -55,7 +55,7 @@ final class Brokers {
         members = List.copyOf(byId.values());
         for (Endpoint member : before) {
             if (!members.contains(member) && connections.isTroubled(member)) {
-                connections.abandon(member);
+                connections.abandon(member, "has left the cluster");
             }
         }
         if (before.isEmpty() && members.size() <= MOST_TO_WARM) {

@@ -10,34 +10,48 @@ import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.AuthenticationException;
+import org.apache.kafka.common.network.KafkaChannel;
+import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.jspecify.annotations.Nullable;
 
-/** One socket to one broker, dialled when needed. It carries one request at a time and never sends one twice. */
+/**
+ * One socket to one broker, dialled when needed. It carries one request at a time and never sends one twice.
+ *
+ * <p>Only silence times out. A handshake of many round trips, a large answer and a long queue may take as long as they
+ * take while the socket is active, and the time for which the broker has throttled the lane does not count.
+ */
 final class Connection {
     private static final long DIAL_CHECK_MILLIS = 10;
 
     /** NetworkClient times requests by the time of day, which may jump, so the deadlines that count are ours. */
-    private static final int BACKSTOP_MILLIS = 60_000;
+    static final int BACKSTOP_MILLIS = 3_600_000;
 
     /** A request and who waits for its answer. */
     record Call(
             AbstractRequest.Builder<?> request,
             long madeMillis,
-            long deadlineMillis,
+            long minTimeoutMillis,
             Consumer<Result<AbstractResponse>> then) {}
 
     private final NetworkClient client;
+    private final Selector selector;
+    private final Pace pace;
     private final Timers timers;
     private final Endpoint broker;
     private final Node node;
     private final Deque<Call> queue = new ArrayDeque<>();
     private @Nullable Call inFlight;
     private boolean dialling;
+    private boolean connected;
+    private long activeMillis;
+    private long sentMillis;
 
     /** NetworkClient keeps one socket for each node id, so every connection poses as a node of its own. */
-    Connection(NetworkClient client, Timers timers, Endpoint broker, int id) {
+    Connection(NetworkClient client, Selector selector, Pace pace, Timers timers, Endpoint broker, int id) {
+        this.selector = selector;
+        this.pace = pace;
         this.client = client;
         this.timers = timers;
         this.broker = broker;
@@ -63,6 +77,9 @@ final class Connection {
     }
 
     void add(Call call) {
+        if (isIdle()) {
+            activeMillis = timers.nowMillis();
+        }
         queue.add(call);
     }
 
@@ -72,14 +89,39 @@ final class Connection {
         if (oldest == null) {
             return;
         }
-        if (timers.nowMillis() >= oldest.deadlineMillis()) {
-            abandon("did not answer within " + waitedMillis() + " ms");
+        long now = timers.nowMillis();
+        if (inFlight == null && now < pace.throttledUntilMillis()) {
+            activeMillis = pace.throttledUntilMillis();
+            timers.wakeBy(activeMillis);
             return;
         }
-        timers.wakeBy(oldest.deadlineMillis());
+        KafkaChannel channel = selector.channel(node.idString());
+        if (channel != null) {
+            connected = channel.isConnected();
+            // The selector charges a channel for its time whenever the socket has had anything to do.
+            if (channel.getAndResetNetworkThreadTimeNanos() > 0) {
+                activeMillis = now;
+            }
+        }
+        long timeoutMillis = connected ? pace.timeoutMillis(oldest.minTimeoutMillis()) : pace.connectTimeoutMillis();
+        if (now - activeMillis >= timeoutMillis) {
+            giveUp(now - activeMillis);
+            return;
+        }
+        timers.wakeBy(activeMillis + timeoutMillis);
         if (inFlight == null) {
             dialAndSend();
         }
+    }
+
+    private void giveUp(long silentMillis) {
+        if (!connected) {
+            abandon("did not accept a connection within " + silentMillis + " ms");
+            return;
+        }
+        pace.waited(silentMillis);
+        abandon("did not answer " + (inFlight == null ? "the handshake or the login " : "") + "within " + silentMillis
+                + " ms");
     }
 
     private void dialAndSend() {
@@ -87,7 +129,10 @@ final class Connection {
             AuthenticationException denial = client.authenticationException(node);
             failAll(
                     denial == null
-                            ? Answers.unavailable(describe("cannot be reached"))
+                            ? Answers.unavailable(describe(
+                                    connected
+                                            ? "closed the connection during the handshake; check security.protocol"
+                                            : "cannot be reached"))
                             : Answers.refused(describe("rejected this client's credentials: " + denial.getMessage())));
             return;
         }
@@ -97,6 +142,8 @@ final class Connection {
             dialling = false;
             Call call = queue.remove();
             inFlight = call;
+            activeMillis = timers.nowMillis();
+            sentMillis = activeMillis;
             client.send(
                     client.newClientRequest(node.idString(), call.request(), now, true, BACKSTOP_MILLIS, null), now);
         } else {
@@ -109,7 +156,10 @@ final class Connection {
         if (call == null) {
             return;
         }
+        activeMillis = timers.nowMillis();
         if (response.hasResponse()) {
+            pace.waited(activeMillis - sentMillis);
+            pace.onAnswer(activeMillis, response.responseBody().throttleTimeMs());
             inFlight = null;
             call.then().accept(Result.ok(response.responseBody()));
         } else if (response.versionMismatch() != null) {
@@ -136,6 +186,7 @@ final class Connection {
         queue.clear();
         inFlight = null;
         dialling = false;
+        connected = false;
         calls.forEach(call -> call.then().accept(failure));
         // Whoever heard of the failure may have more to send.
         timers.wakeBy(0);

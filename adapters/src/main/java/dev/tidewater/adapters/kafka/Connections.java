@@ -2,10 +2,12 @@ package dev.tidewater.adapters.kafka;
 
 import dev.tidewater.engine.port.Result;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.ApiVersions;
@@ -16,6 +18,7 @@ import org.apache.kafka.clients.ManualMetadataUpdater;
 import org.apache.kafka.clients.MetadataRecoveryStrategy;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.admin.AdminClientConfig;
+import org.apache.kafka.common.memory.MemoryPool;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.network.NetworkReceive;
 import org.apache.kafka.common.network.Selectable;
@@ -27,10 +30,10 @@ import org.apache.kafka.common.utils.internals.LogContext;
 
 /** Every connection to every broker, on one selector, and which brokers have lately been trouble. */
 final class Connections implements AutoCloseable {
-    /** How long a broker is asked to wait for its replicas. */
+    /** How long a broker is asked to spend on a question. */
     static final int BROKER_TIMEOUT_MILLIS = 2000;
 
-    /** How long we wait for a broker. */
+    /** How long a broker that has been quick may be silent. {@link Pace} allows a slow one more. */
     static final int TIMEOUT_MILLIS = 2500;
 
     private static final int SLOWEST_BYTES_PER_MILLI = 8 << 10;
@@ -41,18 +44,29 @@ final class Connections implements AutoCloseable {
     private record Slot(Endpoint broker, Lane lane, int index) {}
 
     private final Metrics metrics = new Metrics();
+    private final ClientSettings settings;
+    private final Selector selector;
     private final NetworkClient client;
+    private final Throttles throttles;
+    private final Outages outages;
     private final Timers timers;
     private final Map<Slot, Connection> bySlot = new HashMap<>();
+    private final Map<Endpoint, Map<Lane, Pace>> paces = new HashMap<>();
     private final List<Connection> byId = new ArrayList<>();
     private final Set<Connection> busy = new LinkedHashSet<>();
     private final Map<Endpoint, Long> failedMillis = new HashMap<>();
 
     Connections(AdminClientConfig config, Timers timers) {
         this.timers = timers;
-        String clientId = config.getString(AdminClientConfig.CLIENT_ID_CONFIG);
+        settings = new ClientSettings(config);
+        String givenId = config.getString(AdminClientConfig.CLIENT_ID_CONFIG);
+        String clientId = givenId.isEmpty() ? "tidewater" : givenId;
+        throttles = new Throttles(timers, clientId);
+        outages = new Outages(timers);
+        long redialMillis =
+                settings.given(AdminClientConfig.RECONNECT_BACKOFF_MS_CONFIG).orElse(REDIAL_MILLIS);
         LogContext context = new LogContext();
-        Selector selector = new Selector(
+        selector = new Selector(
                 NetworkReceive.UNLIMITED,
                 Selector.NO_IDLE_TIMEOUT_MS,
                 metrics,
@@ -60,20 +74,24 @@ final class Connections implements AutoCloseable {
                 "tidewater",
                 Map.of(),
                 /* metricsPerConnection= */ false,
+                /* recordTimePerConnection= */ true,
                 ClientUtils.createChannelBuilder(config, Time.SYSTEM, context),
+                MemoryPool.NONE,
                 context);
         client = new NetworkClient(
                 selector,
                 new ManualMetadataUpdater(),
-                clientId.isEmpty() ? "tidewater" : clientId,
+                clientId,
                 /* maxInFlightRequestsPerConnection= */ 1,
-                REDIAL_MILLIS,
-                REDIAL_MILLIS,
-                Selectable.USE_DEFAULT_BUFFER_SIZE,
-                Selectable.USE_DEFAULT_BUFFER_SIZE,
-                TIMEOUT_MILLIS,
-                TIMEOUT_MILLIS,
-                TIMEOUT_MILLIS,
+                redialMillis,
+                settings.given(AdminClientConfig.RECONNECT_BACKOFF_MAX_MS_CONFIG)
+                        .orElse(redialMillis),
+                (int) settings.given(AdminClientConfig.SEND_BUFFER_CONFIG).orElse(Selectable.USE_DEFAULT_BUFFER_SIZE),
+                (int) settings.given(AdminClientConfig.RECEIVE_BUFFER_CONFIG)
+                        .orElse(Selectable.USE_DEFAULT_BUFFER_SIZE),
+                Connection.BACKSTOP_MILLIS,
+                Connection.BACKSTOP_MILLIS,
+                Connection.BACKSTOP_MILLIS,
                 Time.SYSTEM,
                 /* discoverBrokerVersions= */ true,
                 new ApiVersions(),
@@ -88,9 +106,24 @@ final class Connections implements AutoCloseable {
         return TIMEOUT_MILLIS + (int) (bytes / SLOWEST_BYTES_PER_MILLI);
     }
 
-    /** Whether a request sent now would have a connection to itself. */
+    /** Whether a request sent now would leave at once, with a connection to itself. */
     boolean isFree(Endpoint broker, Lane lane) {
+        long throttledUntilMillis = pace(broker, lane).throttledUntilMillis();
+        if (timers.nowMillis() < throttledUntilMillis) {
+            timers.wakeBy(throttledUntilMillis);
+            return false;
+        }
         return choose(broker, lane).isIdle();
+    }
+
+    Pace pace(Endpoint broker, Lane lane) {
+        return paces.computeIfAbsent(broker, _ -> new EnumMap<>(Lane.class))
+                .computeIfAbsent(lane, _ -> new Pace(settings));
+    }
+
+    /** May be called on any thread. */
+    Optional<String> throttling() {
+        return throttles.current();
     }
 
     <R extends AbstractResponse> void send(
@@ -102,9 +135,16 @@ final class Connections implements AutoCloseable {
             Consumer<Result<R>> then) {
         long now = timers.nowMillis();
         Connection connection = choose(broker, lane);
-        connection.add(new Connection.Call(request, now, now + timeoutMillis, result -> {
-            if (result instanceof Result.Failed) {
-                failedMillis.put(broker, timers.nowMillis());
+        connection.add(new Connection.Call(request, now, timeoutMillis, result -> {
+            switch (result) {
+                case Result.Ok<AbstractResponse>(AbstractResponse response) -> {
+                    outages.onAnswer(broker);
+                    throttles.onAnswer(broker, request.apiKey(), response.throttleTimeMs());
+                }
+                case Result.Failed<AbstractResponse> failed -> {
+                    failedMillis.put(broker, timers.nowMillis());
+                    outages.onFailure(broker, failed.detail());
+                }
             }
             then.accept(Answers.derive(result, response -> Result.ok(responseType.cast(response))));
         }));
@@ -116,16 +156,22 @@ final class Connections implements AutoCloseable {
     }
 
     /** Stops waiting for a broker that the cluster has given up on. */
-    void abandon(Endpoint broker) {
+    void abandon(Endpoint broker, String reason) {
+        paces.getOrDefault(broker, Map.of()).values().forEach(Pace::reset);
         for (Connection connection : List.copyOf(byId)) {
             if (connection.broker().equals(broker)) {
-                connection.abandon("has left the cluster");
+                connection.abandon(reason);
             }
         }
     }
 
     boolean isAnyStalled() {
         return busy.stream().anyMatch(connection -> connection.waitedMillis() > STALL_MILLIS);
+    }
+
+    /** Whether a call has waited for as long as any would wait for a broker that has been quick. */
+    boolean isOverdue(Endpoint broker) {
+        return busy.stream().anyMatch(each -> each.broker().equals(broker) && each.waitedMillis() > TIMEOUT_MILLIS);
     }
 
     boolean isTroubled(Endpoint broker) {
@@ -168,7 +214,8 @@ final class Connections implements AutoCloseable {
 
     private Connection connection(Slot slot) {
         return bySlot.computeIfAbsent(slot, unused -> {
-            byId.add(new Connection(client, timers, slot.broker(), byId.size()));
+            byId.add(new Connection(
+                    client, selector, pace(slot.broker(), slot.lane()), timers, slot.broker(), byId.size()));
             return byId.getLast();
         });
     }

@@ -4,6 +4,7 @@ import dev.tidewater.engine.port.Result;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
@@ -21,8 +22,12 @@ final class Fetch {
     private static final int RESPONSE_BYTES = 16 << 20;
     private static final short LAST_VERSION_WITH_TOPIC_NAMES = 12;
 
-    private final Map<TopicPartition, FetchRequest.PartitionData> wanted = new LinkedHashMap<>();
+    /** After this many refusals by a quota the fetch fails, so that other reads get their turn. */
+    private static final int MAX_WITHHELD = 10;
+
+    private final SequencedMap<TopicPartition, FetchRequest.PartitionData> wanted = new LinkedHashMap<>();
     private long bytes;
+    private int withheld;
     private short version = ApiKeys.FETCH.latestVersion();
 
     /** Adds a partition, unless the request already has it at another offset. Reads of one offset share the answer. */
@@ -53,11 +58,29 @@ final class Fetch {
             IsolationLevel isolation,
             int waitMillis,
             Consumer<Result<FetchResponse>> then) {
-        int limit = (int) Math.min(bytes, RESPONSE_BYTES);
+        int limit = (int) Math.min(
+                bytes, Math.min(RESPONSE_BYTES, connections.pace(broker, lane).requestBytes()));
         FetchRequest.Builder request = FetchRequest.Builder.forConsumer(version, waitMillis, 1, wanted)
                 .isolationLevel(isolation)
                 .setMaxBytes(limit);
-        connections.send(broker, lane, request, Connections.timeoutMillis(limit), FetchResponse.class, then);
+        connections.send(broker, lane, request, Connections.timeoutMillis(limit), FetchResponse.class, result -> {
+            if (result instanceof Result.Ok<FetchResponse>(FetchResponse response)
+                    && isWithheld(response)
+                    && ++withheld < MAX_WITHHELD) {
+                // Only the first partition's batch may exceed the limit, and it may be the one that the quota has no
+                // room for.
+                Map.Entry<TopicPartition, FetchRequest.PartitionData> first = wanted.pollFirstEntry();
+                wanted.put(first.getKey(), first.getValue());
+                send(connections, broker, lane, isolation, waitMillis, then);
+            } else {
+                then.accept(result);
+            }
+        });
+    }
+
+    /** A broker answers a fetch that would exceed a quota with no partitions, and says when to ask again. */
+    private static boolean isWithheld(FetchResponse response) {
+        return response.throttleTimeMs() > 0 && response.data().responses().isEmpty();
     }
 
     /** One partition's share of a response. An error of the whole response is given as the partition's. */

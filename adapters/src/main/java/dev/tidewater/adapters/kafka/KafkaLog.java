@@ -9,6 +9,7 @@ import dev.tidewater.engine.port.Result;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -53,7 +54,7 @@ public final class KafkaLog implements Log, AutoCloseable {
      * Starts connecting, without waiting for Kafka to be up.
      *
      * @param clientConfig {@code bootstrap.servers}, and any of Kafka's {@code client.id}, {@code security.protocol},
-     *     {@code ssl.*} and {@code sasl.*}
+     *     {@code ssl.*}, {@code sasl.*}, timeouts, backoffs and buffer sizes
      * @throws KafkaSetupException if the configuration is wrong
      */
     public static KafkaLog connect(Map<String, String> clientConfig, Executor loop) {
@@ -79,6 +80,11 @@ public final class KafkaLog implements Log, AutoCloseable {
     @Override
     public boolean isTimeInDoubt() {
         return clock.isInDoubt();
+    }
+
+    @Override
+    public Optional<String> throttling() {
+        return connections.throttling();
     }
 
     @Override

@@ -34,6 +34,7 @@ public final class KafkaTopics implements AutoCloseable {
     private static final int FIRST_JOURNAL_PARTITIONS = 16;
     private static final int MOST_REPLICAS = 3;
     private static final Duration TIMEOUT = Duration.ofSeconds(8);
+    private static final Duration KAFKAS_TIMEOUT = Duration.ofSeconds(60);
 
     /** How long a new topic may take to reach the broker that we ask. */
     private static final Duration SPREAD_TIME = Duration.ofSeconds(2);
@@ -48,9 +49,18 @@ public final class KafkaTopics implements AutoCloseable {
 
     /** Takes the settings of Kafka's own admin client. Whether Kafka can be reached shows at the first call. */
     public static KafkaTopics connect(Map<String, String> clientConfig) {
+        return connect(clientConfig, TIMEOUT);
+    }
+
+    /** With Kafka's own default timeouts, which distant brokers need, but which make a wrong setting slow to show. */
+    public static KafkaTopics connectPatiently(Map<String, String> clientConfig) {
+        return connect(clientConfig, KAFKAS_TIMEOUT);
+    }
+
+    private static KafkaTopics connect(Map<String, String> clientConfig, Duration timeout) {
         Map<String, Object> config = new HashMap<>(clientConfig);
-        config.putIfAbsent(AdminClientConfig.DEFAULT_API_TIMEOUT_MS_CONFIG, (int) TIMEOUT.toMillis());
-        config.putIfAbsent(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG, (int) TIMEOUT.toMillis() / 2);
+        config.putIfAbsent(AdminClientConfig.DEFAULT_API_TIMEOUT_MS_CONFIG, (int) timeout.toMillis());
+        config.putIfAbsent(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG, (int) timeout.toMillis() / 2);
         try {
             return new KafkaTopics(
                     Admin.create(config), clientConfig.getOrDefault(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG, ""));

@@ -50,6 +50,7 @@ final class Routes {
     private final Map<Partition, Integer> newestEpochs = new HashMap<>();
 
     private final List<Waiter> waiters = new ArrayList<>();
+    private final Set<Endpoint> replaced = new HashSet<>();
     private Map<Integer, Endpoint> members = Map.of();
     private boolean asking;
     private boolean askingForMembers;
@@ -113,6 +114,9 @@ final class Routes {
         long now = timers.nowMillis();
         long maxAgeMillis = Math.clamp(leaders.size() * AGE_MILLIS_PER_PARTITION, MIN_AGE_MILLIS, MAX_AGE_MILLIS);
         doubted |= now - askedMillis >= maxAgeMillis;
+        // A call to a slow broker may wait for long, but not if its partition has a new leader by now.
+        doubted |= now - askedMillis > Connections.TIMEOUT_MILLIS
+                && members.values().stream().anyMatch(connections::isOverdue);
         // Kafka drops a broker that it has lost touch with from the members, so that small question will do in between.
         boolean due = !doubted && now - Math.max(askedMillis, askedForMembersMillis) >= MIN_AGE_MILLIS;
         if ((due || connections.isAnyStalled()) && !asking && !askingForMembers) {
@@ -141,6 +145,8 @@ final class Routes {
         if (result instanceof Result.Ok<MetadataResponse>(MetadataResponse response)) {
             members = brokers.update(response.data());
             response.data().topics().forEach(this::learnTopic);
+            replaced.forEach(broker -> connections.abandon(broker, "is late, and has been replaced as a leader"));
+            replaced.clear();
         }
         List<Waiter> waiting = List.copyOf(waiters);
         waiters.clear();
@@ -171,7 +177,11 @@ final class Routes {
                 continue;
             }
 
+            Leader known = leaders.get(partition);
             Endpoint broker = members.get(each.leaderId());
+            if (known != null && !known.broker().equals(broker) && connections.isTroubled(known.broker())) {
+                replaced.add(known.broker());
+            }
             if (broker == null) {
                 leaders.remove(partition);
             } else {

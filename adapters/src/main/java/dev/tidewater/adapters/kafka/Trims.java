@@ -66,7 +66,7 @@ final class Trims {
                             .setOffset(trim.offset()));
         }
         DeleteRecordsRequest.Builder request = new DeleteRecordsRequest.Builder(new DeleteRecordsRequestData()
-                .setTimeoutMs(Connections.BROKER_TIMEOUT_MILLIS)
+                .setTimeoutMs(connections.pace(broker, Lane.ADMIN).brokerTimeoutMillis())
                 .setTopics(List.copyOf(topics.values())));
         connections.send(
                 broker, Lane.ADMIN, request, Connections.TIMEOUT_MILLIS, DeleteRecordsResponse.class, result -> {

@@ -5,10 +5,12 @@ import dev.tidewater.engine.port.Moment;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Result;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -70,14 +72,23 @@ final class Writes {
         waiting.forEach((broker, queue) -> {
             expire(queue);
             while (!queue.isEmpty() && connections.isFree(broker, lane)) {
-                send(broker, take(queue));
+                send(
+                        broker,
+                        take(
+                                queue,
+                                Math.min(
+                                        REQUEST_BYTES,
+                                        connections.pace(broker, lane).requestBytes())));
             }
         });
         waiting.values().removeIf(Deque::isEmpty);
     }
 
+    /** An output must not wait without limit, since the engine's evidence that the partition lacks it grows old. */
     private void expire(Deque<Write> queue) {
-        while (!queue.isEmpty() && timers.nowMillis() - queue.element().madeMillis() > Connections.TIMEOUT_MILLIS) {
+        while (lane == Lane.PUBLISH
+                && !queue.isEmpty()
+                && timers.nowMillis() - queue.element().madeMillis() > Pace.MAX_TIMEOUT_MILLIS) {
             Write write = queue.remove();
             write.then()
                     .accept(Answers.unavailable(
@@ -86,10 +97,10 @@ final class Writes {
     }
 
     /** A request holds at most one batch for a partition. */
-    private static Map<Partition, Write> take(Deque<Write> queue) {
+    private static Map<Partition, Write> take(Deque<Write> queue, int maxBytes) {
         Map<Partition, Write> taken = new LinkedHashMap<>();
         long bytes = 0;
-        for (Iterator<Write> each = queue.iterator(); each.hasNext() && bytes < REQUEST_BYTES; ) {
+        for (Iterator<Write> each = queue.iterator(); each.hasNext() && bytes < maxBytes; ) {
             Write write = each.next();
             if (taken.putIfAbsent(write.leader().partition(), write) == null) {
                 each.remove();
@@ -100,8 +111,9 @@ final class Writes {
     }
 
     private void send(Endpoint broker, Map<Partition, Write> writes) {
-        ProduceRequestData data =
-                new ProduceRequestData().setAcks(ALL_IN_SYNC_REPLICAS).setTimeoutMs(Connections.BROKER_TIMEOUT_MILLIS);
+        ProduceRequestData data = new ProduceRequestData()
+                .setAcks(ALL_IN_SYNC_REPLICAS)
+                .setTimeoutMs(connections.pace(broker, lane).brokerTimeoutMillis());
         Map<String, TopicProduceData> topics = new HashMap<>();
         long now = clock.latestMillis();
         Moment sent = clock.moment();
@@ -125,7 +137,12 @@ final class Writes {
                 Connections.timeoutMillis(bytes),
                 ProduceResponse.class,
                 result -> {
-                    for (Write write : writes.values()) {
+                    List<Write> answered = new ArrayList<>(writes.values());
+                    if (result instanceof Result.Failed && waiting.containsKey(broker)) {
+                        // Those that wait for this broker would only fail in their turn, seconds later.
+                        answered.addAll(waiting.remove(broker));
+                    }
+                    for (Write write : answered) {
                         write.then()
                                 .accept(Answers.derive(result, response -> outcome(write.leader(), response, sent)));
                     }

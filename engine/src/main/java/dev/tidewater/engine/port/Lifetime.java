@@ -2,6 +2,7 @@ package dev.tidewater.engine.port;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 
@@ -121,6 +122,11 @@ public final class Lifetime {
         @Override
         public boolean isTimeInDoubt() {
             return outer.log().isTimeInDoubt();
+        }
+
+        @Override
+        public Optional<String> throttling() {
+            return outer.log().throttling();
         }
 
         @Override

@@ -1,11 +1,13 @@
 package dev.tidewater.engine.port;
 
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 
 /**
- * Kafka, as the engine needs it. Every call gets exactly one answer within a few seconds, and the engine does the
- * retrying. Calls in flight together take effect in any order. Writes wait for all in-sync replicas.
+ * Kafka, as the engine needs it. Every call gets exactly one answer, and the engine does the retrying. A broker that
+ * has stopped fails a call within seconds, but one that is slow or enforces a quota is waited for.
+ * Calls in flight together take effect in any order. Writes wait for all in-sync replicas.
  *
  * <p>A call for a {@link Partition} that has a topic id fails with {@link Result.Fault#RECREATED} once the name is
  * another topic's. A read never returns that topic's records. Kafka's other requests go by name, so they may still reach
@@ -32,6 +34,11 @@ public interface Log {
      * acknowledged.
      */
     boolean isTimeInDoubt();
+
+    /** Says which client quota is delaying this process's calls, or did a few seconds ago, and how to raise it. */
+    default Optional<String> throttling() {
+        return Optional.empty();
+    }
 
     /** Appends one record of up to {@link #MAX_APPEND_BYTES}, with no key, and answers with its offset. */
     void append(Partition partition, byte[] record, Consumer<Result<Long>> then);

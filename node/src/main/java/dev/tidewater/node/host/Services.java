@@ -17,8 +17,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -36,7 +39,7 @@ public final class Services {
     public static void requireKafka(KafkaAccess access, String jobName, Job job, int partitions) {
         Logs.start();
         unreachable(access.bootstrap())
-                .or(() -> tryTopics(access, jobName, job, Optional.of(partitions)))
+                .or(() -> tryTopics(KafkaTopics::connect, access, jobName, job, Optional.of(partitions)))
                 .ifPresent(obstacle -> {
                     throw new ProblemException(obstacle);
                 });
@@ -87,13 +90,24 @@ public final class Services {
 
     /** Throws if a topic is missing, unless there is a number of partitions to create it with. */
     static void prepareTopics(NodeConfig config, Optional<Integer> partitions) {
-        await(() -> tryTopics(config.kafka(), config.jobName(), config.job(), partitions));
+        // The first attempt is short, so that the log soon says what is wrong.
+        AtomicBoolean tried = new AtomicBoolean();
+        await(() -> tryTopics(
+                tried.getAndSet(true) ? KafkaTopics::connectPatiently : KafkaTopics::connect,
+                config.kafka(),
+                config.jobName(),
+                config.job(),
+                partitions));
     }
 
     /** Returns an obstacle that time may remove, and throws for any other. */
     private static Optional<String> tryTopics(
-            KafkaAccess access, String jobName, Job job, Optional<Integer> partitions) {
-        try (KafkaTopics kafka = KafkaTopics.connect(access.clientConfig())) {
+            Function<Map<String, String>, KafkaTopics> connect,
+            KafkaAccess access,
+            String jobName,
+            Job job,
+            Optional<Integer> partitions) {
+        try (KafkaTopics kafka = connect.apply(access.clientConfig())) {
             if (partitions.isPresent()) {
                 kafka.createMissing(new Topics(jobName), new Topics(jobName).usedBy(job), partitions.get());
             } else {
