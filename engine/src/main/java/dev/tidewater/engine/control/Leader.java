@@ -51,6 +51,7 @@ final class Leader implements Exchange.Handler {
     private final Collector collector;
 
     private final Overview overview;
+    private final DurableReplies replies;
     private final SavepointTaker savepoints;
     private final Remedies remedies;
 
@@ -68,6 +69,7 @@ final class Leader implements Exchange.Handler {
         this.savepoints = new SavepointTaker(context, roster);
         this.remedies = new Remedies(context, roster);
         this.overview = new Overview(context, roster, admissions, closingTerms, planning);
+        this.replies = new DurableReplies(context, overview);
     }
 
     static Leader start(LeaderContext context, Scaling scaling) {
@@ -114,14 +116,13 @@ final class Leader implements Exchange.Handler {
                 Response saves = savepoints.serve(ofSavepoints);
                 decisions.whenConfirmed(() -> reply.accept(saves));
             }
-            case Request.Describe _ -> replyWhenDurable(new Response.Status(overview.status()), reply);
+            case Request.Describe _ -> replies.describe(reply);
             case Request.Preview(Command command) -> reply.accept(new Response.Decided(planning.preview(command)));
-            case Request.Observe(long lastMillis) ->
-                replyWhenDurable(new Response.Observed(observe(lastMillis)), reply);
+            case Request.Observe(long lastMillis) -> replies.observe(lastMillis, reply);
             case Request.Order order ->
-                planning.take(order, verdict -> replyWhenDurable(new Response.Decided(verdict), reply));
+                planning.take(order, verdict -> replies.whenDurable(new Response.Decided(verdict), reply));
             case Request.ApplyRemedy remedy ->
-                remedies.serve(remedy, answer -> replyWhenDurable(new Response.Remedied(answer), reply));
+                remedies.serve(remedy, answer -> replies.whenDurable(new Response.Remedied(answer), reply));
             case Request.OfSource _,
                     Request.BeforeMove _,
                     Request.Read _,
@@ -134,15 +135,6 @@ final class Leader implements Exchange.Handler {
     @Override
     public void onDisconnect(Address peer) {
         detector.onDisconnect(peer);
-    }
-
-    /** An answer may not show a decision that could still be lost, but whoever asks can be told what holds that up. */
-    private void replyWhenDurable(Response response, Consumer<Response> reply) {
-        decisions
-                .obstacle()
-                .ifPresentOrElse(
-                        why -> reply.accept(new Response.Declined("the leading controller " + why)),
-                        () -> decisions.whenDurable(() -> reply.accept(response)));
     }
 
     private void onHeartbeat(Message.Heartbeat heartbeat) {
@@ -210,6 +202,7 @@ final class Leader implements Exchange.Handler {
     private void tick() {
         assignments.tick();
         detector.tick();
+        replies.tick();
         closingTerms.tick();
         remedies.tick();
         reconcile();

@@ -15,6 +15,8 @@ import java.util.Optional;
  * @param stalledMillis how long its commit in flight, or a release, has been waiting for Kafka
  * @param vitals about once a second
  * @param skippedTimers the nonces of the standing remedies whose timers it has skipped, in commits that count
+ * @param throttled whether a client quota of Kafka's explains a wait
+ * @param commitTimeoutMillis long enough to make a commit and publish its outputs, going by the last few
  */
 public record Report(
         @Field(1) Stance stance,
@@ -26,4 +28,6 @@ public record Report(
         @Field(7) Counters counters,
         @Field(8) List<String> problems,
         @Field(9) Optional<Vitals> vitals,
-        @Field(10) List<Long> skippedTimers) {}
+        @Field(10) List<Long> skippedTimers,
+        @Field(20) boolean throttled,
+        @Field(21) long commitTimeoutMillis) {}

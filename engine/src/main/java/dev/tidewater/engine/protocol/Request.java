@@ -77,12 +77,14 @@ public sealed interface Request {
      * Controller to worker, for a savepoint. Answered with {@link Response.Parts}.
      *
      * @param pause whether the ranges are to process nothing more until they are resumed
+     * @param timeoutMillis when the request, and the pause, lapse
      */
     @Case(8)
     record Cut(
             @Field(1) long attempt,
             @Field(2) List<Reach> ranges,
-            @Field(3) boolean pause) implements Request {}
+            @Field(3) boolean pause,
+            @Field(4) long timeoutMillis) implements Request {}
 
     /** An epoch, and an input offset that it must have come to before it is cut. */
     record Reach(@Field(1) Epoch epoch, @Field(2) long offset) {}

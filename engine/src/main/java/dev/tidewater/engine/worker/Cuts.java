@@ -2,12 +2,12 @@ package dev.tidewater.engine.worker;
 
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.keyspace.Epoch;
-import dev.tidewater.engine.migration.Facilities;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.worker.committing.Committer;
 import dev.tidewater.engine.worker.processing.HeldRange;
 import dev.tidewater.engine.worker.processing.Workshop;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -24,7 +24,7 @@ import java.util.function.Consumer;
  * to it are published, so a job that starts from it owes nothing for the input before it.
  *
  * <p>Ranges that feed a later stage are paused from their cut until the controller has cut that stage too. A pause ends by
- * itself after a failure timeout, and the controller, which asks afterwards whether it held, then tries again.
+ * itself after its timeout, and the controller, which asks afterwards whether it held, then tries again.
  */
 final class Cuts {
     private static final int REMEMBERED_ATTEMPTS = 64;
@@ -49,7 +49,7 @@ final class Cuts {
     void serve(Request.Cut request, Consumer<Response> reply) {
         Waiting cut = new Waiting(request, reply);
         waiting.add(cut);
-        afterTimeout(() -> waiting.remove(cut));
+        afterTimeout(request, () -> waiting.remove(cut));
         workshop.wake().run();
     }
 
@@ -88,7 +88,7 @@ final class Cuts {
         if (request.pause()) {
             Set<Epoch> paused = pauses.computeIfAbsent(request.attempt(), _ -> new HashSet<>());
             request.ranges().forEach(reach -> paused.add(reach.epoch()));
-            afterTimeout(() -> end(request.attempt()));
+            afterTimeout(request, () -> end(request.attempt()));
         }
         Committer committer = workshop.committer();
         committer.afterNextCommit(() -> {
@@ -117,8 +117,7 @@ final class Cuts {
         return pauses.remove(attempt) != null;
     }
 
-    private void afterTimeout(Runnable action) {
-        Facilities facilities = workshop.facilities();
-        facilities.ports().loop().schedule(facilities.settings().failureTimeout(), action);
+    private void afterTimeout(Request.Cut request, Runnable action) {
+        workshop.facilities().ports().loop().schedule(Duration.ofMillis(request.timeoutMillis()), action);
     }
 }

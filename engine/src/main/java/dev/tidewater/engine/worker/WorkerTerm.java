@@ -324,7 +324,9 @@ final class WorkerTerm implements Exchange.Handler {
                 facilities.tally().toCounters(facilities.memory().usedBytes()),
                 committer.problems(),
                 vitals,
-                workshop.skips().skippedTimers());
+                workshop.skips().skippedTimers(),
+                committer.isThrottled(),
+                committer.timeoutMillis());
     }
 
     private void end(Ending ending) {

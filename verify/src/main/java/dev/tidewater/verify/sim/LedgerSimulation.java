@@ -2,6 +2,7 @@ package dev.tidewater.verify.sim;
 
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.verify.sim.check.Audit;
 import dev.tidewater.verify.sim.check.ExactlyOnceChecker;
 import dev.tidewater.verify.sim.check.FenceChecker;
@@ -18,6 +19,7 @@ import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.cluster.Move;
 import dev.tidewater.verify.sim.faults.LongAbsence;
 import dev.tidewater.verify.sim.faults.Nemesis;
+import dev.tidewater.verify.sim.faults.SlowKafka;
 import dev.tidewater.verify.sim.jobs.Ledger;
 import dev.tidewater.verify.sim.jobs.LedgerOracle;
 import dev.tidewater.verify.sim.jobs.LedgerResult;
@@ -115,6 +117,7 @@ final class LedgerSimulation extends Simulation {
         if (scenario.faults().isEmpty()) {
             ownership.requireNoFailover("there were no faults");
             sickenABroker();
+            slowKafkaDown();
         }
     }
 
@@ -132,6 +135,21 @@ final class LedgerSimulation extends Simulation {
         cure.run();
         settleAndAudit();
         ownership.requireNoFailover("only a broker was sick");
+    }
+
+    /** Slow is not dead: while the job gains a worker and moves its ranges, nobody is fenced and no leader is deposed. */
+    private void slowKafkaDown() {
+        long timeoutNanos = scenario.settings().failureTimeout().toNanos();
+        long generation = fences.generation();
+        Runnable cure = SlowKafka.slowDownOrThrottle(world, cluster, timeoutNanos);
+        senders.touchEveryKey();
+        cluster.addWorker("latecomer");
+        operator.client().command(new Command.Rescale(world.dice().between(1, 4)), _ -> {});
+        timeline().runFor(30 * timeoutNanos);
+        cure.run();
+        settleAndAudit();
+        ownership.requireNoFailover("Kafka was only slow or throttling");
+        fences.requireGeneration(generation, "Kafka was only slow or throttling");
     }
 
     /** With the committed input gone too, all state has to come from the journals and the store. */

@@ -20,4 +20,8 @@ public sealed interface ControlRecord {
             @Field(1) long generation,
             @Field(2) long number,
             @Field(3) List<ControlEvent> events) implements ControlRecord {}
+
+    /** Means nothing. A standby appends it to learn whether the log would have taken a leader's record. */
+    @Case(3)
+    record Probe() implements ControlRecord {}
 }

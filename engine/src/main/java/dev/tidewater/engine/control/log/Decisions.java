@@ -5,6 +5,7 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.protocol.Settings;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -30,6 +31,7 @@ public final class Decisions {
     private boolean eventsInFlight;
     private long nextNumber = 1;
     private long restatedNanos;
+    private long latencyNanos;
 
     public Decisions(
             Ports ports, Settings settings, Partition log, ControlState state, long generation, Runnable onFenced) {
@@ -77,12 +79,40 @@ public final class Decisions {
     }
 
     public Optional<String> problem() {
-        return appender.problem();
+        return appender.problem().or(() -> throttling().or(this::slowness).map(why -> "the leading controller " + why));
+    }
+
+    /** Whether the record in flight, or the last one, has taken longer than a client waits for an answer. */
+    public boolean isSlow() {
+        return latency().compareTo(settings.failureTimeout()) > 0;
+    }
+
+    private Duration latency() {
+        return Duration.ofNanos(Math.max(latencyNanos, appender.stalledNanos()));
+    }
+
+    private Optional<String> slowness() {
+        return isSlow()
+                ? Optional.of(
+                        "has waited %d ms for Kafka to acknowledge a write to %s, so the job is slow and its status is late; look for a slow or distant broker"
+                                .formatted(latency().toMillis(), log))
+                : Optional.empty();
     }
 
     /** The problem, if it keeps a decision from being durable. */
     public Optional<String> obstacle() {
-        return unsent.isEmpty() && !eventsInFlight ? Optional.empty() : problem();
+        return unsent.isEmpty() && !eventsInFlight ? Optional.empty() : appender.problem();
+    }
+
+    /** What to tell somebody who cannot wait any longer for a decision to be durable. */
+    public String delay() {
+        return appender.problem()
+                .or(this::throttling)
+                .orElse("is waiting for Kafka, which is slow to acknowledge writes to " + log);
+    }
+
+    private Optional<String> throttling() {
+        return ports.log().throttling().map(why -> "is throttled by Kafka: " + why);
     }
 
     private void showSignOfLife() {
@@ -112,6 +142,7 @@ public final class Decisions {
         unsent = new ArrayList<>();
         afterUnsent = new ArrayList<>();
         appender.append(ControlRecord.FORMAT.encode(batch), offset -> {
+            latencyNanos = ports.loop().nanos() - now;
             eventsInFlight = false;
             List.copyOf(afterInFlight).forEach(Runnable::run);
             if (restates) {

@@ -10,6 +10,7 @@ import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Topics;
+import java.time.Duration;
 import java.util.function.Consumer;
 
 /** What the parts of one leader share. Its ports stop calling back once that leader has been fenced. */
@@ -35,13 +36,18 @@ public record LeaderContext(
 
     /** Calls a worker. */
     public <T extends Response> void ask(Address worker, Request request, Class<T> answer, Consumer<Result<T>> then) {
+        ask(worker, request, answer, settings.failureTimeout(), then);
+    }
+
+    public <T extends Response> void ask(
+            Address worker, Request request, Class<T> answer, Duration timeout, Consumer<Result<T>> then) {
         // The exchange outlives this leader, whose loop does not.
         exchange.call(
                 worker,
                 state.layout().instance(),
                 request,
                 answer,
-                settings.failureTimeout(),
+                timeout,
                 result -> ports.loop().schedule(0, () -> then.accept(result)));
     }
 }

@@ -8,7 +8,13 @@ import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Settings;
 
-/** Follows the control log, and claims it when it has been quiet for too long. The last claim wins. */
+/**
+ * Follows the control log, and claims it when it has been quiet for too long. The last claim wins.
+ *
+ * <p>A log that is slow or throttled is quiet too, and standbys that went by the clock alone would depose each other for
+ * ever. So a standby also waits until several probes of its own, one after another, have got in with nothing from the
+ * leader between them. On a quick log that is over before its patience is.
+ */
 public final class Standby implements LogScan.Visitor<ControlRecord> {
     /** Is given the state as of the claim, which is at this offset. */
     public interface Heir {
@@ -16,6 +22,7 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
     }
 
     private static final long NONE = -1;
+    private static final int PROBES_BEFORE_A_CLAIM = 3;
 
     private final Ports ports;
     private final Settings settings;
@@ -30,6 +37,9 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
     private long generation = NONE;
     private long nextNumber;
     private long quietSinceNanos;
+    private int probesSinceQuiet;
+    private long lastProbeOffset = NONE;
+    private boolean probing;
     private boolean claiming;
     private long claimOffset = NONE;
 
@@ -65,9 +75,10 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
                 }
                 generation = offset;
                 nextNumber = 1;
-                quietSinceNanos = ports.loop().nanos();
+                waitAfresh();
             }
             case ControlRecord.Batch batch -> replay(batch);
+            case ControlRecord.Probe _ -> {}
         }
         return true;
     }
@@ -82,9 +93,15 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
             claiming = false;
             claimOffset = NONE;
         }
-        boolean quiet = endOffset == 0 || ports.loop().nanos() - quietSinceNanos > patienceNanos;
-        if (quiet && nextOffset >= endOffset && !claiming) {
+        if (nextOffset < endOffset || claiming) {
+            return true;
+        }
+        long quietNanos = ports.loop().nanos() - quietSinceNanos;
+        boolean probed = probesSinceQuiet >= PROBES_BEFORE_A_CLAIM;
+        if (endOffset == 0 || (probed && nextOffset > lastProbeOffset && quietNanos > patienceNanos)) {
             claim();
+        } else if (!probed && !probing && quietNanos > patienceNanos / 2) {
+            probe();
         }
         return true;
     }
@@ -92,11 +109,12 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
     /** A leader that cannot reach the log either is not to blame for its silence. */
     @Override
     public void onTrouble(String detail) {
-        quietSinceNanos = ports.loop().nanos();
+        waitAfresh();
     }
 
     @Override
     public void onTrimmed() {
+        waitAfresh();
         start(ports, settings, log, heir);
     }
 
@@ -114,9 +132,31 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
         }
         if (batch.generation() == generation && batch.number() == nextNumber) {
             nextNumber++;
-            quietSinceNanos = ports.loop().nanos();
+            waitAfresh();
             batch.events().forEach(state::apply);
         }
+    }
+
+    private void waitAfresh() {
+        quietSinceNanos = ports.loop().nanos();
+        probesSinceQuiet = 0;
+    }
+
+    private void probe() {
+        probing = true;
+        long sinceNanos = quietSinceNanos;
+        ports.log().append(log, ControlRecord.FORMAT.encode(new ControlRecord.Probe()), result -> {
+            if (result instanceof Result.Ok<Long>(Long offset) && sinceNanos == quietSinceNanos) {
+                probesSinceQuiet++;
+                lastProbeOffset = offset;
+            }
+            ports.loop().schedule(settings.heartbeatInterval(), () -> {
+                probing = false;
+                if (sinceNanos == quietSinceNanos && probesSinceQuiet < PROBES_BEFORE_A_CLAIM && !claiming) {
+                    probe();
+                }
+            });
+        });
     }
 
     private void claim() {

@@ -36,7 +36,10 @@ public final class Assignments {
     /** Notes whom an event concerns, before it is applied. */
     public void onEvent(ControlEvent event) {
         switch (event) {
-            case ControlEvent.Admitted admitted -> changed(admitted.admission().term());
+            case ControlEvent.Admitted admitted -> {
+                roster.of(admitted.admission().term()).untold = true;
+                changed(admitted.admission().term());
+            }
             case ControlEvent.Planned planned -> {
                 planned.released().forEach(this::changed);
                 planned.moves().forEach(move -> {
@@ -67,6 +70,9 @@ public final class Assignments {
 
     public void acknowledge(Member member, long version) {
         Roster.Presence presence = roster.of(member.term());
+        if (version >= presence.sentVersion) {
+            presence.behindSinceNanos = Long.MAX_VALUE;
+        }
         if (version < presence.neededVersion) {
             resend(member.term());
         } else {
@@ -114,6 +120,8 @@ public final class Assignments {
                         state.remedies().standing());
                 Roster.Presence presence = roster.of(term);
                 context.decisions().whenDurable(() -> {
+                    presence.untold = false;
+                    presence.sentVersion = assignment.version();
                     presence.behindSinceNanos = Math.min(presence.behindSinceNanos, context.nanos());
                     context.exchange().send(member.address(), assignment);
                 });

@@ -12,6 +12,9 @@ import java.util.function.BiConsumer;
 
 /** Decides when to fence a term. A wrong guess costs a failover, never an answer. */
 public final class FailureDetector {
+    /** A worker that has to connect and log in first needs about this many round trips for one commit. */
+    private static final int ROUND_TRIPS_TO_COMMIT = 12;
+
     private final LeaderContext context;
     private final Roster roster;
     private final Admissions admissions;
@@ -53,14 +56,18 @@ public final class FailureDetector {
     public void tick() {
         long now = context.nanos();
         // While this process was not running it could hear nobody.
-        long pausedNanos = Math.max(
-                0, now - lastTickNanos - 2 * context.settings().tickInterval().toNanos());
+        long elapsedNanos = now - lastTickNanos;
+        long pausedNanos =
+                Math.max(0, elapsedNanos - 2 * context.settings().tickInterval().toNanos());
         lastTickNanos = now;
         grace.tick(now);
         List<Member> alive = context.state().members().stream()
                 .filter(member -> roster.isAlive(member.term()))
                 .toList();
-        alive.forEach(member -> roster.of(member.term()).deadlineNanos += pausedNanos);
+        for (Member member : alive) {
+            Roster.Presence presence = roster.of(member.term());
+            presence.deadlineNanos += presence.untold ? elapsedNanos : pausedNanos;
+        }
         // If nobody at all is heard, it is likely this controller that is cut off, and there is nobody to take over.
         if (alive.stream().anyMatch(member -> roster.isResponsive(member.term())) || admissions.isAnyoneWaiting()) {
             alive.forEach(member -> check(member, roster.of(member.term()), now));
@@ -81,10 +88,10 @@ public final class FailureDetector {
         } else if (maySuspect && presence.behindSinceNanos < now - 2 * patienceNanos - extraNanos) {
             massSilence.noteFence(now);
             fence.accept(member, "it does not hear the controller");
-        } else if (presence.report().map(Report::stalledMillis).orElse(0L)
-                < context.settings().failureTimeout().toMillis()) {
+        } else if (presence.report().filter(this::isStuck).isEmpty()) {
             presence.wellSinceNanos = Long.MAX_VALUE;
-        } else if (presence.wellSinceNanos < now - patienceNanos && now >= nextStallFenceNanos) {
+        } else if (presence.wellSinceNanos < now - patienceNanos - ROUND_TRIPS_TO_COMMIT * presence.probeNanos
+                && now >= nextStallFenceNanos) {
             // One at a time: many stuck terms point at Kafka, and moving their ranges would only add to its load.
             nextStallFenceNanos = now + context.failureTimeoutNanos();
             context.ports().witness().saw(Rare.STALLED_WORKER_FENCED);
@@ -97,12 +104,18 @@ public final class FailureDetector {
         }
     }
 
+    /** A quota that holds a worker back would hold back its successor too, and a failover only adds to the traffic. */
+    private boolean isStuck(Report report) {
+        return report.stalledMillis() >= context.settings().failureTimeout().toMillis() && !report.throttled();
+    }
+
     /** Fencing a worker whose broker is sick gains nothing, so a stuck commit counts against it only while a probe gets through. */
     private void probe(Member member, Roster.Presence presence, long startNanos) {
         presence.probing = true;
         byte[] probe = JournalRecord.FORMAT.encode(new JournalRecord.Probe());
         context.ports().log().append(context.journal(member.admission().journal()), probe, result -> {
             if (result instanceof Result.Ok && context.nanos() - startNanos < context.failureTimeoutNanos()) {
+                presence.probeNanos = context.nanos() - startNanos;
                 presence.wellSinceNanos = Math.min(presence.wellSinceNanos, context.nanos());
             } else {
                 context.ports().witness().saw(Rare.SICK_JOURNAL_SPARED_WORKER);

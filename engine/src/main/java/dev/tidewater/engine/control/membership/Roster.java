@@ -27,6 +27,12 @@ public final class Roster {
 
         long behindSinceNanos = Long.MAX_VALUE;
 
+        /** The newest assignment that has left. A later one may be waiting for the control log. */
+        long sentVersion;
+
+        /** Whether its admission is not yet durable, so that it cannot have heard of its term. */
+        boolean untold;
+
         /** Whether it has ever shown this leader the assignment that it should have. */
         boolean hasCaughtUp;
 
@@ -34,6 +40,7 @@ public final class Roster {
         long wellSinceNanos = Long.MAX_VALUE;
 
         boolean probing;
+        long probeNanos;
 
         private long serial;
         private Optional<Report> report = Optional.empty();

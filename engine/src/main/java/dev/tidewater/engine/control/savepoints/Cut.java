@@ -15,6 +15,7 @@ import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -42,6 +43,7 @@ final class Cut {
     private final ControlState state;
     private final Roster roster;
     private final boolean mayPause;
+    private final Duration timeout;
     private final Consumer<Result<List<Checkpoint>>> then;
     private final long attempt;
     private final long startedNanos;
@@ -50,23 +52,30 @@ final class Cut {
     private final Set<Address> pausedWorkers = new LinkedHashSet<>();
     private boolean over;
 
-    private Cut(LeaderContext context, Roster roster, boolean mayPause, Consumer<Result<List<Checkpoint>>> then) {
+    private Cut(
+            LeaderContext context,
+            Roster roster,
+            boolean mayPause,
+            Duration timeout,
+            Consumer<Result<List<Checkpoint>>> then) {
         this.context = context;
         this.state = context.state();
         this.roster = roster;
         this.mayPause = mayPause;
+        this.timeout = timeout;
         this.then = then;
         this.startedNanos = context.nanos();
         this.attempt = context.ports().random().nextLong();
     }
 
-    static void make(LeaderContext context, Roster roster, Consumer<Result<List<Checkpoint>>> then) {
-        new Cut(context, roster, true, then).cutStage(0);
+    static void make(LeaderContext context, Roster roster, Duration timeout, Consumer<Result<List<Checkpoint>>> then) {
+        new Cut(context, roster, true, timeout, then).cutStage(0);
     }
 
     /** Goes through the same steps and pauses nothing, to learn whether the later stages would drain in time. */
-    static void rehearse(LeaderContext context, Roster roster, Consumer<Result<List<Checkpoint>>> then) {
-        new Cut(context, roster, false, then).cutStage(0);
+    static void rehearse(
+            LeaderContext context, Roster roster, Duration timeout, Consumer<Result<List<Checkpoint>>> then) {
+        new Cut(context, roster, false, timeout, then).cutStage(0);
     }
 
     private void cutStage(int index) {
@@ -116,7 +125,12 @@ final class Cut {
                     if (pause) {
                         pausedWorkers.add(owner);
                     }
-                    context.ask(owner, new Request.Cut(attempt, share.getValue(), pause), Response.Parts.class, answer);
+                    context.ask(
+                            owner,
+                            new Request.Cut(attempt, share.getValue(), pause, timeout.toMillis()),
+                            Response.Parts.class,
+                            timeout,
+                            answer);
                 },
                 answers -> {
                     answers.forEach(answer -> parts.addAll(answer.checkpoints()));

@@ -11,12 +11,14 @@ import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.SaveStatus;
 import dev.tidewater.engine.run.Layer;
 import dev.tidewater.engine.savepoint.Catalog;
 import dev.tidewater.engine.savepoint.SavepointId;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -35,7 +37,7 @@ public final class SavepointTaker {
     private final ControlState state;
     private final Roster roster;
     private @Nullable PartCopier copying;
-    private long cutDeadlineNanos;
+    private long cutBeganNanos;
     private int pauses;
     private String cutProblem = "";
 
@@ -98,21 +100,37 @@ public final class SavepointTaker {
             copying.start();
             return;
         }
-        cutDeadlineNanos = context.nanos() + TIMEOUTS_TO_FIND_A_CUT * context.failureTimeoutNanos();
+        cutBeganNanos = context.nanos();
         pauses = 0;
         tryToCut(saving.id());
     }
 
     private void tryToCut(SavepointId id) {
-        Runnable cut = () -> Cut.make(context, roster, unlessFailed(id, this::onCut));
+        Runnable cut = () -> Cut.make(context, roster, cutTimeout(), unlessFailed(id, this::onCut));
         if (context.job().stages().stream().noneMatch(Stage::isInternal)) {
             cut.run();
             return;
         }
-        Cut.rehearse(context, roster, unlessFailed(id, _ -> {
+        Cut.rehearse(context, roster, cutTimeout(), unlessFailed(id, _ -> {
             pauses++;
             cut.run();
         }));
+    }
+
+    /**
+     * A later stage that is behind is no reason for a long pause, but a slow Kafka is: each stage has to commit and
+     * publish in turn, and the ends of its input have to be asked for.
+     */
+    private Duration cutTimeout() {
+        long slowestMillis = state.members().stream()
+                .flatMap(member -> roster.reportOf(member.term()).stream())
+                .mapToLong(Report::commitTimeoutMillis)
+                .max()
+                .orElse(0);
+        Duration needed =
+                Duration.ofMillis(slowestMillis * context.job().stages().size());
+        Duration usual = context.settings().failureTimeout();
+        return needed.compareTo(usual) > 0 ? needed.multipliedBy(Math.max(1, pauses)) : usual;
     }
 
     private void onCut(List<Checkpoint> parts) {
@@ -132,7 +150,9 @@ public final class SavepointTaker {
 
     private void retry(SavepointId id, String why) {
         cutProblem = why;
-        if (context.nanos() > cutDeadlineNanos || pauses >= MOST_PAUSES) {
+        if (context.nanos() - cutBeganNanos
+                        > TIMEOUTS_TO_FIND_A_CUT * cutTimeout().toNanos()
+                || pauses >= MOST_PAUSES) {
             end(Optional.of("no consistent cut could be made; the last attempt failed because " + why
                     + ". Try again when every range has an owner and later stages keep up with their input"));
         } else {

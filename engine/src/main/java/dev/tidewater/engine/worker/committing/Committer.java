@@ -13,11 +13,13 @@ import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Moment;
 import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Patience;
 import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.protocol.Admission;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.worker.vitals.Pulse;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -31,7 +33,9 @@ public final class Committer {
     /** Processing waits when this many full commits' worth of outputs are unpublished. */
     private static final int MOST_UNPUBLISHED_COMMITS = 4;
 
+    private static final int MAX_SHRINKAGE = 32;
     private static final int PART_OVERHEAD_BYTES = 64;
+    private static final long MAX_TIMEOUT_MILLIS = 120_000;
 
     private final Facilities facilities;
     private final Pulse pulse;
@@ -43,6 +47,7 @@ public final class Committer {
     private final FencedAppender<JournalRecord> journal;
     private final Publisher publisher;
     private final Cadence cadence;
+    private final Patience patience = new Patience(MAX_TIMEOUT_MILLIS);
 
     private final Deque<Long> releasedNanos = new ArrayDeque<>();
     private List<Runnable> waiters = new ArrayList<>();
@@ -51,6 +56,8 @@ public final class Committer {
     private boolean mustRestate;
     private long timerNanos = Long.MAX_VALUE;
     private long restatedNanos;
+    private long publishedNanos;
+    private int roomBytes;
 
     private long counted;
     private Restatement restatement = Restatement.NONE;
@@ -84,13 +91,15 @@ public final class Committer {
         this.recoveryPoint = new RecoveryPoint(1, admission.startOffset());
         this.cadence = new Cadence(settings.commitInterval(), loop.nanos());
         this.restatedNanos = loop.nanos();
+        this.publishedNanos = loop.nanos();
+        this.roomBytes = settings.commitBytes();
     }
 
     /** The first commit has no outputs: it is sealed before the log has learnt the brokers' time, and teaches it that. */
     public boolean hasRoom() {
         return counted > 0
-                && draft.bytes() < settings.commitBytes()
-                && publisher.backlogBytes() < (long) MOST_UNPUBLISHED_COMMITS * settings.commitBytes();
+                && draft.bytes() < roomBytes
+                && publisher.backlogBytes() < (long) MOST_UNPUBLISHED_COMMITS * roomBytes;
     }
 
     public void commitSoon() {
@@ -169,13 +178,28 @@ public final class Committer {
         return recoveryPoint;
     }
 
-    /** How long the commit in flight, or the oldest release that is not finished, has taken. */
+    /** How long the commit in flight has taken, or a release has waited with no commit's outputs being finished. */
     public long stalledNanos() {
-        return Math.max(journal.stalledNanos(), releasedNanos.isEmpty() ? 0 : loop.nanos() - releasedNanos.getFirst());
+        return Math.max(
+                journal.stalledNanos(),
+                releasedNanos.isEmpty() ? 0 : loop.nanos() - Math.max(releasedNanos.getFirst(), publishedNanos));
+    }
+
+    /** A quota delays appends and never fails them, so it does not explain those that fail. */
+    public boolean isThrottled() {
+        return facilities.ports().log().throttling().isPresent()
+                && journal.problem().isEmpty();
+    }
+
+    /** Long enough to make a commit and publish its outputs, going by the last few. */
+    public long timeoutMillis() {
+        return patience.timeoutMillis(Duration.ofNanos(journal.stalledNanos()).toMillis());
     }
 
     public List<String> problems() {
-        return Stream.concat(journal.problem().stream(), publisher.problem().stream())
+        Optional<String> throttling = facilities.ports().log().throttling().map(why -> "is throttled by Kafka: " + why);
+        return Stream.of(throttling, journal.problem(), publisher.problem())
+                .flatMap(Optional::stream)
                 .toList();
     }
 
@@ -216,10 +240,23 @@ public final class Committer {
             pulse.sampler().onCounted(latencyNanos);
             publisher.wasUnfencedAt(sent);
             onCounted(commit, here, released);
+            publisher.whenPublished(() -> onPublished(now));
             waiting.forEach(Runnable::run);
             wake.run();
         });
         wake.run();
+    }
+
+    private void onPublished(long sealedNanos) {
+        publishedNanos = loop.nanos();
+        Duration took = Duration.ofNanos(publishedNanos - sealedNanos);
+        patience.waited(took.toMillis());
+        // Kafka pauses for as long as a write's excess takes at the quota's rate, and pauses all who share the quota.
+        boolean tooLarge = took.compareTo(settings.failureTimeout()) > 0 && isThrottled();
+        roomBytes = Math.clamp(
+                tooLarge ? roomBytes / 2 : roomBytes + Math.ceilDiv(roomBytes, 8),
+                Math.ceilDiv(settings.commitBytes(), MAX_SHRINKAGE),
+                settings.commitBytes());
     }
 
     private static int payloadBytes(Commit commit) {

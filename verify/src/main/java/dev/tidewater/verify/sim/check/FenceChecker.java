@@ -76,6 +76,17 @@ public final class FenceChecker implements SimPartition.Observer {
         listener = newListener;
     }
 
+    /** The offset of the last claim in the control log. */
+    public long generation() {
+        return generation;
+    }
+
+    public void requireGeneration(long expected, String why) {
+        if (generation != expected) {
+            throw new Violation("P5", why + ", yet the controller of generation " + expected + " was deposed");
+        }
+    }
+
     /** Where the records that count end in a journal: nowhere, while a term is open in it. */
     long endOf(int journal) {
         Life life = lastInJournal.get(journal);
@@ -87,6 +98,7 @@ public final class FenceChecker implements SimPartition.Observer {
 
     private void onControl(long offset, ControlRecord record) {
         switch (record) {
+            case ControlRecord.Probe _ -> {}
             case ControlRecord.Claim claim -> {
                 LOG.debug("control log at {}: {}", offset, claim);
                 generation = offset;

@@ -32,6 +32,10 @@ public enum Fault {
     FALSE_DISCONNECT,
     FLAKY_NETWORK,
     FLAKY_KAFKA,
+    /** Distant brokers or a late follower. Nothing fails, but everything takes long. */
+    SLOW_KAFKA,
+    /** A client quota pauses the calls of some machines. */
+    KAFKA_QUOTA,
     LOSE_BROKER,
     PAUSE_BROKER,
     /** Replication stops, and then the leader is lost with its tail. */

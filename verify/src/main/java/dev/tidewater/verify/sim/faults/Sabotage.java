@@ -94,6 +94,15 @@ final class Sabotage {
             case FLAKY_NETWORK -> raise(Mishap.MESSAGE_LOST, Mishap.MESSAGE_LATE, Mishap.MESSAGE_DOUBLED);
             case FLAKY_KAFKA ->
                 raise(Mishap.REQUEST_LOST, Mishap.REQUEST_LATE, Mishap.ANSWER_LOST, Mishap.REPLICATION_SLOW);
+            case SLOW_KAFKA -> endLater("slow Kafka", SlowKafka.slowDown(world, dice, 2 * failureTimeoutNanos));
+            case KAFKA_QUOTA ->
+                endLater(
+                        "the quota",
+                        world.weather()
+                                .slowness()
+                                .throttle(
+                                        hosts(sample(cluster.machines(), 0.6)),
+                                        dice.spread(10 * MILLIS, 2 * failureTimeoutNanos)));
             case LOSE_BROKER -> endLater("broker loss", someBroker().lose());
             case DEPOSE_BROKER -> endLater("deposed broker", someBroker().depose());
             case PAUSE_BROKER -> endLater("broker pause", someBroker().pause());

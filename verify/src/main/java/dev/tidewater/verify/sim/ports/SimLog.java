@@ -17,6 +17,7 @@ import dev.tidewater.verify.sim.world.Weather.Mishap;
 import dev.tidewater.verify.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -26,14 +27,15 @@ public final class SimLog implements Log {
     private final World world;
     private final SimKafka kafka;
     private final SimLoop loop;
-    private final long timeoutNanos;
+
     private final BrokerClock clock;
+    private final SimPace pace;
 
     public SimLog(World world, SimKafka kafka, SimLoop loop, long timeoutNanos) {
         this.world = world;
         this.kafka = kafka;
         this.loop = loop;
-        this.timeoutNanos = timeoutNanos;
+        this.pace = new SimPace(world, loop, timeoutNanos);
         this.clock = new BrokerClock(() -> Moment.now(loop));
     }
 
@@ -54,6 +56,11 @@ public final class SimLog implements Log {
     @Override
     public boolean isTimeInDoubt() {
         return clock.isInDoubt();
+    }
+
+    @Override
+    public Optional<String> throttling() {
+        return pace.throttling();
     }
 
     @Override
@@ -209,12 +216,13 @@ public final class SimLog implements Log {
     }
 
     private <T> void call(Consumer<Result<T>> then, Consumer<Consumer<Result<T>>> request) {
-        loop.run(() -> new Call<>(then).send(request));
+        pace.whenAllowed(() -> new Call<>(then).send(request));
     }
 
     /** One request, which gets the first of its answer and its timeout. */
     private final class Call<T> {
         private final Consumer<Result<T>> then;
+        private long sentNanos;
         private boolean answered;
 
         Call(Consumer<Result<T>> then) {
@@ -223,7 +231,8 @@ public final class SimLog implements Log {
 
         void send(Consumer<Consumer<Result<T>>> request) {
             Weather weather = world.weather();
-            loop.runAfter(timeoutNanos, () -> finish(Result.failed(Result.Fault.UNAVAILABLE, "timed out")));
+            sentNanos = world.timeline().now();
+            loop.runAfter(pace.timeoutNanos(), () -> finish(Result.failed(Result.Fault.UNAVAILABLE, "timed out")));
             if (!weather.connects(loop.host(), Weather.KAFKA) || weather.strikes(Mishap.REQUEST_LOST)) {
                 maybeFailEarly();
                 return;
@@ -232,7 +241,7 @@ public final class SimLog implements Log {
             if (late) {
                 maybeFailEarly();
             }
-            world.timeline().after(late ? world.longDelayNanos() : world.hopNanos(), () -> request.accept(this::reply));
+            world.timeline().after(late ? world.longDelayNanos() : pace.hopNanos(), () -> request.accept(this::reply));
         }
 
         private void reply(Result<T> result) {
@@ -240,7 +249,7 @@ public final class SimLog implements Log {
             if (!weather.connects(Weather.KAFKA, loop.host()) || weather.strikes(Mishap.ANSWER_LOST)) {
                 maybeFailEarly();
             } else {
-                loop.runAfter(world.hopNanos(), () -> finish(result));
+                loop.runAfter(pace.hopNanos(), () -> finish(result));
             }
         }
 
@@ -255,6 +264,7 @@ public final class SimLog implements Log {
         private void finish(Result<T> result) {
             if (!answered) {
                 answered = true;
+                pace.onEnded(world.timeline().now() - sentNanos);
                 then.accept(result);
             }
         }

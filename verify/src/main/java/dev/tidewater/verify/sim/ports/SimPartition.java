@@ -165,7 +165,8 @@ public final class SimPartition {
         int count = batches.size();
         int leader = leadership;
         boolean slow = world.weather().strikes(Mishap.REPLICATION_SLOW);
-        world.timeline().after(slow ? world.longDelayNanos() / 2 : 3 * world.hopNanos(), () -> {
+        long lagNanos = world.weather().slowness().followerLagNanos();
+        world.timeline().after(lagNanos + (slow ? world.longDelayNanos() / 2 : 3 * world.hopNanos()), () -> {
             if (leader == leadership && !stalled) {
                 replicate(count);
             }

@@ -36,12 +36,17 @@ public final class Weather {
 
     private final Map<Mishap, Double> odds = new EnumMap<>(Mishap.class);
     private final List<Cut> cuts = new ArrayList<>();
+    private final Slowness slowness = new Slowness();
     private final Dice dice;
     private final Coverage coverage;
 
     Weather(Dice dice, Coverage coverage) {
         this.dice = dice;
         this.coverage = coverage;
+    }
+
+    public Slowness slowness() {
+        return slowness;
     }
 
     public boolean strikes(Mishap mishap) {

@@ -1,0 +1,91 @@
+package dev.tidewater.engine.control;
+
+import dev.tidewater.engine.control.log.Decisions;
+import dev.tidewater.engine.control.log.LeaderContext;
+import dev.tidewater.engine.control.status.Overview;
+import dev.tidewater.engine.protocol.Observation;
+import dev.tidewater.engine.protocol.Response;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers operators without showing a decision that could still be lost. Usually an answer just waits for the control
+ * log. While that is slow no client would wait long enough, so the status is the latest one that has become durable.
+ */
+final class DurableReplies {
+    private static final long SAMPLES_MILLIS = 10_000;
+
+    private final LeaderContext context;
+    private final Decisions decisions;
+    private final Overview overview;
+    private @Nullable Observation late;
+    private boolean preparing;
+
+    DurableReplies(LeaderContext context, Overview overview) {
+        this.context = context;
+        this.decisions = context.decisions();
+        this.overview = overview;
+    }
+
+    void tick() {
+        if (!decisions.isSlow()) {
+            late = null;
+        } else if (!preparing) {
+            preparing = true;
+            Observation observation = overview.observe(SAMPLES_MILLIS);
+            decisions.whenDurable(() -> {
+                preparing = false;
+                late = observation;
+            });
+        }
+    }
+
+    void describe(Consumer<Response> reply) {
+        if (late != null && decisions.obstacle().isEmpty()) {
+            reply.accept(new Response.Status(late.status()));
+        } else {
+            whenDurable(new Response.Status(overview.status()), reply);
+        }
+    }
+
+    void observe(long lastMillis, Consumer<Response> reply) {
+        if (late != null && decisions.obstacle().isEmpty()) {
+            reply.accept(new Response.Observed(late));
+        } else {
+            whenDurable(new Response.Observed(overview.observe(lastMillis)), reply);
+        }
+    }
+
+    /** Whoever cannot be answered in time is told what holds the answer up. */
+    void whenDurable(Response response, Consumer<Response> reply) {
+        Reply once = new Reply(reply);
+        Runnable decline = () -> once.send(new Response.Declined("the leading controller " + decisions.delay()));
+        if (decisions.obstacle().isPresent()) {
+            decline.run();
+            return;
+        }
+        decisions.whenDurable(() -> once.send(response));
+        if (once.to != null) {
+            Duration beforeItGivesUp =
+                    context.settings().failureTimeout().multipliedBy(3).dividedBy(4);
+            context.ports().loop().schedule(beforeItGivesUp, decline);
+        }
+    }
+
+    /** Only the first answer is sent. */
+    private static final class Reply {
+        private @Nullable Consumer<Response> to;
+
+        Reply(Consumer<Response> to) {
+            this.to = to;
+        }
+
+        void send(Response response) {
+            if (to != null) {
+                to.accept(response);
+                to = null;
+            }
+        }
+    }
+}
