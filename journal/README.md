@@ -12,6 +12,7 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [Deleting what nobody needs](garbage.md)
 - [Forgotten producers and wrong clocks](forgotten-producers.md)
 - [A Kafka voter with an empty disk](an-emptied-voter.md)
+- [A deposed leader that still answers](deposed-leaders.md), and [the settings of topics between stages](topics-between-stages.md)
 - [Placement](placement.md)
 
 ## State

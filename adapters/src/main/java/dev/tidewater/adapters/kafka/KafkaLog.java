@@ -6,6 +6,7 @@ import dev.tidewater.engine.port.Moment;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.TopicUse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,7 @@ public final class KafkaLog implements Log, AutoCloseable {
     private final Writes appends;
     private final Writes publishes;
     private final ClusterRequests cluster;
+    private final SettingsChecks settings;
     private final IoThread io;
 
     private KafkaLog(AdminClientConfig config, Executor loop, BrokerClock clock) {
@@ -47,6 +49,7 @@ public final class KafkaLog implements Log, AutoCloseable {
         appends = new Writes(Lane.APPEND, routes, connections, timers, clock);
         publishes = new Writes(Lane.PUBLISH, routes, connections, timers, clock);
         cluster = new ClusterRequests(brokers, connections, timers);
+        settings = new SettingsChecks(brokers, connections);
         io = new IoThread(loop, timers, connections, this::dispatch);
     }
 
@@ -115,6 +118,11 @@ public final class KafkaLog implements Log, AutoCloseable {
     @Override
     public void describeTopic(String topic, Consumer<Result<TopicInfo>> then) {
         io.submit(() -> cluster.describeTopic(topic, io.onLoop(then)));
+    }
+
+    @Override
+    public void checkSettings(String topic, TopicUse use, Consumer<Result<List<String>>> then) {
+        io.submit(() -> settings.check(topic, use, io.onLoop(then)));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.tidewater.adapters.kafka;
 
+import dev.tidewater.engine.port.TopicUse;
 import dev.tidewater.engine.protocol.Topics;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.admin.Config;
@@ -72,12 +74,13 @@ public final class KafkaTopics implements AutoCloseable {
     /** Creates whichever topics do not exist, the job's with this many partitions, and then checks them all. */
     public void createMissing(Topics topics, List<String> jobTopics, int partitions) {
         short replicas = (short) Math.min(MOST_REPLICAS, brokersToExpect());
-        Map<String, String> internal = TopicSettings.forInternalTopic(replicas);
+        Map<String, String> internal = TopicSettings.forNewTopic(TopicUse.COMMITS, replicas);
         List<NewTopic> wanted = new ArrayList<>();
         wanted.add(new NewTopic(topics.control(), 1, replicas).configs(internal));
         wanted.add(new NewTopic(topics.journal(), FIRST_JOURNAL_PARTITIONS, replicas).configs(internal));
         for (String name : new LinkedHashSet<>(jobTopics)) {
-            wanted.add(new NewTopic(name, partitions, replicas).configs(TopicSettings.forJobTopic(replicas)));
+            wanted.add(new NewTopic(name, partitions, replicas)
+                    .configs(TopicSettings.forNewTopic(topics.useOf(name), replicas)));
         }
         // Asking only for what is missing needs no right to create topics when nothing is.
         Set<String> present = await("list its topics", admin.listTopics().names());
@@ -97,16 +100,24 @@ public final class KafkaTopics implements AutoCloseable {
     /** Checks that every topic exists, and that the job's own are set up to keep what they acknowledge. */
     public void requirePresent(Topics topics, List<String> jobTopics) {
         jobTopics.forEach(this::describe);
-        for (String name : List.of(topics.control(), topics.journal())) {
-            int replicas = describe(name).partitions().getFirst().replicas().size();
-            ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, name);
-            Config config = awaitTopic(
-                    name, () -> admin.describeConfigs(List.of(resource)).all().thenApply(all -> all.get(resource)));
-            List<String> corrections = TopicSettings.corrections(config, replicas);
-            if (!corrections.isEmpty()) {
-                throw new KafkaSetupException("Topic " + name + " could lose or refuse the job's commits; set "
-                        + String.join(", ", corrections) + " on it");
-            }
+        Stream.concat(Stream.of(topics.control(), topics.journal()), jobTopics.stream())
+                .filter(name -> topics.useOf(name) != TopicUse.EXTERNAL)
+                .forEach(name -> requireSafe(name, topics.useOf(name)));
+    }
+
+    private void requireSafe(String name, TopicUse use) {
+        int replicas = describe(name).partitions().stream()
+                .mapToInt(partition -> partition.replicas().size())
+                .min()
+                .orElse(1);
+        ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, name);
+        Config config = awaitTopic(
+                name, () -> admin.describeConfigs(List.of(resource)).all().thenApply(all -> all.get(resource)));
+        Map<String, String> settings = new HashMap<>();
+        config.entries().forEach(entry -> settings.put(entry.name(), entry.value()));
+        List<String> corrections = TopicSettings.corrections(use, settings, replicas);
+        if (!corrections.isEmpty()) {
+            throw new KafkaSetupException("The job cannot start: " + Topics.unsafe(name, corrections));
         }
     }
 

@@ -1,13 +1,13 @@
 package dev.tidewater.adapters.kafka;
 
+import dev.tidewater.engine.port.TopicUse;
 import dev.tidewater.engine.protocol.Topics;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.clients.admin.Config;
-import org.apache.kafka.clients.admin.ConfigEntry;
+import java.util.TreeMap;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.record.TimestampType;
 
@@ -19,43 +19,58 @@ final class TopicSettings {
     /** Trimming frees only whole segments, and every journal partition has one open. */
     private static final int SEGMENT_BYTES = 32 << 20;
 
+    /** Well over the day for which a broker remembers a producer, since a publisher may have to find its last batch. */
+    private static final Duration BETWEEN_STAGES_RETENTION = Duration.ofDays(7);
+
     private static final String FOR_EVER = "-1";
 
     private TopicSettings() {}
 
-    static Map<String, String> forJobTopic(int replicas) {
-        return Map.of(
-                TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG,
-                replicas >= 3 ? "2" : "1",
-                TopicConfig.MAX_MESSAGE_BYTES_CONFIG,
-                Integer.toString(JOB_BATCH_BYTES));
-    }
-
-    static Map<String, String> forInternalTopic(int replicas) {
-        Map<String, String> settings = new HashMap<>(forJobTopic(replicas));
-        settings.put(TopicConfig.MAX_MESSAGE_BYTES_CONFIG, Integer.toString(Topics.MAX_RECORD_BYTES));
-        settings.put(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_DELETE);
-        settings.put(TopicConfig.RETENTION_MS_CONFIG, FOR_EVER);
-        settings.put(TopicConfig.RETENTION_BYTES_CONFIG, FOR_EVER);
-        settings.put(TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG, "false");
-        settings.put(TopicConfig.SEGMENT_BYTES_CONFIG, Integer.toString(SEGMENT_BYTES));
-        // So that a node's clock cannot get its records refused, and the answers tell it the brokers' time.
-        settings.put(TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG, TimestampType.LOG_APPEND_TIME.name);
+    static Map<String, String> forNewTopic(TopicUse use, int replicas) {
+        Map<String, String> settings = new HashMap<>();
+        settings.put(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, minInSync(replicas));
+        settings.put(TopicConfig.MAX_MESSAGE_BYTES_CONFIG, Integer.toString(JOB_BATCH_BYTES));
+        if (use == TopicUse.BETWEEN_STAGES) {
+            // Running out is no silent loss: it blocks the reader. So an operator may choose other limits.
+            settings.put(TopicConfig.RETENTION_MS_CONFIG, Long.toString(BETWEEN_STAGES_RETENTION.toMillis()));
+            settings.put(TopicConfig.RETENTION_BYTES_CONFIG, FOR_EVER);
+        }
+        settings.putAll(needed(use, replicas));
         return settings;
     }
 
-    /** The changes, as {@code name=value}, without which an internal topic could lose or refuse a commit. */
-    static List<String> corrections(Config actual, int replicas) {
-        Map<String, String> wanted = forInternalTopic(replicas);
+    /** The changes, as {@code name=value}, without which a topic could lose or refuse what the job relies on. */
+    static List<String> corrections(TopicUse use, Map<String, String> actual, int replicas) {
         List<String> corrections = new ArrayList<>();
-        for (ConfigEntry entry : actual.entries()) {
-            String value = wanted.get(entry.name());
-            if (value != null && entry.value() != null && !willDo(entry.name(), entry.value(), value)) {
-                corrections.add(entry.name() + "=" + value);
+        needed(use, replicas).forEach((name, wanted) -> {
+            String value = actual.get(name);
+            if (value != null && !willDo(name, value, wanted)) {
+                corrections.add(name + "=" + wanted);
             }
-        }
-        Collections.sort(corrections);
+        });
         return corrections;
+    }
+
+    private static Map<String, String> needed(TopicUse use, int replicas) {
+        Map<String, String> settings = new TreeMap<>();
+        settings.put(TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG, "false");
+        settings.put(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, minInSync(replicas));
+        if (use != TopicUse.EXTERNAL) {
+            settings.put(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_DELETE);
+        }
+        if (use == TopicUse.COMMITS) {
+            settings.put(TopicConfig.MAX_MESSAGE_BYTES_CONFIG, Integer.toString(Topics.MAX_RECORD_BYTES));
+            settings.put(TopicConfig.RETENTION_MS_CONFIG, FOR_EVER);
+            settings.put(TopicConfig.RETENTION_BYTES_CONFIG, FOR_EVER);
+            settings.put(TopicConfig.SEGMENT_BYTES_CONFIG, Integer.toString(SEGMENT_BYTES));
+            // So that a node's clock cannot get its records refused, and the answers tell it the brokers' time.
+            settings.put(TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG, TimestampType.LOG_APPEND_TIME.name);
+        }
+        return settings;
+    }
+
+    private static String minInSync(int replicas) {
+        return replicas >= 3 ? "2" : "1";
     }
 
     private static boolean willDo(String name, String actual, String wanted) {

@@ -2,6 +2,7 @@ package dev.tidewater.adapters.kafka;
 
 import dev.tidewater.adapters.runtime.EventLoop;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.TopicUse;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -44,7 +45,7 @@ final class KafkaFixture implements AutoCloseable {
 
     /** As roomy as a journal, but it keeps its senders' stamps, as outputs do. */
     String createTopic(int partitions) {
-        Map<String, String> settings = new HashMap<>(TopicSettings.forInternalTopic(brokers.size()));
+        Map<String, String> settings = new HashMap<>(TopicSettings.forNewTopic(TopicUse.COMMITS, brokers.size()));
         settings.remove(TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG);
         return createTopic(partitions, settings);
     }

@@ -13,6 +13,7 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.TopicId;
+import dev.tidewater.engine.port.TopicUse;
 import dev.tidewater.engine.wire.ByteWriter;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -258,7 +259,7 @@ class KafkaLogIT extends LogContract {
 
     @Override
     protected String createJournal() {
-        return kafka.createTopic(1, TopicSettings.forInternalTopic(1));
+        return kafka.createTopic(1, TopicSettings.forNewTopic(TopicUse.COMMITS, 1));
     }
 
     @Override

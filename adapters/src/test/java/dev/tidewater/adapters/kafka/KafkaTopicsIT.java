@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidewater.adapters.transport.FreePorts;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.TopicUse;
 import dev.tidewater.engine.protocol.Topics;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -30,9 +31,15 @@ class KafkaTopicsIT {
     private static KafkaFixture kafka;
     private static KafkaTopics setup;
 
+    /** Its defaults are all wrong for a job's own topics. */
     @BeforeAll
     static void startKafka(@TempDir Path directory) throws IOException {
-        kafka = new KafkaFixture(directory, 1);
+        kafka = new KafkaFixture(
+                directory,
+                1,
+                "log.cleanup.policy=compact",
+                "unclean.leader.election.enable=true",
+                "log.retention.bytes=1000000000");
         setup = KafkaTopics.connect(kafka.config);
     }
 
@@ -51,6 +58,7 @@ class KafkaTopicsIT {
         assertThat(Stream.of(topics.control(), topics.journal(), "in", "out")
                         .map(topic -> kafka.<Integer>call(then -> kafka.log.countPartitions(topic, then))))
                 .containsExactly(Result.ok(1), Result.ok(16), Result.ok(3), Result.ok(5));
+        set("out", "cleanup.policy", "delete");
         Awaitility.await()
                 .untilAsserted(() -> assertThat(append("out", 2 << 20)).isInstanceOf(Result.Ok.class));
         assertThat(append("out", 3 << 20))
@@ -88,19 +96,41 @@ class KafkaTopicsIT {
         "max.message.bytes, 1048576, 17825792",
         "unclean.leader.election.enable, true, false"
     })
-    void refusesAJournalThatCouldLoseCommits(String name, String unsafe, String safe) throws Exception {
+    void refusesAJournalThatCouldLoseCommits(String name, String unsafe, String safe) {
         Topics topics = new Topics(name);
         setup.createMissing(topics, List.of(), 1);
-        ConfigResource journal = new ConfigResource(ConfigResource.Type.TOPIC, topics.journal());
-        AlterConfigOp change = new AlterConfigOp(new ConfigEntry(name, unsafe), AlterConfigOp.OpType.SET);
-        kafka.admin
-                .incrementalAlterConfigs(Map.of(journal, List.of(change)))
-                .all()
-                .get();
+        set(topics.journal(), name, unsafe);
 
         Awaitility.await()
                 .untilAsserted(() -> assertThatThrownBy(() -> setup.requirePresent(topics, List.of()))
                         .hasMessageContainingAll(topics.journal(), "set " + name + "=" + safe + " on it"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"cleanup.policy, compact, delete", "unclean.leader.election.enable, true, false"})
+    void aTopicBetweenStagesInheritsNoUnsafeDefaultAndIsCheckedLater(String name, String unsafe, String safe) {
+        Topics topics = new Topics("stages-" + name);
+        String between = "tidewater." + topics.job() + ".to.sums";
+        setup.createMissing(topics, List.of(between), 1);
+        assertThat(corrections(between, TopicUse.BETWEEN_STAGES)).isEqualTo(Result.ok(List.of()));
+
+        set(between, name, unsafe);
+
+        Awaitility.await()
+                .until(() ->
+                        corrections(between, TopicUse.BETWEEN_STAGES).equals(Result.ok(List.of(name + "=" + safe))));
+        assertThatThrownBy(() -> setup.requirePresent(topics, List.of(between)))
+                .hasMessageContainingAll(between, "set " + name + "=" + safe + " on it");
+    }
+
+    @Test
+    void aUsersTopicWithUncleanElectionsIsNoticedButNotRefused() {
+        String input = kafka.createTopic(1, Map.of());
+
+        setup.createMissing(new Topics("tolerant"), List.of(input), 1);
+
+        assertThat(corrections(input, TopicUse.EXTERNAL))
+                .isEqualTo(Result.ok(List.of("unclean.leader.election.enable=false")));
     }
 
     @Test
@@ -113,6 +143,19 @@ class KafkaTopicsIT {
                     .hasMessageStartingWith("Kafka at " + nowhere + " did not answer")
                     .hasMessageNotContaining("\n");
         }
+    }
+
+    private static void set(String topic, String name, String value) {
+        AlterConfigOp change = new AlterConfigOp(new ConfigEntry(name, value), AlterConfigOp.OpType.SET);
+        KafkaFixture.await(kafka.admin
+                .incrementalAlterConfigs(Map.of(new ConfigResource(ConfigResource.Type.TOPIC, topic), List.of(change)))
+                .all()
+                .toCompletionStage()
+                .toCompletableFuture());
+    }
+
+    private static Result<List<String>> corrections(String topic, TopicUse use) {
+        return kafka.call(then -> kafka.log.checkSettings(topic, use, then));
     }
 
     /** A broker limits a batch's compressed size, so these bytes do not compress. */

@@ -1,6 +1,7 @@
 package dev.tidewater.engine.commit;
 
 import dev.tidewater.engine.port.Backoff;
+import dev.tidewater.engine.port.Gaps;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
@@ -51,7 +52,7 @@ public final class LogScan<T> {
 
     private void readFrom(long offset) {
         log.read(partition, offset, READ_BYTES, result -> {
-            switch (result) {
+            switch (Gaps.stopAtFirst(partition, offset, result)) {
                 case Result.Ok<Records>(Records records) -> visit(records);
                 case Result.Failed<Records> failed when failed.fault() == Result.Fault.TRIMMED -> visitor.onTrimmed();
                 case Result.Failed<Records> failed -> {

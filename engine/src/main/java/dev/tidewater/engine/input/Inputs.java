@@ -1,14 +1,17 @@
 package dev.tidewater.engine.input;
 
 import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.port.Gaps;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.TopicUse;
 import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.protocol.Topics;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -31,6 +34,7 @@ public final class Inputs {
     private static final long WATCH_NANOS = Duration.ofSeconds(1).toNanos();
 
     private final Ports ports;
+    private final Topics topics;
     private final Layout layout;
     private final Runnable onInput;
     private final int queueBytes;
@@ -57,11 +61,13 @@ public final class Inputs {
     public Inputs(
             Ports ports,
             Settings settings,
+            Topics topics,
             Layout layout,
             LongSupplier roundNanos,
             LongSupplier earliestMillis,
             Runnable onInput) {
         this.ports = ports;
+        this.topics = topics;
         this.layout = layout;
         this.onInput = onInput;
         this.queueBytes = settings.commitBytes();
@@ -222,7 +228,7 @@ public final class Inputs {
             inFlight.remove(Long.valueOf(offset));
             roundReadsLeft -= round == lastRoundNanos ? 1 : 0;
             List<InputQueue> open = queues.getOrDefault(partition, List.of());
-            switch (result) {
+            switch (withoutLosses(layout.locate(partition), offset, result)) {
                 case Result.Ok<Records>(Records records) -> {
                     InputBatch batch = InputBatch.of(++serial, askedMillis, ports.loop(), offset, records);
                     for (InputQueue queue : open) {
@@ -239,6 +245,11 @@ public final class Inputs {
             }
             onInput.run();
         });
+    }
+
+    /** Others' topics have gaps of their own, where transactions end or compaction is wanted. */
+    private Result<Records> withoutLosses(Partition partition, long offset, Result<Records> read) {
+        return topics.useOf(partition.topic()) == TopicUse.EXTERNAL ? read : Gaps.stopAtFirst(partition, offset, read);
     }
 
     private void onFailure(InputQueue queue, Result.Failed<Records> failed) {

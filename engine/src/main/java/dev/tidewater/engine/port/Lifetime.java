@@ -160,6 +160,11 @@ public final class Lifetime {
         }
 
         @Override
+        public void checkSettings(String topic, TopicUse use, Consumer<Result<List<String>>> then) {
+            outer.log().checkSettings(topic, use, whileAlive(then));
+        }
+
+        @Override
         public void growTopic(String topic, int partitions, Consumer<Result<Result.Done>> then) {
             outer.log().growTopic(topic, partitions, whileAlive(then));
         }

@@ -1,6 +1,7 @@
 package dev.tidewater.engine.port;
 
 import java.util.Optional;
+import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 
@@ -70,6 +71,14 @@ public interface Log {
 
     default void countPartitions(String topic, Consumer<Result<Integer>> then) {
         describeTopic(topic, result -> then.accept(result.map(TopicInfo::partitions)));
+    }
+
+    /**
+     * Answers with the changes, as {@code name=value}, that a topic's settings need if it is to keep what it acknowledges. A
+     * log that has no settings needs none.
+     */
+    default void checkSettings(String topic, TopicUse use, Consumer<Result<List<String>>> then) {
+        then.accept(Result.ok(List.of()));
     }
 
     /** Adds partitions to a topic unless it has this many already. */

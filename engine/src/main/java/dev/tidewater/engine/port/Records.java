@@ -17,4 +17,20 @@ public record Records(
         int[] valueStarts,
         int[] valueLengths,
         long nextOffset,
-        long endOffset) {}
+        long endOffset) {
+
+    /** As if the read had stopped after this many, which must be one at least. */
+    Records first(int kept) {
+        return new Records(
+                kept,
+                data,
+                offsets,
+                timestamps,
+                keyStarts,
+                keyLengths,
+                valueStarts,
+                valueLengths,
+                offsets[kept - 1] + 1,
+                endOffset);
+    }
+}

@@ -2,10 +2,11 @@ package dev.tidewater.engine.protocol;
 
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
+import dev.tidewater.engine.port.TopicUse;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** A job's own topics. Whoever starts the job creates them, with no compaction and no expiry. */
+/** A job's own topics. Whoever starts the job creates them. None is compacted, and only those between stages expire. */
 public record Topics(String job) {
     /** The largest record that they must accept. */
     public static final int MAX_RECORD_BYTES = 17 << 20;
@@ -40,6 +41,18 @@ public record Topics(String job) {
         return Stream.concat(definition.stages().stream().map(this::inputOf), outputsOf(definition).stream())
                 .distinct()
                 .toList();
+    }
+
+    public TopicUse useOf(String topic) {
+        if (topic.equals(control()) || topic.equals(journal())) {
+            return TopicUse.COMMITS;
+        }
+        return topic.startsWith(internal("")) ? TopicUse.BETWEEN_STAGES : TopicUse.EXTERNAL;
+    }
+
+    /** What to say of a topic whose settings need these changes. */
+    public static String unsafe(String topic, List<String> corrections) {
+        return "topic " + topic + " could lose or refuse records; set " + String.join(", ", corrections) + " on it";
     }
 
     private String internal(String name) {

@@ -103,8 +103,8 @@ final class WorkerTerm implements Exchange.Handler {
         Pulse pulse = new Pulse(facilities);
         Committer committer =
                 new Committer(facilities, pulse, topics, draft, ranges.values(), this::wake, () -> end(Ending.FENCED));
-        Inputs inputs =
-                new Inputs(ports, settings, layout, committer::roundNanos, committer::earliestMillis, this::wake);
+        Inputs inputs = new Inputs(
+                ports, settings, topics, layout, committer::roundNanos, committer::earliestMillis, this::wake);
         this.workshop = new Workshop(
                 facilities,
                 new Stages(job, layout, ports.loop()),

@@ -10,6 +10,7 @@ import dev.tidewater.engine.migration.ManualLoop;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.protocol.Topics;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -22,7 +23,8 @@ class InputsTest {
     private final ManualLoop loop = new ManualLoop();
     private final MemoryLog log = new MemoryLog(loop, 1, _ -> false);
     private final Ports ports = new Ports(loop, log, null, null, null, null, new Random(1));
-    private final Inputs inputs = new Inputs(ports, Settings.DEFAULTS, LAYOUT, () -> 0, () -> 0, () -> {});
+    private final Inputs inputs =
+            new Inputs(ports, Settings.DEFAULTS, new Topics("test"), LAYOUT, () -> 0, () -> 0, () -> {});
 
     @Test
     void theLagOfAHeldRangeGoesOnGrowingOnceItsQueueIsFull() {

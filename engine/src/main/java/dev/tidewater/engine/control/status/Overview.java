@@ -44,6 +44,7 @@ public final class Overview {
     private final Planning planning;
     private final PlanProgress progress;
     private final Trends trends;
+    private final SettingsWatch topicSettings;
 
     /** What to say of each input that has gained partitions. */
     private final Map<String, String> grownInputs = new TreeMap<>();
@@ -56,6 +57,7 @@ public final class Overview {
         this.admissions = admissions;
         this.closingTerms = closingTerms;
         this.planning = planning;
+        this.topicSettings = new SettingsWatch(context.ports(), context.topics());
         this.progress = new PlanProgress(context, roster);
         this.trends = new Trends(context, roster);
     }
@@ -64,6 +66,7 @@ public final class Overview {
         state.layout().inputs().forEach(this::watch);
         progress.start();
         trends.start();
+        topicSettings.start(context.topics().usedBy(context.job()));
     }
 
     /** Sees an event before it is applied. */
@@ -219,6 +222,7 @@ public final class Overview {
         }
         context.decisions().problem().ifPresent(problems::add);
         problems.addAll(admissions.problems());
+        problems.addAll(topicSettings.problems());
         admissions.waitingIds().stream()
                 .filter(id -> !closingTerms.isStuck(id))
                 .forEach(id -> problems.add("a worker called " + id + " cannot join while another has that id"));

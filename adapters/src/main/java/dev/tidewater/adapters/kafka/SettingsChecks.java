@@ -1,0 +1,76 @@
+package dev.tidewater.adapters.kafka;
+
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.TopicUse;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.DescribeConfigsRequest;
+import org.apache.kafka.common.requests.DescribeConfigsResponse;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
+
+/** Holds a running job's topics to {@link TopicSettings}, as {@link KafkaTopics} does before it starts. */
+final class SettingsChecks {
+    private final Brokers brokers;
+    private final Connections connections;
+
+    SettingsChecks(Brokers brokers, Connections connections) {
+        this.brokers = brokers;
+        this.connections = connections;
+    }
+
+    void check(String topic, TopicUse use, Consumer<Result<List<String>>> then) {
+        Endpoint broker = brokers.any();
+        Consumer<Result<MetadataResponse>> answer = Answers.onOk(then, response -> {
+            MetadataResponseTopic found = response.data().topics().iterator().next();
+            if (found.errorCode() != Errors.NONE.code()) {
+                then.accept(Routes.topicFailure(found));
+                return;
+            }
+            // A partition has more while it is being reassigned.
+            int replicas = found.partitions().stream()
+                    .mapToInt(partition -> partition.replicaNodes().size())
+                    .min()
+                    .orElse(1);
+            describe(
+                    broker,
+                    topic,
+                    settings -> then.accept(settings.map(actual -> TopicSettings.corrections(use, actual, replicas))));
+        });
+        MetadataRequest.Builder request = MetadataRequest.Builder.forTopicNames(List.of(topic), false);
+        connections.send(broker, Lane.QUERY, request, Connections.TIMEOUT_MILLIS, MetadataResponse.class, answer);
+    }
+
+    private void describe(Endpoint broker, String topic, Consumer<Result<Map<String, String>>> then) {
+        DescribeConfigsRequest.Builder request = new DescribeConfigsRequest.Builder(new DescribeConfigsRequestData()
+                .setResources(List.of(new DescribeConfigsResource()
+                        .setResourceType(ConfigResource.Type.TOPIC.id())
+                        .setResourceName(topic)
+                        .setConfigurationKeys(null))));
+        connections.send(
+                broker,
+                Lane.QUERY,
+                request,
+                Connections.TIMEOUT_MILLIS,
+                DescribeConfigsResponse.class,
+                result -> then.accept(Answers.derive(
+                        result, response -> settingsIn(response.data().results().getFirst()))));
+    }
+
+    private static Result<Map<String, String>> settingsIn(DescribeConfigsResult found) {
+        if (found.errorCode() != Errors.NONE.code()) {
+            return Answers.failure("describe topic " + found.resourceName(), Errors.forCode(found.errorCode()));
+        }
+        Map<String, String> settings = new HashMap<>();
+        found.configs().forEach(each -> settings.put(each.name(), each.value()));
+        return Result.ok(settings);
+    }
+}
