@@ -1,7 +1,7 @@
 package dev.tidewater.engine.port;
 
-import java.util.Optional;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 

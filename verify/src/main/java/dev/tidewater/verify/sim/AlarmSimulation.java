@@ -8,6 +8,7 @@ import dev.tidewater.verify.sim.check.TwinChecker;
 import dev.tidewater.verify.sim.clients.AlarmSenders;
 import dev.tidewater.verify.sim.clients.Operator;
 import dev.tidewater.verify.sim.cluster.Cluster;
+import dev.tidewater.verify.sim.cluster.Fault;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.faults.Nemesis;
 import dev.tidewater.verify.sim.jobs.Alarms;
@@ -59,6 +60,13 @@ final class AlarmSimulation extends Simulation {
         senders.start();
         operator.start();
         nemesis.start();
+        if (timing.idleMillis() > 0) {
+            // Its partitions then seem idle, and are not.
+            timeline()
+                    .after(
+                            world.dice().uniform(0, scenario.stormNanos()),
+                            () -> nemesis.strikeNow(Fault.DEPOSE_BROKER));
+        }
         new TwinChecker(timeline(), cluster, ownership).start();
         timeline().runFor(scenario.stormNanos());
         senders.stop();

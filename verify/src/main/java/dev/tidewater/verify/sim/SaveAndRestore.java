@@ -93,6 +93,10 @@ final class SaveAndRestore {
         return life.ownership;
     }
 
+    Nemesis nemesis() {
+        return life.nemesis;
+    }
+
     Operator operator() {
         return life.operator;
     }

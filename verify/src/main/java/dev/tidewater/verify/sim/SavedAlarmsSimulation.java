@@ -9,6 +9,7 @@ import dev.tidewater.verify.sim.check.Patience;
 import dev.tidewater.verify.sim.check.SaveObserver;
 import dev.tidewater.verify.sim.clients.AlarmSenders;
 import dev.tidewater.verify.sim.cluster.Cluster;
+import dev.tidewater.verify.sim.cluster.Fault;
 import dev.tidewater.verify.sim.jobs.Alarms;
 import dev.tidewater.verify.sim.world.Dice;
 import dev.tidewater.verify.sim.world.Timeline;
@@ -62,6 +63,10 @@ final class SavedAlarmsSimulation extends Simulation implements SaveObserver {
     @Override
     public void onBegun(SavepointId id) {
         resultsAtRequest.put(id, results.size());
+        if (world.dice().chance(0.3)) {
+            // Later, since this is called while Kafka replicates.
+            timeline().after(0, () -> saveAndRestore.nemesis().strikeNow(Fault.DEPOSE_BROKER));
+        }
         senders.rush(
                 world.dice().uniform(0, 8 * scenario.settings().commitInterval().toNanos()));
     }

@@ -85,6 +85,13 @@ public final class Nemesis {
         }
     }
 
+    /** For a run that knows when a fault would hurt most. A seed that is to have no faults still has none. */
+    public void strikeNow(Fault fault) {
+        if (!scenario.faults().isEmpty()) {
+            strike(fault, dice.pick(cluster.machines()));
+        }
+    }
+
     public void onMove(Move move) {
         lastMove = Optional.of(move);
         for (Fault fault : awaitingMove) {

@@ -28,9 +28,9 @@ final class DeposedLeader {
         long now = world.timeline().now();
         long until = misledUntilNanos.computeIfAbsent(
                 client,
-                _ -> world.dice().chance(0.2)
+                _ -> world.dice().chance(0.4)
                         ? now
-                        : now + world.dice().spread(100 * Timeline.MILLIS, MAX_MISLED_NANOS));
+                        : now + world.dice().spread(Timeline.SECONDS / 2, MAX_MISLED_NANOS));
         return now < until ? frozen.getOrDefault(current, current) : current;
     }
 }
