@@ -167,6 +167,34 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Remedy"}
         "409": {$ref: "#/components/responses/Refused"}
+  /v1/accept-store:
+    post:
+      operationId: acceptStore
+      summary: Goes on with a store that was emptied or restored from a backup.
+      description: The leading controller's store becomes the job's. It is refused unless that store lacks the job's latest marker.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/AcceptStore"}
+            example: {confirm: true}
+      responses:
+        "200": {$ref: "#/components/responses/Remedy"}
+        "409": {$ref: "#/components/responses/Refused"}
+  /v1/replace-journal:
+    post:
+      operationId: replaceJournal
+      summary: Goes on after the journal topic was deleted, with the state that the workers still have.
+      description: It is refused unless the topic has been created again and every worker that has ranges still runs.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/ReplaceJournal"}
+            example: {confirm: true}
+      responses:
+        "200": {$ref: "#/components/responses/Remedy"}
+        "409": {$ref: "#/components/responses/Refused"}
   /v1/health:
     get:
       operationId: health

@@ -29,8 +29,9 @@ import picocli.CommandLine.Option;
  */
 @Command(name = "tidewater broker", description = "Runs one Kafka node, alone or as one of a few.", sortOptions = false)
 public final class Broker implements Callable<Integer> {
-    /** Fixed, so that nodes formatted apart from each other form one cluster. */
-    private static final String CLUSTER_ID = "dGlkZXdhdGVyLWxvY2FsIQ";
+    /** The default is fixed, so that nodes formatted apart from each other form one cluster. */
+    @Option(names = "--cluster-id", description = "Kafka's cluster id, if the directory is new.")
+    private String clusterId = "dGlkZXdhdGVyLWxvY2FsIQ";
 
     @Option(names = "--dir", required = true, description = "Holds the data. Start on it again to go on.")
     private Path directory;
@@ -102,7 +103,7 @@ public final class Broker implements Callable<Integer> {
 
     private void format(BrokerSettings node, Path settings) throws IOException, InterruptedException {
         List<String> format = new ArrayList<>(
-                List.of("format", "--ignore-formatted", "--cluster-id", CLUSTER_ID, "--config", settings.toString()));
+                List.of("format", "--ignore-formatted", "--cluster-id", clusterId, "--config", settings.toString()));
         if (node.isOneOfSeveralVoters()) {
             System.out.println(
                     "This voter's disk is empty. It waits until another leads, or all say that theirs are too");

@@ -4,6 +4,7 @@ import dev.tidewater.api.Job;
 import dev.tidewater.engine.client.Client;
 import dev.tidewater.engine.control.Controller;
 import dev.tidewater.engine.control.savepoints.Origin;
+import dev.tidewater.engine.control.storage.Site;
 import dev.tidewater.engine.memory.MemoryDisk;
 import dev.tidewater.engine.memory.MemoryLog;
 import dev.tidewater.engine.memory.MemoryStore;
@@ -86,7 +87,8 @@ final class Cluster {
         this.log = new WatchedLog(loop, TOPICS, job.outputTopics(), partitions);
         Optional<Origin> origin = past.layOut(store, log);
         Ports ports = portsAt(CONTROLLERS.getFirst());
-        this.client = Controller.start(ports, SETTINGS, TOPICS.job(), job, CONTROLLERS, origin, Scaling.MANUAL)
+        this.client = Controller.start(
+                        ports, SETTINGS, TOPICS.job(), job, CONTROLLERS, origin, Scaling.MANUAL, Site.UNNAMED)
                 .client();
         this.worker = startWorker();
         command(new Command.Rescale(1));

@@ -121,6 +121,11 @@ public final class KafkaTopics implements AutoCloseable {
         }
     }
 
+    public String clusterId() {
+        return Objects.requireNonNullElse(
+                await("give its cluster id", admin.describeCluster().clusterId()), "");
+    }
+
     @Override
     public void close() {
         admin.close(Duration.ZERO);

@@ -13,7 +13,9 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
+import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Stream;
 
@@ -48,6 +50,8 @@ final class DirectoryStore implements OpenStore {
     @Override
     public void upload(String name, Disk disk, long size) throws IOException {
         Path object = objects.path(name);
+        // Whoever empties the directory takes this with it.
+        createDurably(uploads);
         Path partial = uploads.resolve(UUID.randomUUID().toString());
         try {
             copy(disk, name, size, partial);
@@ -71,9 +75,30 @@ final class DirectoryStore implements OpenStore {
 
     /** Also sweeps what dead uploaders left: whoever lists is looking for garbage, and cannot see theirs. */
     @Override
-    public List<String> list(String prefix) throws IOException {
+    public SortedMap<String, Long> sizes(String prefix) throws IOException {
+        SortedMap<String, Long> sizes = new TreeMap<>();
+        if (Files.notExists(directory)) {
+            return sizes;
+        }
         sweepAbandonedUploads();
-        return objects.list(prefix);
+        for (String name : objects.list(prefix)) {
+            size(name).ifPresent(size -> sizes.put(name, size));
+        }
+        return sizes;
+    }
+
+    @Override
+    public OptionalLong size(String name) throws IOException {
+        try {
+            return OptionalLong.of(Files.size(objects.path(name)));
+        } catch (NoSuchFileException _) {
+            return OptionalLong.empty();
+        }
+    }
+
+    @Override
+    public String location() {
+        return directory.toString();
     }
 
     @Override
@@ -108,6 +133,8 @@ final class DirectoryStore implements OpenStore {
                     // It was finished, or swept by another node, since we listed it.
                 }
             }
+        } catch (NoSuchFileException _) {
+            // The directory has been emptied, or is not mounted.
         } catch (UncheckedIOException e) {
             throw new IOException("cannot list " + uploads, e);
         }

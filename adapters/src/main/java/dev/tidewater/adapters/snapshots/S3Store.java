@@ -9,6 +9,9 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -112,19 +115,40 @@ final class S3Store implements OpenStore {
     }
 
     @Override
-    public List<String> list(String prefix) throws IOException {
+    public SortedMap<String, Long> sizes(String prefix) throws IOException {
         // The delimiter hides the objects of another store whose prefix lies under ours.
         var pages = s3.listObjectsV2Paginator(request -> request.bucket(bucket)
                 .prefix(keyPrefix + prefix)
                 .delimiter("/")
                 .overrideConfiguration(within(WRITE_PATIENCE, 0)));
-        return call(
-                "list",
-                prefix,
-                () -> pages.contents().stream()
-                        .map(object -> object.key().substring(keyPrefix.length()))
-                        .filter(name -> !name.isEmpty())
-                        .toList());
+        return call("list", prefix, () -> {
+            SortedMap<String, Long> sizes = new TreeMap<>();
+            pages.contents().forEach(object -> sizes.put(object.key().substring(keyPrefix.length()), object.size()));
+            sizes.remove("");
+            return sizes;
+        });
+    }
+
+    @Override
+    public OptionalLong size(String name) throws IOException {
+        return call("look up", name, () -> {
+            try {
+                return OptionalLong.of(s3.headObject(request -> request.bucket(bucket)
+                                .key(keyPrefix + name)
+                                .overrideConfiguration(within(READ_PATIENCE, 0)))
+                        .contentLength());
+            } catch (S3Exception e) {
+                if (e.statusCode() == HttpURLConnection.HTTP_NOT_FOUND) {
+                    return OptionalLong.empty();
+                }
+                throw e;
+            }
+        });
+    }
+
+    @Override
+    public String location() {
+        return describe("");
     }
 
     @Override

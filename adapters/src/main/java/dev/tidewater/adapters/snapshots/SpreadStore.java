@@ -4,8 +4,10 @@ import dev.tidewater.engine.port.Disk;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 
 /** Several independent stores as one. An object's name decides which of them holds it; nothing is replicated. */
@@ -39,14 +41,28 @@ final class SpreadStore implements OpenStore {
         }
     }
 
+    /** An object in another share than its own cannot be read, so it does not count. */
     @Override
-    public List<String> list(String prefix) throws IOException {
-        // A set, in case the endpoints are gateways to one bucket after all.
-        Set<String> names = new TreeSet<>();
+    public SortedMap<String, Long> sizes(String prefix) throws IOException {
+        SortedMap<String, Long> sizes = new TreeMap<>();
         for (OpenStore share : shares) {
-            names.addAll(share.list(prefix));
+            share.sizes(prefix).forEach((name, size) -> {
+                if (holder(name).equals(share)) {
+                    sizes.put(name, size);
+                }
+            });
         }
-        return List.copyOf(names);
+        return sizes;
+    }
+
+    @Override
+    public OptionalLong size(String name) throws IOException {
+        return holder(name).size(name);
+    }
+
+    @Override
+    public String location() {
+        return shares.stream().map(OpenStore::location).collect(Collectors.joining(" and "));
     }
 
     @Override

@@ -14,10 +14,20 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 
-class DirectoryStoreTest extends StoreContract {
+class DirectoryStoreTest extends OpenStoreContract {
     @Override
     String location() {
         return directory.resolve("store").toString();
+    }
+
+    @Test
+    void aDirectoryThatHasVanishedIsAnEmptyStore() throws IOException {
+        upload("a", 10);
+        Files.move(Path.of(location()), directory.resolve("elsewhere"));
+        assertThat(store.size("a")).isEmpty();
+        assertThat(store.list("")).isEmpty();
+        upload("b", 10);
+        assertThat(store.list("")).containsExactly("b");
     }
 
     @Test

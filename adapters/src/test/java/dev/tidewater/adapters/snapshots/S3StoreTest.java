@@ -20,7 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class S3StoreTest extends StoreContract {
+class S3StoreTest extends OpenStoreContract {
     @AutoClose
     private final S3Server server;
 

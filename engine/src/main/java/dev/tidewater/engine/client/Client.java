@@ -33,6 +33,9 @@ public final class Client {
     /** How a standby's answer ends. */
     public static final String NOT_LEADING = " is not leading";
 
+    /** Is in the answer of a controller that will not take up the job until an operator acts. */
+    public static final String REFUSES = "refuses to start the job";
+
     private static final Duration PATIENCE = Duration.ofSeconds(4);
     private static final Duration PAUSE = Duration.ofMillis(20);
 
@@ -205,16 +208,24 @@ public final class Client {
         persist(attempt, deadlineNanos, Optional.empty(), then);
     }
 
-    /** Of the failures, the last is passed on, unless that is only a standby's: the leader's says more. */
+    /** A leader's failure says more than a standby's, and a refusal to start explains every other. */
+    private static int worth(Result<?> result) {
+        return switch (result) {
+            case Result.Ok<?> _ -> 4;
+            case Result.Failed<?> failed when failed.detail().contains(REFUSES) -> 3;
+            case Result.Failed<?> failed when failed.detail().endsWith(NOT_LEADING) -> 0;
+            case Result.Failed<?> failed -> failed.detail().contains(NOT_LEADING) ? 1 : 2;
+        };
+    }
+
+    /** Of the failures, the last of those that say most is passed on. */
     private <T> void persist(
             Consumer<Consumer<Result<T>>> attempt,
             long deadlineNanos,
             Optional<Result<T>> earlier,
             Consumer<Result<T>> then) {
         attempt.accept(latest -> {
-            boolean ofStandby =
-                    latest instanceof Result.Failed<T> failed && failed.detail().endsWith(NOT_LEADING);
-            Result<T> result = ofStandby ? earlier.orElse(latest) : latest;
+            Result<T> result = earlier.filter(it -> worth(it) > worth(latest)).orElse(latest);
             if (result instanceof Result.Ok || loop.nanos() >= deadlineNanos) {
                 then.accept(result);
             } else {

@@ -27,6 +27,10 @@ public final class FencedAppender<T> {
     private long expectedOffset;
     private boolean busy;
     private long busySinceNanos;
+    private LongConsumer onCounted = _ -> {};
+    private Optional<String> readBackProblem = Optional.empty();
+    private boolean logLost;
+    private boolean waived;
 
     public FencedAppender(
             Ports ports,
@@ -59,45 +63,77 @@ public final class FencedAppender<T> {
     }
 
     public Optional<String> problem() {
-        return backoff.problem().map(why -> "cannot append to " + partition + ": " + why);
+        return waived
+                ? Optional.empty()
+                : backoff.problem().or(() -> readBackProblem).map(why -> "cannot append to " + partition + ": " + why);
+    }
+
+    /** Whether its problem is that the topic, or records of it, are gone. */
+    public boolean isLogLost() {
+        return logLost;
+    }
+
+    /** Writes nothing more, and says that every record counts, the one in flight too. Only for a log that nobody can read. */
+    public void waive() {
+        waived = true;
+        if (busy) {
+            counted(expectedOffset);
+        }
+    }
+
+    public boolean isWaived() {
+        return waived;
     }
 
     /** Appends one record, while no other is in flight, and answers with its offset once it counts. */
-    public void append(byte[] record, LongConsumer onCounted) {
+    public void append(byte[] record, LongConsumer then) {
         if (busy) {
             throw new IllegalStateException("a record is already in flight to " + partition);
         }
         busy = true;
         busySinceNanos = ports.loop().nanos();
-        send(record, onCounted);
+        onCounted = then;
+        if (waived) {
+            ports.loop().schedule(0, () -> counted(expectedOffset));
+        } else {
+            send(record);
+        }
     }
 
-    private void send(byte[] record, LongConsumer onCounted) {
+    private void send(byte[] record) {
         ports.log().append(partition, record, result -> {
             switch (result) {
-                case Result.Ok<Long>(Long offset) when offset == expectedOffset -> counted(offset, onCounted);
-                case Result.Ok<Long>(Long offset) -> readBack(offset, onCounted);
+                case Result<Long> _ when waived -> {}
+                case Result.Ok<Long>(Long offset) when offset == expectedOffset -> counted(offset);
+                case Result.Ok<Long>(Long offset)
+                when offset < expectedOffset -> {
+                    // It stays up, with its record in flight for good: its memory may be the last copy of the state.
+                    logLost = true;
+                    readBackProblem = Optional.of(
+                            "it had reached offset " + expectedOffset + " and is back at " + offset
+                                    + ". Either the topic was deleted and created again, or Kafka has lost records that it had acknowledged");
+                }
+                case Result.Ok<Long>(Long offset) -> readBack(offset);
                 case Result.Failed<Long> failed -> {
                     // The same bytes, never a rebuilt record: readers take whichever copy comes first.
                     ports.witness().saw(Rare.APPEND_RESENT);
-                    backoff.retry(failed.detail(), () -> send(record, onCounted));
+                    logLost = failed.fault() == Result.Fault.RECREATED || failed.fault() == Result.Fault.REFUSED;
+                    backoff.retry(failed.detail(), () -> send(record));
                 }
             }
         });
     }
 
-    private void readBack(long ownOffset, LongConsumer onCounted) {
-        if (ownOffset < expectedOffset) {
-            throw new IllegalStateException(
-                    "Kafka has lost acknowledged records: " + partition + " had reached offset " + expectedOffset
-                            + " and is back at " + ownOffset + ". Committed results may be gone; check the brokers");
-        }
+    private void readBack(long ownOffset) {
         ports.witness().saw(Rare.GAP_READ_BACK);
         LogScan.start(ports, partition, format, expectedOffset, new LogScan.Visitor<>() {
             @Override
             public boolean onRecord(long offset, T record) {
+                if (waived) {
+                    return false;
+                }
                 if (offset >= ownOffset) {
-                    counted(ownOffset, onCounted);
+                    counted(ownOffset);
                     return false;
                 }
                 if (isFence.test(record)) {
@@ -108,13 +144,22 @@ public final class FencedAppender<T> {
             }
 
             @Override
+            public void onTrouble(String detail) {
+                readBackProblem = Optional.of(detail);
+            }
+
+            @Override
             public void onTrimmed() {
-                fenced();
+                if (!waived) {
+                    fenced();
+                }
             }
         });
     }
 
-    private void counted(long offset, LongConsumer onCounted) {
+    private void counted(long offset) {
+        readBackProblem = Optional.empty();
+        logLost = false;
         backoff.succeeded();
         expectedOffset = offset + 1;
         busy = false;

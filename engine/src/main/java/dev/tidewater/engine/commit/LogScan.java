@@ -25,6 +25,11 @@ public final class LogScan<T> {
         /** A read failed and will be tried again. */
         default void onTrouble(String detail) {}
 
+        /** The topic's name is now another's, unless a broker is behind. Returns whether to try again. */
+        default boolean onRecreated() {
+            return true;
+        }
+
         /** The next record has been deleted, which ends the scan. */
         void onTrimmed();
     }
@@ -57,7 +62,9 @@ public final class LogScan<T> {
                 case Result.Failed<Records> failed when failed.fault() == Result.Fault.TRIMMED -> visitor.onTrimmed();
                 case Result.Failed<Records> failed -> {
                     visitor.onTrouble(failed.detail());
-                    backoff.retry(failed.detail(), () -> readFrom(offset));
+                    if (failed.fault() != Result.Fault.RECREATED || visitor.onRecreated()) {
+                        backoff.retry(failed.detail(), () -> readFrom(offset));
+                    }
                 }
             }
         });

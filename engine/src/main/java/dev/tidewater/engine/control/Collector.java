@@ -11,7 +11,9 @@ import dev.tidewater.engine.control.log.LoggedSavepoint;
 import dev.tidewater.engine.control.log.Member;
 import dev.tidewater.engine.control.log.Tenure;
 import dev.tidewater.engine.control.membership.Roster;
+import dev.tidewater.engine.control.storage.StoreAudit;
 import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.port.Result;
@@ -49,11 +51,13 @@ final class Collector {
     private final Ports ports;
     private final ControlState state;
     private final Roster roster;
-    private final Map<Integer, Long> trimmedTo = new HashMap<>();
+    private final StoreAudit audit;
+    private final Map<Partition, Long> trimmedTo = new HashMap<>();
     private int deleting;
     private boolean originReleased;
 
-    Collector(LeaderContext context, Roster roster) {
+    Collector(LeaderContext context, Roster roster, StoreAudit audit) {
+        this.audit = audit;
         this.context = context;
         this.ports = context.ports();
         this.state = context.state();
@@ -119,13 +123,15 @@ final class Collector {
             keepFrom[member.admission().journal()] = point.seekOffset();
         }
         roots.forEach(root -> spare(root.spans(), keepFrom));
+        List<Partition> journals =
+                IntStream.range(0, keepFrom.length).mapToObj(context::journal).toList();
         context.decisions()
-                .whenConfirmed(() -> IntStream.range(0, keepFrom.length)
-                        .filter(journal -> keepFrom[journal] > trimmedTo.getOrDefault(journal, 0L))
-                        .forEach(journal -> ports.log().trim(context.journal(journal), keepFrom[journal], result -> {
+                .whenConfirmed(() -> journals.stream()
+                        .filter(journal -> keepFrom[journal.index()] > trimmedTo.getOrDefault(journal, 0L))
+                        .forEach(journal -> ports.log().trim(journal, keepFrom[journal.index()], result -> {
                             if (result instanceof Result.Ok) {
                                 ports.witness().saw(Rare.JOURNAL_TRIMMED);
-                                trimmedTo.merge(journal, keepFrom[journal], Math::max);
+                                trimmedTo.merge(journal, keepFrom[journal.index()], Math::max);
                             }
                         })));
     }
@@ -160,16 +166,23 @@ final class Collector {
     }
 
     private void sweepStore(Runnable then) {
-        String prefix = state.layout().instance() + ".";
-        ports.tasks().submit(Tasks.Kind.UPKEEP, () -> ports.store().list(prefix), listed -> {
-            if (listed instanceof Result.Ok<List<String>>(List<String> names) && deleting == 0) {
-                roots().ifPresent(roots -> delete(garbageAmong(names, roots)));
+        Optional<List<Checkpoint>> audited = roots();
+        if (audited.isEmpty()) {
+            then.run();
+            return;
+        }
+        audit.run(audited.get(), listing -> {
+            if (listing.isPresent() && deleting == 0) {
+                // What replaced an audited run meanwhile has not been seen in the store, so both stay for now.
+                roots().map(latest -> Stream.concat(audited.get().stream(), latest.stream())
+                                .toList())
+                        .ifPresent(roots -> delete(garbageAmong(listing.get(), roots)));
             }
             then.run();
         });
     }
 
-    private List<String> garbageAmong(List<String> names, List<Checkpoint> roots) {
+    private List<String> garbageAmong(Set<String> names, List<Checkpoint> roots) {
         Set<String> live = roots.stream()
                 .flatMap(root -> root.layers().stream())
                 .map(layer -> layer.run().name())

@@ -8,6 +8,8 @@ import dev.tidewater.engine.control.log.LeaderContext;
 import dev.tidewater.engine.control.log.Standby;
 import dev.tidewater.engine.control.savepoints.Origin;
 import dev.tidewater.engine.control.savepoints.Restoration;
+import dev.tidewater.engine.control.storage.EarlierJobs;
+import dev.tidewater.engine.control.storage.Site;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Lifetime;
 import dev.tidewater.engine.port.Partition;
@@ -37,9 +39,13 @@ public final class Controller {
     private final Job job;
     private final Optional<Origin> origin;
     private final Scaling scaling;
+    private final Site site;
     private final Exchange exchange;
     private final Client client;
     private @Nullable Leader leader;
+
+    /** Why it does not serve the job, as a predicate of a sentence. */
+    private String waiting = Client.NOT_LEADING;
 
     private Controller(
             Ports ports,
@@ -48,7 +54,9 @@ public final class Controller {
             Job job,
             List<Address> controllers,
             Optional<Origin> origin,
-            Scaling scaling) {
+            Scaling scaling,
+            Site site) {
+        this.site = site;
         this.origin = origin;
         this.ports = ports;
         this.settings = settings;
@@ -61,7 +69,7 @@ public final class Controller {
 
     /** A controller that changes the job's size and layout only when told to. */
     public static Controller start(Ports ports, Settings settings, String jobName, Job job, List<Address> controllers) {
-        return start(ports, settings, jobName, job, controllers, Optional.empty(), Scaling.MANUAL);
+        return start(ports, settings, jobName, job, controllers, Optional.empty(), Scaling.MANUAL, Site.UNNAMED);
     }
 
     public static Controller start(
@@ -71,8 +79,9 @@ public final class Controller {
             Job job,
             List<Address> controllers,
             Optional<Origin> origin,
-            Scaling scaling) {
-        Controller controller = new Controller(ports, settings, jobName, job, controllers, origin, scaling);
+            Scaling scaling,
+            Site site) {
+        Controller controller = new Controller(ports, settings, jobName, job, controllers, origin, scaling, site);
         controller.standBy();
         return controller;
     }
@@ -88,31 +97,53 @@ public final class Controller {
 
     private void standBy() {
         leader = null;
+        waiting = Client.NOT_LEADING;
         exchange.handleWith(new Exchange.Handler() {
             @Override
             public void onRequest(Request request, Consumer<Response> reply) {
-                reply.accept(new Response.Declined("the controller at " + exchange.address() + Client.NOT_LEADING));
+                reply.accept(new Response.Declined("the controller at " + exchange.address() + waiting));
             }
         });
-        Standby.start(ports, settings, new Partition(topics.control(), 0), this::lead);
+        Standby.start(
+                ports,
+                settings,
+                new Partition(topics.control(), 0),
+                this::lead,
+                trouble -> trouble.ifPresentOrElse(this::waitBecause, () -> waiting = Client.NOT_LEADING));
     }
 
-    private void lead(ControlState state, long generation) {
+    private void waitBecause(String why) {
+        if (why.startsWith(Client.REFUSES) && !waiting.endsWith(why)) {
+            LOG.error("This controller {}", why);
+        }
+        waiting = " " + why;
+    }
+
+    private void lead(Partition log, ControlState state, long generation) {
         LOG.info("Leading job {} as generation {}", topics.job(), generation);
         if (state.isCreated()) {
             ports.witness().saw(Rare.CONTROLLER_TOOK_OVER);
         }
         Lifetime lifetime = new Lifetime(ports);
-        Decisions decisions =
-                new Decisions(lifetime.ports(), settings, new Partition(topics.control(), 0), state, generation, () -> {
-                    LOG.warn("Another controller has claimed the job; standing by");
-                    lifetime.end();
-                    standBy();
-                });
+        Decisions decisions = new Decisions(lifetime.ports(), settings, log, state, generation, () -> {
+            LOG.warn("Another controller has claimed the job; standing by");
+            lifetime.end();
+            standBy();
+        });
         LeaderContext context = new LeaderContext(lifetime.ports(), settings, topics, job, exchange, state, decisions);
-        Creation.ensure(
-                context,
-                origin,
-                () -> Restoration.claim(context, origin, generation, () -> leader = Leader.start(context, scaling)));
+        EarlierJobs.ruleOut(context, site, origin.map(Origin::savepoint), this::waitBecause, () -> {
+            waitBecause("is waiting for Kafka to describe the job's topics"
+                    + (origin.isEmpty()
+                            ? ""
+                            : ", or for the store " + ports.store().location() + " to give the savepoint"));
+            Creation.ensure(
+                    context,
+                    origin,
+                    () -> Restoration.claim(
+                            context,
+                            origin,
+                            generation,
+                            () -> leader = Leader.start(context, scaling, site, generation)));
+        });
     }
 }

@@ -14,9 +14,15 @@ import dev.tidewater.engine.control.membership.ClosingTerms;
 import dev.tidewater.engine.control.membership.FailureDetector;
 import dev.tidewater.engine.control.membership.Roster;
 import dev.tidewater.engine.control.planning.Planning;
+import dev.tidewater.engine.control.remedies.JournalReplacer;
 import dev.tidewater.engine.control.remedies.Remedies;
+import dev.tidewater.engine.control.remedies.StoreAcceptor;
 import dev.tidewater.engine.control.savepoints.SavepointTaker;
 import dev.tidewater.engine.control.status.Overview;
+import dev.tidewater.engine.control.storage.JournalWatch;
+import dev.tidewater.engine.control.storage.Markers;
+import dev.tidewater.engine.control.storage.Site;
+import dev.tidewater.engine.control.storage.StoreAudit;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Rare;
@@ -28,6 +34,7 @@ import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.scaling.Scaling;
+import dev.tidewater.engine.store.StoreGuard;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -49,36 +56,48 @@ final class Leader implements Exchange.Handler {
     private final ClosingTerms closingTerms;
     private final Planning planning;
     private final Collector collector;
+    private final Markers markers;
+    private final JournalWatch journal;
+    private final JournalReplacer journalReplacer;
 
     private final Overview overview;
     private final DurableReplies replies;
     private final SavepointTaker savepoints;
     private final Remedies remedies;
 
-    private Leader(LeaderContext context, Scaling scaling) {
-        this.context = context;
+    private Leader(LeaderContext unguarded, Scaling scaling, long generation) {
+        StoreGuard guard = StoreGuard.start(unguarded.ports(), unguarded.settings(), () -> {});
+        this.context = unguarded.withPorts(guard.ports());
         this.state = context.state();
         this.decisions = context.decisions();
         this.roster = new Roster(context);
-        this.collector = new Collector(context, roster);
+        this.markers = new Markers(unguarded, guard, generation);
+        StoreAudit audit = new StoreAudit(context, roster, guard, markers);
+        this.collector = new Collector(context, roster, audit);
         this.admissions = new Admissions(context, collector::jobRoots);
         this.assignments = new Assignments(context, roster);
         this.detector = new FailureDetector(context, roster, admissions, this::fence);
         this.closingTerms = new ClosingTerms(context);
         this.planning = new Planning(context, roster, admissions, scaling, this::fence);
-        this.savepoints = new SavepointTaker(context, roster);
-        this.remedies = new Remedies(context, roster);
+        this.savepoints = new SavepointTaker(context, roster, guard);
+        this.journal = new JournalWatch(context, roster);
+        this.journalReplacer = new JournalReplacer(context, journal, this::endWithoutFence);
+        this.remedies = new Remedies(context, roster, new StoreAcceptor(guard, markers), journalReplacer);
         this.overview = new Overview(context, roster, admissions, closingTerms, planning);
         this.replies = new DurableReplies(context, overview);
+        overview.alsoReport(journalReplacer::problems);
+        overview.alsoReport(audit::problems);
     }
 
-    static Leader start(LeaderContext context, Scaling scaling) {
-        Leader leader = new Leader(context, scaling);
+    static Leader start(LeaderContext context, Scaling scaling, Site site, long generation) {
+        Leader leader = new Leader(context, scaling, generation);
         context.decisions().beforeEach(event -> {
             leader.overview.onEvent(event);
             leader.assignments.onEvent(event);
         });
         context.exchange().handleWith(leader);
+        leader.markers.start(site);
+        leader.journal.start();
         leader.collector.start();
         leader.savepoints.start();
         leader.overview.start();
@@ -97,6 +116,7 @@ final class Leader implements Exchange.Handler {
             case Message.Join join
             when !join.job().equals(context.topics().job()) ->
                 LOG.warn("Ignored {}, which runs job {}; check its list of controllers", join.info(), join.job());
+            case Message.Join _ when !hasJournal() -> {}
             case Message.Join join -> admissions.consider(join).ifPresent(assignments::resend);
             case Message.Heartbeat heartbeat -> onHeartbeat(heartbeat);
             case Message.Assignment _,
@@ -104,6 +124,8 @@ final class Leader implements Exchange.Handler {
                     Message.Evicted _,
                     Message.Handover _,
                     Message.Trial _,
+                    Message.ExpectMarker _,
+                    Message.LostRuns _,
                     Message.Unfit _ -> {}
         }
     }
@@ -160,13 +182,27 @@ final class Leader implements Exchange.Handler {
         }
     }
 
+    private boolean hasJournal() {
+        return journal.isUsable() && !journalReplacer.isUnderWay();
+    }
+
+    private void endWithoutFence(Member member) {
+        closingTerms.forget(member.term());
+        decisions.decide(new ControlEvent.TermEnded(member.term(), 0));
+        roster.forget(member.term());
+    }
+
     private void fence(Member member, String why) {
+        if (!hasJournal()) {
+            return;
+        }
         LOG.info("Fencing {} ({}): {}", member.id(), member.term(), why);
         RecoveryPoint from = roster.giveUpOn(member);
         // If the admission never counts, a later leader gives the same number and journal to another producer id, and
         // this one would publish that term's outputs a second time.
-        decisions.whenDurable(
-                () -> closingTerms.close(member, from, (closings, fenceOffset) -> end(member, closings, fenceOffset)));
+        decisions.whenDurable(() -> state.findMember(member.term())
+                .ifPresent(_ -> closingTerms.close(
+                        member, from, (closings, fenceOffset) -> end(member, closings, fenceOffset))));
     }
 
     private void end(Member member, Collection<Checkpoint> closings, long fenceOffset) {

@@ -60,7 +60,7 @@ final class Merges {
         }
         List<Layer> layers = lineage.layers(family);
         if (inLongMerge.isEmpty()) {
-            borrowed(layers)
+            toRewrite(layers)
                     .or(() -> MergePolicy.choose(layers, shelf.files()::isLocal))
                     .ifPresentOrElse(this::merge, backoff::succeeded);
         } else {
@@ -81,10 +81,12 @@ final class Merges {
         return backoff.problem().map(why -> "cannot merge runs: " + why);
     }
 
-    /** The runs of the savepoint that the job started from are rewritten as soon as they are here, to let go of it. */
-    private Optional<MergePolicy.Choice> borrowed(List<Layer> layers) {
+    /** The runs of the savepoint that the job started from are rewritten as soon as they are here, and so are lost ones. */
+    private Optional<MergePolicy.Choice> toRewrite(List<Layer> layers) {
         return IntStream.range(0, layers.size())
-                .filter(i -> SavepointId.anyOwns(layers.get(i).run())
+                .filter(i -> (SavepointId.anyOwns(layers.get(i).run())
+                                || shelf.toRewrite()
+                                        .contains(layers.get(i).run().name()))
                         && shelf.files().isLocal(layers.get(i)))
                 .mapToObj(i -> new MergePolicy.Choice(i, i + 1))
                 .findFirst();

@@ -31,7 +31,9 @@ public final class RunShelf {
     private final Map<String, Integer> holds = new HashMap<>();
     private final Set<String> deleting = new HashSet<>();
     private final TreeSet<Long> unsettled = new TreeSet<>();
+    private final Set<String> toRewrite = new HashSet<>();
     private long nextNumber;
+    private boolean closed;
 
     public RunShelf(Ports ports, Settings settings, String instance, Term term) {
         this.ports = ports;
@@ -65,7 +67,7 @@ public final class RunShelf {
         if (holds.merge(name, -1, Integer::sum) == 0) {
             holds.remove(name);
             files.forget(name);
-            if (deleting.add(name)) {
+            if (!closed && deleting.add(name)) {
                 delete(name);
             }
         }
@@ -79,6 +81,20 @@ public final class RunShelf {
         new Backoff(ports.loop())
                 .<Result.Done>persist(
                         then -> ports.tasks().submit(Tasks.Kind.UPKEEP, deletion, then), _ -> deleting.remove(name));
+    }
+
+    /** Leaves the files to the next term, since one of them may be the last copy of a run. */
+    public void close() {
+        closed = true;
+    }
+
+    /** The runs that the store has lost, and of which this disk has only a part. Each range writes its part as a new run. */
+    public Set<String> toRewrite() {
+        return toRewrite;
+    }
+
+    public boolean isHeld(String name) {
+        return holds.containsKey(name);
     }
 
     /** A new copy of a file must wait until the old one is gone. */

@@ -3,30 +3,44 @@ package dev.tidewater.engine.memory;
 import dev.tidewater.engine.port.Disk;
 import dev.tidewater.engine.port.Store;
 import java.io.IOException;
-import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /** A snapshot store in memory, whose objects a test may look at and damage. */
 public class MemoryStore implements Store {
     private final MemoryDisk objects = new MemoryDisk();
 
     @Override
-    public void upload(String name, Disk disk, long size) throws IOException {
-        objects.write(name, 0, disk.read(name, 0, (int) size), (int) size);
+    public synchronized void upload(String name, Disk disk, long size) throws IOException {
+        byte[] bytes = disk.read(name, 0, (int) size);
+        objects.delete(name);
+        objects.write(name, 0, bytes, bytes.length);
     }
 
     @Override
-    public byte[] read(String name, long position, int length) throws IOException {
+    public synchronized byte[] read(String name, long position, int length) throws IOException {
         return objects.read(name, position, length);
     }
 
     @Override
-    public void delete(String name) {
+    public synchronized void delete(String name) {
         objects.delete(name);
     }
 
     @Override
-    public List<String> list(String prefix) {
-        return objects.list().stream().filter(name -> name.startsWith(prefix)).toList();
+    public synchronized SortedMap<String, Long> sizes(String prefix) throws IOException {
+        SortedMap<String, Long> sizes = new TreeMap<>();
+        for (String name : objects.list()) {
+            if (name.startsWith(prefix)) {
+                sizes.put(name, (long) objects.bytesOf(name).length);
+            }
+        }
+        return sizes;
+    }
+
+    @Override
+    public String location() {
+        return "in memory";
     }
 
     /** The object itself, not a copy. */

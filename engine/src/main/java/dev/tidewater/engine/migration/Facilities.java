@@ -37,7 +37,7 @@ public record Facilities(
                 new Memory(settings.cacheBytes()),
                 shelf,
                 new RunLoads(ports, shelf.files()),
-                new JournalReplay(ports, topics),
+                new JournalReplay(ports, topics, admission.journalId()),
                 new Pacer(ports.loop(), settings),
                 new Tally());
     }

@@ -8,6 +8,7 @@ import dev.tidewater.engine.commit.LogScan;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.protocol.Topics;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -27,9 +28,11 @@ public final class JournalReplay {
 
     private final Ports ports;
     private final Topics topics;
+    private final TopicId journalId;
     private final Map<Term, List<Want>> gathering = new HashMap<>();
 
-    public JournalReplay(Ports ports, Topics topics) {
+    public JournalReplay(Ports ports, Topics topics, TopicId journalId) {
+        this.journalId = journalId;
         this.ports = ports;
         this.topics = topics;
     }
@@ -48,7 +51,7 @@ public final class JournalReplay {
         wants.sort(Comparator.comparingLong(want -> want.span().firstCommit()));
         Span first = wants.getFirst().span();
         CommitSequence commits = new CommitSequence(first.term(), first.firstCommit(), ports.witness());
-        Partition journal = new Partition(topics.journal(), first.journal());
+        Partition journal = new Partition(topics.journal(), first.journal(), journalId);
         LogScan.start(ports, journal, JournalRecord.FORMAT, first.seekOffset(), new LogScan.Visitor<>() {
             @Override
             public boolean onRecord(long offset, JournalRecord record) {

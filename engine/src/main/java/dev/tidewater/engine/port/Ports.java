@@ -16,4 +16,8 @@ public record Ports(
     public Ports(Loop loop, Log log, Network network, Tasks tasks, Disk disk, Store store, RandomGenerator random) {
         this(loop, log, network, tasks, disk, store, random, rare -> {});
     }
+
+    public Ports withStore(Store other) {
+        return new Ports(loop, log, network, tasks, disk, other, random, witness);
+    }
 }

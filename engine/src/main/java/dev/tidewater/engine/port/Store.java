@@ -2,6 +2,8 @@ package dev.tidewater.engine.port;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.SortedMap;
 
 /** The snapshot store: immutable objects that all nodes share. Names hold letters, digits, dots and dashes. */
 public interface Store {
@@ -21,5 +23,22 @@ public interface Store {
         }
     }
 
-    List<String> list(String prefix) throws IOException;
+    /**
+     * The objects whose names start with a prefix, with their lengths. It has every object that was there throughout the
+     * call. A place that does not exist, such as a directory that is not mounted, has none.
+     */
+    SortedMap<String, Long> sizes(String prefix) throws IOException;
+
+    /** An object's length, if it exists. This asks the store, never a cache. */
+    default OptionalLong size(String name) throws IOException {
+        Long size = sizes(name).get(name);
+        return size == null ? OptionalLong.empty() : OptionalLong.of(size);
+    }
+
+    default List<String> list(String prefix) throws IOException {
+        return List.copyOf(sizes(prefix).keySet());
+    }
+
+    /** Where it is, for messages. */
+    String location();
 }

@@ -1,6 +1,7 @@
 package dev.tidewater.engine.protocol;
 
 import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.wire.Field;
 
 /**
@@ -16,4 +17,5 @@ public record Admission(
         @Field(3) WorkerInfo info,
         @Field(4) int journal,
         @Field(5) long startOffset,
-        @Field(6) long producerId) {}
+        @Field(6) long producerId,
+        @Field(7) TopicId journalId) {}

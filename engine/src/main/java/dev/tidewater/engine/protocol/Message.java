@@ -3,6 +3,7 @@ package dev.tidewater.engine.protocol;
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.run.Run;
 import dev.tidewater.engine.schema.Code;
 import dev.tidewater.engine.wire.Case;
 import dev.tidewater.engine.wire.Field;
@@ -47,10 +48,15 @@ public sealed interface Message {
             @Field(3) WorkerInfo info,
             @Field(4) Code code,
             @Field(5) boolean tried,
-            @Field(6) Optional<String> obstacle)
+            @Field(6) Optional<String> obstacle,
+            @Field(7) StoreCheck store)
             implements Notice {
         public Join afterTrial(Optional<String> found) {
-            return new Join(job, nonce, info, code, true, obstacle.or(() -> found));
+            return new Join(job, nonce, info, code, true, obstacle.or(() -> found), store);
+        }
+
+        public Join with(StoreCheck latest) {
+            return new Join(job, nonce, info, code, tried, obstacle, latest);
         }
     }
 
@@ -99,4 +105,12 @@ public sealed interface Message {
     /** Old owner to new: this epoch is released, and its outputs are published. */
     @Case(10)
     record Handover(@Field(1) String instance, @Field(2) Checkpoint closing) implements Notice {}
+
+    /** Controller to worker, admitted or not: the job's store has this marker or a later one. */
+    @Case(15)
+    record ExpectMarker(@Field(1) long nonce, @Field(2) StoreMarker marker) implements Notice {}
+
+    /** Controller to worker: some of the runs that the job needs and the store lacks; none only if it lacks none. */
+    @Case(16)
+    record LostRuns(@Field(1) long nonce, @Field(2) List<Run> runs) implements Notice {}
 }

@@ -19,4 +19,12 @@ public sealed interface Remedy {
             @Field(1) CallSite site,
             @Field(2) boolean deadLetter,
             @Field(3) boolean force) implements Remedy {}
+
+    /** Makes the leading controller's store the job's, although it has no marker or an old one. */
+    @Case(10)
+    record AcceptStore() implements Remedy {}
+
+    /** Goes on with a journal topic that was created again, and with the state that the running workers have. */
+    @Case(11)
+    record ReplaceJournal() implements Remedy {}
 }

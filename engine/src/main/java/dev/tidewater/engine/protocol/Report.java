@@ -29,5 +29,6 @@ public record Report(
         @Field(8) List<String> problems,
         @Field(9) Optional<Vitals> vitals,
         @Field(10) List<Long> skippedTimers,
+        @Field(15) StoreCheck store,
         @Field(20) boolean throttled,
         @Field(21) long commitTimeoutMillis) {}

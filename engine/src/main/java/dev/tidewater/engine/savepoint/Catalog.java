@@ -2,6 +2,7 @@ package dev.tidewater.engine.savepoint;
 
 import dev.tidewater.engine.checkpoint.RunName;
 import dev.tidewater.engine.port.Store;
+import dev.tidewater.engine.run.Run;
 import dev.tidewater.engine.wire.ByteReader;
 import dev.tidewater.engine.wire.ByteWriter;
 import dev.tidewater.engine.wire.MalformedException;
@@ -53,15 +54,14 @@ public final class Catalog {
 
     /** Oldest first. */
     public List<Entry> list() throws IOException {
-        Map<String, Set<String>> namesById = new TreeMap<>();
-        for (String name : store.list(SavepointId.PREFIX)) {
-            namesById
-                    .computeIfAbsent(name.split("\\.", 3)[1], _ -> new TreeSet<>())
-                    .add(name);
-        }
+        Map<String, Map<String, Long>> objectsById = new TreeMap<>();
+        store.sizes(SavepointId.PREFIX)
+                .forEach((name, size) -> objectsById
+                        .computeIfAbsent(name.split("\\.", 3)[1], _ -> new TreeMap<>())
+                        .put(name, size));
         List<Entry> entries = new ArrayList<>();
-        for (Map.Entry<String, Set<String>> names : namesById.entrySet()) {
-            entries.add(entryOf(new SavepointId(names.getKey()), names.getValue()));
+        for (Map.Entry<String, Map<String, Long>> objects : objectsById.entrySet()) {
+            entries.add(entryOf(new SavepointId(objects.getKey()), objects.getValue()));
         }
         entries.sort(Comparator.comparingLong(
                 entry -> entry.manifest().map(Savepoint::takenMillis).orElse(Long.MAX_VALUE)));
@@ -69,8 +69,20 @@ public final class Catalog {
     }
 
     public Optional<Entry> find(SavepointId id) throws IOException {
-        Set<String> names = new TreeSet<>(store.list(id.prefix()));
-        return names.isEmpty() ? Optional.empty() : Optional.of(entryOf(id, names));
+        Map<String, Long> objects = store.sizes(id.prefix());
+        return objects.isEmpty() ? Optional.empty() : Optional.of(entryOf(id, objects));
+    }
+
+    /** The name of a run that the store lacks, or has only a part of. */
+    public Optional<String> findLostRun(Savepoint savepoint) throws IOException {
+        return lostRunOf(savepoint, store.sizes(savepoint.id().prefix()));
+    }
+
+    private static Optional<String> lostRunOf(Savepoint savepoint, Map<String, Long> objects) {
+        return savepoint.runs().stream()
+                .filter(run -> objects.getOrDefault(run.name(), -1L) != run.size())
+                .map(Run::name)
+                .findFirst();
     }
 
     /** Makes a savepoint exist. All its runs must be in the store. */
@@ -146,8 +158,9 @@ public final class Catalog {
      * @param failed whether it will never have a manifest
      */
     public void sweep(SavepointId id, boolean failed) throws IOException {
-        Set<String> names = new TreeSet<>(store.list(id.prefix()));
-        Optional<Savepoint> manifest = entryOf(id, names).manifest();
+        Map<String, Long> objects = store.sizes(id.prefix());
+        Set<String> names = new TreeSet<>(objects.keySet());
+        Optional<Savepoint> manifest = entryOf(id, objects).manifest();
         if (failed || manifest.isPresent()) {
             manifest.ifPresent(savepoint -> savepoint.runs().forEach(run -> names.remove(run.name())));
             for (String name : names) {
@@ -158,7 +171,8 @@ public final class Catalog {
         }
     }
 
-    private Entry entryOf(SavepointId id, Set<String> names) throws IOException {
+    private Entry entryOf(SavepointId id, Map<String, Long> objects) throws IOException {
+        Set<String> names = objects.keySet();
         List<String> usedBy = claimsAmong(id, names);
         String subject = "savepoint " + id;
         if (names.contains(id.prefix() + DELETING)) {
@@ -169,10 +183,8 @@ public final class Catalog {
         }
         try {
             Savepoint savepoint = readManifest(id);
-            String problem = savepoint.runs().stream()
-                    .filter(run -> !names.contains(run.name()))
-                    .map(run -> subject + " has lost its run " + run.name())
-                    .findFirst()
+            String problem = lostRunOf(savepoint, objects)
+                    .map(run -> subject + " has lost its run " + run)
                     .orElse("");
             Condition condition = problem.isEmpty() ? Condition.COMPLETE : Condition.UNREADABLE;
             return new Entry(id, condition, Optional.of(savepoint), problem, usedBy);

@@ -7,8 +7,8 @@ import java.util.List;
 
 /** Some bytes that pass for a disk, since that is what a store uploads from. */
 @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-record OneFile(byte[] content) implements Disk {
-    static final OneFile EMPTY = new OneFile(new byte[0]);
+public record OneFile(byte[] content) implements Disk {
+    public static final OneFile EMPTY = new OneFile(new byte[0]);
 
     @Override
     public byte[] read(String name, long position, int length) {

@@ -1,10 +1,13 @@
 package dev.tidewater.engine.worker;
 
 import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.port.Lifetime;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.Exchange;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.protocol.StoreMarker;
+import dev.tidewater.engine.store.StoreGuard;
 import java.util.List;
 
 /** Asks to join until it is admitted or refused. Its nonce keeps it from taking up a term that an earlier life has used. */
@@ -13,12 +16,15 @@ final class Applicant implements Exchange.Handler {
 
     /** What becomes of an application. */
     interface Outcome {
-        void onAdmitted(Message.Assignment assignment);
+        /** @param guard has found the job's marker, and watches the store until this life ends */
+        void onAdmitted(Message.Assignment assignment, StoreGuard guard);
 
         void onRefused(String reason);
     }
 
     private final Loop loop;
+    private final Lifetime life;
+    private final StoreGuard guard;
     private final Settings settings;
     private final Exchange exchange;
     private final List<Address> controllers;
@@ -29,14 +35,16 @@ final class Applicant implements Exchange.Handler {
     private boolean over;
 
     Applicant(
-            Loop loop,
+            Lifetime life,
             Settings settings,
             Exchange exchange,
             List<Address> controllers,
             Message.Join join,
             Trial trial,
             Outcome outcome) {
-        this.loop = loop;
+        this.life = life;
+        this.loop = life.ports().loop();
+        this.guard = StoreGuard.start(life.ports(), settings, this::ask);
         this.settings = settings;
         this.exchange = exchange;
         this.controllers = controllers;
@@ -49,8 +57,14 @@ final class Applicant implements Exchange.Handler {
     void apply() {
         if (!over) {
             exchange.handleWith(this);
-            controllers.forEach(controller -> exchange.send(controller, join));
+            ask();
             loop.schedule(settings.heartbeatInterval(), this::apply);
+        }
+    }
+
+    private void ask() {
+        if (!over) {
+            controllers.forEach(controller -> exchange.send(controller, join.with(guard.check())));
         }
     }
 
@@ -61,16 +75,19 @@ final class Applicant implements Exchange.Handler {
             case Message.Assignment assignment
             when assignment.admission().nonce() == join.nonce() -> {
                 over = true;
-                outcome.onAdmitted(assignment);
+                outcome.onAdmitted(assignment, guard);
             }
             case Message.Unfit(long nonce, String reason)
             when nonce == join.nonce() -> {
                 over = true;
+                life.end();
                 outcome.onRefused(reason);
             }
             case Message.Trial(long nonce, List<Message.Sample> samples)
             when nonce == join.nonce() && loop.nanos() >= nextTrialNanos ->
                 trial.run(samples, this::putOffNextTrial, obstacle -> join = join.afterTrial(obstacle));
+            case Message.ExpectMarker(long nonce, StoreMarker marker)
+            when nonce == join.nonce() -> guard.expect(marker);
             default -> {}
         }
     }

@@ -7,6 +7,7 @@ import dev.tidewater.engine.migration.JournalReplay;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Topics;
@@ -34,7 +35,7 @@ final class Trial {
         this.ports = ports;
         this.job = job;
         this.files = new RunFiles(ports.disk(), ports.store(), settings.blockBytes(), settings.cacheBytes() / 16);
-        this.replay = new JournalReplay(ports, topics);
+        this.replay = new JournalReplay(ports, topics, TopicId.UNKNOWN);
     }
 
     /**

@@ -6,17 +6,19 @@ import dev.tidewater.engine.client.Client;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Backoff;
+import dev.tidewater.engine.port.Lifetime;
 import dev.tidewater.engine.port.Ports;
-import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.Exchange;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Stance;
+import dev.tidewater.engine.protocol.StoreCheck;
 import dev.tidewater.engine.protocol.TermFigures;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.protocol.WorkerInfo;
 import dev.tidewater.engine.schema.Code;
+import dev.tidewater.engine.store.StoreGuard;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -141,18 +143,14 @@ public final class Worker {
     private void beginLife() {
         exchange.handleWith(new Exchange.Handler() {});
         new Backoff(ports.loop())
-                .<Result.Done>persist(
-                        then -> ports.tasks().submit(Tasks.Kind.UPKEEP, this::clearDisk, then), done -> apply());
+                .<List<String>>persist(
+                        then -> ports.tasks().submit(Tasks.Kind.UPKEEP, this::listRuns, then), this::apply);
     }
 
-    /** Nothing says how old a file from an earlier life is, or whether it is whole. */
-    private Result.Done clearDisk() throws IOException {
-        for (String name : ports.disk().list()) {
-            if (RunName.parse(name).isPresent()) {
-                ports.disk().delete(name);
-            }
-        }
-        return Result.Done.DONE;
+    private List<String> listRuns() throws IOException {
+        return ports.disk().list().stream()
+                .filter(name -> RunName.parse(name).isPresent())
+                .toList();
     }
 
     private void onTermEnded(Term term, WorkerTerm.Ending ending) {
@@ -175,17 +173,19 @@ public final class Worker {
         }
     }
 
-    private void apply() {
-        Message.Join join =
-                new Message.Join(topics.job(), ports.random().nextLong(), info, code, false, Optional.empty());
+    private void apply(List<String> leftovers) {
+        Lifetime life = new Lifetime(ports);
+        Message.Join join = new Message.Join(
+                topics.job(), ports.random().nextLong(), info, code, false, Optional.empty(), StoreCheck.NONE);
         Applicant.Outcome outcome = new Applicant.Outcome() {
             @Override
-            public void onAdmitted(Message.Assignment assignment) {
+            public void onAdmitted(Message.Assignment assignment, StoreGuard guard) {
                 Term term = assignment.admission().term();
                 LOG.info("Joined as term {}", term);
                 everAdmitted = true;
                 current = WorkerTerm.start(
-                        ports,
+                        guard,
+                        leftovers,
                         settings,
                         topics,
                         job,
@@ -194,7 +194,10 @@ public final class Worker {
                         assignment,
                         Worker.this::stance,
                         () -> onGranted.run(),
-                        ending -> onTermEnded(term, ending));
+                        ending -> {
+                            life.end();
+                            onTermEnded(term, ending);
+                        });
             }
 
             @Override
@@ -209,14 +212,7 @@ public final class Worker {
                 }
             }
         };
-        new Applicant(
-                        ports.loop(),
-                        settings,
-                        exchange,
-                        controllers,
-                        join,
-                        new Trial(ports, settings, topics, job),
-                        outcome)
+        new Applicant(life, settings, exchange, controllers, join, new Trial(ports, settings, topics, job), outcome)
                 .apply();
     }
 }

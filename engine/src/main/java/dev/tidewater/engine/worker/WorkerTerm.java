@@ -18,9 +18,12 @@ import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Stance;
+import dev.tidewater.engine.protocol.StoreMarker;
 import dev.tidewater.engine.protocol.TermFigures;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.protocol.Vitals;
+import dev.tidewater.engine.run.Run;
+import dev.tidewater.engine.store.StoreGuard;
 import dev.tidewater.engine.worker.call.Stages;
 import dev.tidewater.engine.worker.committing.Cadence;
 import dev.tidewater.engine.worker.committing.CommitDraft;
@@ -71,6 +74,9 @@ final class WorkerTerm implements Exchange.Handler {
     private final Marks marks;
     private final Cuts cuts;
     private final PartCopies partCopies;
+    private final StoreGuard guard;
+    private final Repairs repairs;
+    private final JournalWaiver waiver;
     private final ControllerLink link;
     private final TroubleLog troubleLog = new TroubleLog();
 
@@ -81,7 +87,8 @@ final class WorkerTerm implements Exchange.Handler {
     private int firstToRun;
 
     private WorkerTerm(
-            Ports outer,
+            StoreGuard guard,
+            List<String> leftovers,
             Settings settings,
             Topics topics,
             Job job,
@@ -91,7 +98,8 @@ final class WorkerTerm implements Exchange.Handler {
             Supplier<Stance> stance,
             Runnable onGranted,
             Consumer<Ending> onEnded) {
-        this.lifetime = new Lifetime(outer);
+        this.guard = guard;
+        this.lifetime = new Lifetime(guard.ports());
         this.ports = lifetime.ports();
         this.stance = stance;
         this.onGranted = onGranted;
@@ -122,12 +130,16 @@ final class WorkerTerm implements Exchange.Handler {
         this.greetings = new Greetings(facilities, layout);
         this.cuts = new Cuts(workshop, ranges);
         this.partCopies = new PartCopies(facilities);
+        this.waiver = new JournalWaiver(committer, ranges.values());
+        this.repairs = new Repairs(facilities, leftovers, committer::restatement);
         this.marks = new Marks(workshop, job, layout, ranges.values(), cuts);
         this.reads = new Reads(workshop, ranges.values());
     }
 
+    /** @param leftovers the runs that earlier terms left on the disk */
     static WorkerTerm start(
-            Ports ports,
+            StoreGuard guard,
+            List<String> leftovers,
             Settings settings,
             Topics topics,
             Job job,
@@ -137,8 +149,8 @@ final class WorkerTerm implements Exchange.Handler {
             Supplier<Stance> stance,
             Runnable onGranted,
             Consumer<Ending> onEnded) {
-        WorkerTerm term =
-                new WorkerTerm(ports, settings, topics, job, exchange, controllers, first, stance, onGranted, onEnded);
+        WorkerTerm term = new WorkerTerm(
+                guard, leftovers, settings, topics, job, exchange, controllers, first, stance, onGranted, onEnded);
         exchange.handleWith(term);
         term.link.start();
         term.tick();
@@ -170,7 +182,13 @@ final class WorkerTerm implements Exchange.Handler {
             case Message.Unchanged(Address controller) -> link.heardFrom(controller);
             case Message.Evicted(long nonce)
             when nonce == facilities.admission().nonce() -> end(Ending.FENCED);
+            case Message.ExpectMarker(long nonce, StoreMarker marker)
+            when nonce == facilities.admission().nonce() -> guard.expect(marker);
+            case Message.LostRuns(long nonce, List<Run> runs)
+            when nonce == facilities.admission().nonce() -> repairs.onLost(runs);
             case Message.Handover _,
+                    Message.ExpectMarker _,
+                    Message.LostRuns _,
                     Message.Evicted _,
                     Message.Join _,
                     Message.Heartbeat _,
@@ -224,6 +242,7 @@ final class WorkerTerm implements Exchange.Handler {
             return;
         }
         workshop.skips().update(assignment.remedies());
+        waiver.update(assignment.remedies());
         Set<Epoch> granted = assignment.grants().stream().map(Grant::epoch).collect(Collectors.toSet());
         for (Epoch epoch : List.copyOf(ranges.keySet())) {
             if (!granted.contains(epoch)) {
@@ -286,6 +305,7 @@ final class WorkerTerm implements Exchange.Handler {
         workshop.inputs().watchEnds();
         workshop.pulse().tick();
         partCopies.tick();
+        waiver.tick();
         Duration interval = facilities.settings().tickInterval();
         long dueNanos = ports.loop().nanos() + interval.toNanos();
         ports.loop().schedule(interval, () -> {
@@ -325,11 +345,13 @@ final class WorkerTerm implements Exchange.Handler {
                 committer.problems(),
                 vitals,
                 workshop.skips().skippedTimers(),
+                guard.check(),
                 committer.isThrottled(),
                 committer.timeoutMillis());
     }
 
     private void end(Ending ending) {
+        facilities.shelf().close();
         ranges.values().forEach(HeldRange::drop);
         partCopies.close();
         lifetime.end();

@@ -19,6 +19,7 @@ import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.protocol.Admission;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Tally;
@@ -56,7 +57,9 @@ class UpkeepTest implements Loop, Tasks, Upkeep.Listener {
     private final Ports ports = new Ports(this, null, null, this, new MemoryDisk(), new MemoryStore(), new Random(1));
     private final RunShelf shelf = new RunShelf(ports, SETTINGS, "job", new Term(1));
     private final Lineage lineage = new Lineage(
-            Checkpoint.empty(new Epoch(1), Range.whole(0), 0), new Admission(new Term(1), 0, null, 0, 0, 0), shelf);
+            Checkpoint.empty(new Epoch(1), Range.whole(0), 0),
+            new Admission(new Term(1), 0, null, 0, 0, 0, TopicId.UNKNOWN),
+            shelf);
     private final Upkeep upkeep = new Upkeep(ports, SETTINGS, lineage, shelf, tally, this);
     private long commit;
 

@@ -20,6 +20,7 @@ import dev.tidewater.engine.port.Network;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.protocol.Admission;
 import dev.tidewater.engine.protocol.Exchange;
 import dev.tidewater.engine.protocol.Grant;
@@ -104,7 +105,7 @@ class RunCopyTest implements Tasks, Network {
     /** Each earlier owner has copied only its own slice of the run. */
     private RunCopy copyOf(Layer layer, List<Slice> earlierSlices) {
         Range range = Range.whole(0);
-        Admission admission = new Admission(new Term(2), 0, null, 0, 0, 0);
+        Admission admission = new Admission(new Term(2), 0, null, 0, 0, 0, TopicId.UNKNOWN);
         Ports ports = new Ports(loop, null, this, this, new MemoryDisk(), store, new Random(1));
         facilities = Facilities.open(
                 ports,

@@ -20,6 +20,7 @@ import dev.tidewater.engine.wire.WireFormat;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -64,11 +65,16 @@ class CatalogTest {
         }
 
         @Override
-        public List<String> list(String prefix) throws IOException {
+        public SortedMap<String, Long> sizes(String prefix) throws IOException {
             call();
-            return objects.keySet().stream()
-                    .filter(name -> name.startsWith(prefix))
-                    .toList();
+            SortedMap<String, Long> sizes = new TreeMap<>();
+            objects.subMap(prefix, prefix + '~').forEach((name, bytes) -> sizes.put(name, (long) bytes.length));
+            return sizes;
+        }
+
+        @Override
+        public String location() {
+            return "in memory";
         }
 
         private void call() throws IOException {

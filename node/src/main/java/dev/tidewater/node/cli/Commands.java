@@ -47,6 +47,8 @@ public final class Commands {
             "rescale",
             "repartition",
             "skip-record",
+            "accept-store",
+            "replace-journal",
             "savepoint",
             "upgrade",
             "worker",
@@ -125,6 +127,8 @@ public final class Commands {
             case "rescale" -> new RescaleCommand();
             case "repartition" -> new RepartitionCommand();
             case "skip-record" -> new SkipRecordCommand();
+            case "accept-store" -> new AcceptStoreCommand();
+            case "replace-journal" -> new ReplaceJournalCommand();
             case "savepoint" -> new SavepointCommand();
             case "upgrade" -> new UpgradeCommand();
             case "worker" -> new WorkerCommand();

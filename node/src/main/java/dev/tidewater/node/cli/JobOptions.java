@@ -37,6 +37,12 @@ final class JobOptions {
     @Option(names = "--abandon-state", paramLabel = "NAME", description = ABANDON_STATE)
     private List<String> abandoned = List.of();
 
+    @Option(
+            names = "--abandon-job",
+            paramLabel = "INSTANCE",
+            description = "Gives up the state of an earlier job of this name whose control log is gone.")
+    private List<String> abandonedJobs = List.of();
+
     static SavepointId savepointId(String text) {
         try {
             return new SavepointId(text);
@@ -52,6 +58,9 @@ final class JobOptions {
         return code.toChoice(
                 Optional.ofNullable(name),
                 new Inheritance(
-                        Optional.ofNullable(savepoint).map(id -> savepointId(id).text()), freshInput, abandoned));
+                        Optional.ofNullable(savepoint).map(id -> savepointId(id).text()),
+                        freshInput,
+                        abandoned,
+                        abandonedJobs));
     }
 }

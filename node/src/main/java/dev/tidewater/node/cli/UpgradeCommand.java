@@ -34,7 +34,8 @@ final class UpgradeCommand implements Runnable {
     @Override
     public void run() {
         long startNanos = System.nanoTime();
-        JobChoice choice = code.toChoice(Optional.empty(), new Inheritance(Optional.empty(), false, abandoned));
+        JobChoice choice =
+                code.toChoice(Optional.empty(), new Inheritance(Optional.empty(), false, abandoned, List.of()));
         new LocalCluster(directory).upgrade(choice, output.remarks()::println);
         long millis = (System.nanoTime() - startNanos) / 1_000_000;
         output.print(

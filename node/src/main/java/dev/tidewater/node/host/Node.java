@@ -9,6 +9,7 @@ import dev.tidewater.adapters.transport.TcpNetwork;
 import dev.tidewater.engine.client.Client;
 import dev.tidewater.engine.control.Controller;
 import dev.tidewater.engine.control.savepoints.Origin;
+import dev.tidewater.engine.control.storage.Site;
 import dev.tidewater.engine.port.Disk;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Store;
@@ -79,7 +80,8 @@ public final class Node {
     public static void runWorker(NodeConfig config, String id, Path directory, Duration warmUp, Duration drainTimeout)
             throws IOException {
         try (var _ = DirectoryLock.take(directory)) {
-            // The worker empties its disk, so that must not be a directory in which anybody keeps anything else.
+            // The worker deletes files from its disk, so that must not be a directory in which anybody keeps anything
+            // else.
             Node node = new Node(config);
             Optional<Drill> drill = warmUp.isZero()
                     ? Optional.empty()
@@ -147,6 +149,9 @@ public final class Node {
         Thread.ofPlatform().name("planner-drill").daemon().start(PlannerDrill::run);
         Services.awaitKafka(config);
         Services.prepareTopics(config, partitionsOfNewTopics);
+        Site site = new Site(
+                Services.kafkaClusterId(config),
+                config.loaded().choice().inheritance().abandonedJobs());
         TcpNetwork network = bindNetwork();
         Ports ports = ports(network, new NoDisk());
         LOG.info(
@@ -159,7 +164,8 @@ public final class Node {
                     config.job(),
                     config.controllerAddresses(),
                     origin(),
-                    scaling);
+                    scaling,
+                    site);
             monitor.watchController(controller::observe);
             return controller.client();
         });

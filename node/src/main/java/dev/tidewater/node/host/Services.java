@@ -18,9 +18,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
@@ -98,6 +100,19 @@ public final class Services {
                 config.jobName(),
                 config.job(),
                 partitions));
+    }
+
+    static String kafkaClusterId(NodeConfig config) {
+        AtomicReference<String> id = new AtomicReference<>();
+        await(() -> {
+            try (KafkaTopics kafka = KafkaTopics.connectPatiently(config.kafka().clientConfig())) {
+                id.set(kafka.clusterId());
+                return Optional.empty();
+            } catch (KafkaSetupException e) {
+                return Optional.of(String.valueOf(e.getMessage()));
+            }
+        });
+        return Objects.requireNonNull(id.get());
     }
 
     /** Returns an obstacle that time may remove, and throws for any other. */

@@ -14,6 +14,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.protocol.Verdict;
+import dev.tidewater.node.document.AcceptStore;
 import dev.tidewater.node.document.Capacity;
 import dev.tidewater.node.document.KeyPath;
 import dev.tidewater.node.document.Planned;
@@ -21,6 +22,7 @@ import dev.tidewater.node.document.Preview;
 import dev.tidewater.node.document.RemedyRequest;
 import dev.tidewater.node.document.RemedyResult;
 import dev.tidewater.node.document.Repartition;
+import dev.tidewater.node.document.ReplaceJournal;
 import dev.tidewater.node.document.Rescale;
 import dev.tidewater.node.document.SkipRecord;
 import dev.tidewater.node.document.Status;
@@ -46,6 +48,8 @@ final class JobRoutes {
                 Route.get("/v1/capacity", READ, _ -> unlessFailed(job.status(), it -> Response.ok(Capacity.of(it)))),
                 Route.get("/v1/ready", OPEN, _ -> readiness()),
                 Route.post(SkipRecord.PATH, OPERATE, request -> remedy(request.bodyAs(SkipRecord.class))),
+                Route.post(AcceptStore.PATH, OPERATE, request -> remedy(request.bodyAs(AcceptStore.class))),
+                Route.post(ReplaceJournal.PATH, OPERATE, request -> remedy(request.bodyAs(ReplaceJournal.class))),
                 Route.post("/v1/rescale", OPERATE, this::rescale),
                 Route.post("/v1/repartition", OPERATE, this::repartition));
     }

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Supplier;
 
 /** A local cluster's files. */
@@ -25,6 +26,21 @@ record ClusterDirectory(Path root) {
 
     Path kafka() {
         return root.resolve("kafka");
+    }
+
+    /** Tells this cluster's job from one of the same name in a shared store. It outlasts the loss of Kafka's own directory. */
+    String kafkaClusterId() {
+        Path file = root.resolve("kafka-cluster-id");
+        try {
+            if (!Files.exists(file) || Files.size(file) == 0) {
+                // Kafka's ids are 16 bytes in base 64, and must not start with a dash.
+                String id = "tw" + UUID.randomUUID().toString().replace("-", "").substring(0, 19) + "A";
+                Files.writeString(file, id, CREATE, WRITE, SYNC);
+            }
+            return Files.readString(file);
+        } catch (IOException e) {
+            throw new ProblemException("cannot use " + file + ": " + e, e);
+        }
     }
 
     Path kafkaClientSettings() {

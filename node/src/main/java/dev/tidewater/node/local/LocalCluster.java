@@ -1,5 +1,6 @@
 package dev.tidewater.node.local;
 
+import dev.tidewater.engine.client.Client;
 import dev.tidewater.node.document.Planned;
 import dev.tidewater.node.document.Status;
 import dev.tidewater.node.host.Services;
@@ -186,7 +187,7 @@ public final class LocalCluster {
                 starter.startWorkers(
                         processes - census.usable() - census.joining().size());
                 if (census.usable() < processes || census.dead() > 0) {
-                    obstacle = census.usable() + " of " + processes + " workers have joined";
+                    obstacle = census.usable() + " of " + processes + " workers have joined " + status.problems();
                 } else if (status.wantedWorkers() != workers) {
                     obstacle = "plan " + job.rescale(workers).plan() + " has only just been made";
                 } else if (!status.running() || status.activeWorkers() != workers) {
@@ -195,7 +196,10 @@ public final class LocalCluster {
                     return status;
                 }
             } catch (UnavailableException e) {
-                obstacle = e.getMessage();
+                obstacle = String.valueOf(e.getMessage());
+                if (obstacle.contains(Client.REFUSES)) {
+                    throw new ProblemException(obstacle, e);
+                }
             }
         } while (poll.again());
         throw gaveUp("the job is not running", obstacle);

@@ -44,6 +44,7 @@ final class Starter {
             Endpoint quorum = Endpoint.reserve();
             List<String> arguments = new ArrayList<>(List.of(
                     "--dir=" + directory.kafka(),
+                    "--cluster-id=" + directory.kafkaClusterId(),
                     "--port=" + clients.port(),
                     "--controller-port=" + quorum.port(),
                     "--set=log.flush.interval.messages=" + (record.blueprint().unflushed() ? Long.MAX_VALUE : 1)));

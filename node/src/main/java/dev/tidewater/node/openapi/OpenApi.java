@@ -2,12 +2,14 @@ package dev.tidewater.node.openapi;
 
 import com.fasterxml.jackson.jr.ob.JSON;
 import dev.tidewater.node.console.Scene;
+import dev.tidewater.node.document.AcceptStore;
 import dev.tidewater.node.document.Capacity;
 import dev.tidewater.node.document.Failure;
 import dev.tidewater.node.document.Planned;
 import dev.tidewater.node.document.Preview;
 import dev.tidewater.node.document.RemedyResult;
 import dev.tidewater.node.document.Repartition;
+import dev.tidewater.node.document.ReplaceJournal;
 import dev.tidewater.node.document.Rescale;
 import dev.tidewater.node.document.SavepointInfo;
 import dev.tidewater.node.document.SkipRecord;
@@ -28,12 +30,14 @@ import org.snakeyaml.engine.v2.api.LoadSettings;
 /** Serves the description. A route that the file lacks shows with no summary, and one that only the file has with no security. */
 public final class OpenApi {
     private static final List<Class<? extends Record>> DOCUMENTS = List.of(
+            AcceptStore.class,
             Capacity.class,
             Failure.class,
             Planned.class,
             Preview.class,
             RemedyResult.class,
             Repartition.class,
+            ReplaceJournal.class,
             Rescale.class,
             SavepointInfo.All.class,
             SavepointInfo.Deleted.class,

@@ -11,9 +11,11 @@ import java.util.stream.Stream;
  * @param savepoint for a new job to start from
  * @param freshInput whether that job reads its input from the start, and not from the savepoint's offsets
  * @param abandoned the names of state that earlier code declared and this does not
+ * @param abandonedJobs the instances of earlier jobs of this name whose control log is gone
  */
-public record Inheritance(Optional<String> savepoint, boolean freshInput, List<String> abandoned) {
-    public static final Inheritance NONE = new Inheritance(Optional.empty(), false, List.of());
+public record Inheritance(
+        Optional<String> savepoint, boolean freshInput, List<String> abandoned, List<String> abandonedJobs) {
+    public static final Inheritance NONE = new Inheritance(Optional.empty(), false, List.of(), List.of());
 
     Inheritance over(Inheritance before) {
         Inheritance origin = savepoint.isPresent() ? this : before;
@@ -21,6 +23,9 @@ public record Inheritance(Optional<String> savepoint, boolean freshInput, List<S
                 origin.savepoint,
                 origin.freshInput,
                 Stream.concat(before.abandoned.stream(), abandoned.stream())
+                        .distinct()
+                        .toList(),
+                Stream.concat(before.abandonedJobs.stream(), abandonedJobs.stream())
                         .distinct()
                         .toList());
     }
@@ -32,6 +37,7 @@ public record Inheritance(Optional<String> savepoint, boolean freshInput, List<S
             arguments.add("--fresh-input");
         }
         abandoned.forEach(name -> arguments.add("--abandon-state=" + name));
+        abandonedJobs.forEach(instance -> arguments.add("--abandon-job=" + instance));
         return arguments;
     }
 }

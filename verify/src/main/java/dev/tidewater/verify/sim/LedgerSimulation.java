@@ -48,6 +48,7 @@ final class LedgerSimulation extends Simulation {
     private final FenceChecker fences;
     private final ProgressChecker progress;
     private final TwinChecker twins;
+    private final Losses losses;
 
     LedgerSimulation(long seed) {
         super(seed);
@@ -63,6 +64,7 @@ final class LedgerSimulation extends Simulation {
         progress = new ProgressChecker(world, scenario, cluster, operator::status);
         twins = new TwinChecker(world.timeline(), cluster, ownership);
         readers = new Readers(world, cluster, senders, reads);
+        losses = new Losses(world, scenario, cluster, progress, operator);
     }
 
     @Override
@@ -73,6 +75,13 @@ final class LedgerSimulation extends Simulation {
         storm();
         calm();
         blackout();
+        if (world.dice().chance(0.15)) {
+            loseRuns();
+        }
+        if (world.dice().chance(0.1)) {
+            loseAKafkaTopic();
+            return;
+        }
         if (world.dice().chance(0.05)) {
             growInput();
         }
@@ -171,6 +180,35 @@ final class LedgerSimulation extends Simulation {
         senders.touchEveryKey();
         settleAndAudit();
         progress.awaitCollection(fences, twins::runsInUse);
+    }
+
+    private void loseRuns() {
+        if (world.dice().chance(0.7)) {
+            losses.loseRunsThatWorkersHave(twins::runsInUse);
+            settleAndAudit();
+            blackout();
+        } else {
+            losses.loseTheLastCopyOfARun(twins::runsInUse);
+            senders.touchEveryKey();
+            settleAndAudit();
+        }
+    }
+
+    private void loseAKafkaTopic() {
+        // An order that was long delayed may yet begin a move, whose state would be neither in a worker nor in the
+        // store.
+        timeline().runFor(World.LONGEST_DELAY_NANOS);
+        progress.await("the job to rest", progress::unrest);
+        twins.stop();
+        switch (world.dice().below(3)) {
+            case 0 -> {
+                losses.loseJournalUnderLiveWorkers(senders::touchEveryKey);
+                settleAndAudit();
+                blackout();
+            }
+            case 1 -> losses.loseJournalWithItsWorkers(fences);
+            default -> losses.loseControlLog(fences);
+        }
     }
 
     private void runWithoutControllers() {

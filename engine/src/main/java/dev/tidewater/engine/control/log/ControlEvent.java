@@ -5,10 +5,12 @@ import dev.tidewater.engine.checkpoint.RecoveryPoint;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.protocol.Admission;
 import dev.tidewater.engine.protocol.AppliedRemedy;
 import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.PastPlan;
+import dev.tidewater.engine.protocol.StoreMarker;
 import dev.tidewater.engine.savepoint.SavepointId;
 import dev.tidewater.engine.schema.Code;
 import dev.tidewater.engine.wire.Case;
@@ -78,6 +80,14 @@ public sealed interface ControlEvent {
     @Case(18)
     record RemedySpent(@Field(1) long nonce) implements ControlEvent {}
 
+    /** The job's store is the one that has this marker, or a later one. */
+    @Case(25)
+    record StoreMarked(@Field(1) StoreMarker marker) implements ControlEvent {}
+
+    /** The journal is the topic with this id, and no term has been in it yet. */
+    @Case(26)
+    record JournalChosen(@Field(1) TopicId topic) implements ControlEvent {}
+
     /** A step of the one savepoint that is under way; see {@link LoggedSavepoint}. */
     sealed interface OfSavepoint extends ControlEvent {}
 
@@ -110,7 +120,9 @@ public sealed interface ControlEvent {
             @Field(9) List<PastPlan> history,
             @Field(10) Provenance provenance,
             @Field(11) List<LoggedSavepoint> savings,
-            @Field(12) LoggedRemedies remedies)
+            @Field(12) LoggedRemedies remedies,
+            @Field(15) Optional<StoreMarker> storeMarker,
+            @Field(16) TopicId journalId)
             implements ControlEvent {}
 
     /**

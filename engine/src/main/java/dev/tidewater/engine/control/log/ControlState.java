@@ -5,11 +5,13 @@ import dev.tidewater.engine.checkpoint.RecoveryPoint;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.protocol.Admission;
 import dev.tidewater.engine.protocol.AppliedRemedy;
 import dev.tidewater.engine.protocol.JobStatus.Role;
 import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.PastPlan;
+import dev.tidewater.engine.protocol.StoreMarker;
 import dev.tidewater.engine.savepoint.SavepointId;
 import dev.tidewater.engine.schema.Code;
 import java.util.ArrayList;
@@ -45,6 +47,8 @@ public final class ControlState {
     private long version;
     private Optional<Layout> layout = Optional.empty();
     private ControlEvent.Plan plan = new ControlEvent.Plan(0, "no plan yet", 0, 0, 0, 0);
+    private Optional<StoreMarker> storeMarker = Optional.empty();
+    private TopicId journalId = TopicId.UNKNOWN;
     private long nextTerm = 1;
     private long nextEpoch = 1;
 
@@ -58,6 +62,11 @@ public final class ControlState {
                 restored.starts().forEach(this::startFrom);
             }
             case ControlEvent.OutputAdded(Layout.Topic topic) -> layout = Optional.of(layout().with(topic));
+            case ControlEvent.StoreMarked(StoreMarker marker) -> storeMarker = Optional.of(marker);
+            case ControlEvent.JournalChosen(TopicId topic) -> {
+                journalId = topic;
+                journalEnds.clear();
+            }
             case ControlEvent.OfSavepoint step -> LoggedSavepoint.apply(step, savings);
             case ControlEvent.Admitted(Admission admission, Code code) -> {
                 add(new Member(admission, code, Role.SPARE, new RecoveryPoint(1, admission.startOffset())));
@@ -108,7 +117,9 @@ public final class ControlState {
                 List.copyOf(history),
                 provenance,
                 List.copyOf(savings),
-                remedies);
+                remedies,
+                storeMarker,
+                journalId);
     }
 
     /** Counts events, across all leaders. */
@@ -122,6 +133,16 @@ public final class ControlState {
 
     public Layout layout() {
         return layout.orElseThrow();
+    }
+
+    /** Empty only until the first has been written, and no worker is admitted before that. */
+    public Optional<StoreMarker> storeMarker() {
+        return storeMarker;
+    }
+
+    /** Every journal offset in this state is one of this topic. */
+    public TopicId journalId() {
+        return journalId;
     }
 
     public ControlEvent.Plan plan() {
@@ -323,6 +344,8 @@ public final class ControlState {
         version = restated.version();
         layout = restated.layout();
         plan = restated.plan();
+        journalId = restated.journalId();
+        storeMarker = restated.storeMarker();
         nextTerm = restated.nextTerm();
         nextEpoch = restated.nextEpoch();
         List.copyOf(members.values()).forEach(this::remove);

@@ -79,12 +79,20 @@ public final class Decisions {
     }
 
     public Optional<String> problem() {
-        return appender.problem().or(() -> throttling().or(this::slowness).map(why -> "the leading controller " + why));
+        return appendProblem().or(() -> throttling().or(this::slowness).map(why -> "the leading controller " + why));
     }
 
     /** Whether the record in flight, or the last one, has taken longer than a client waits for an answer. */
     public boolean isSlow() {
         return latency().compareTo(settings.failureTimeout()) > 0;
+    }
+
+    private Optional<String> appendProblem() {
+        return appender.problem()
+                .map(why -> appender.isLogLost()
+                        ? why + ". If the control log is gone, the job cannot fail over, move or be saved. "
+                                + Standby.WAY_OUT
+                        : why);
     }
 
     private Duration latency() {
@@ -106,7 +114,7 @@ public final class Decisions {
 
     /** What to tell somebody who cannot wait any longer for a decision to be durable. */
     public String delay() {
-        return appender.problem()
+        return appendProblem()
                 .or(this::throttling)
                 .orElse("is waiting for Kafka, which is slow to acknowledge writes to " + log);
     }

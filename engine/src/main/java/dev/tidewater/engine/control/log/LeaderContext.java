@@ -22,6 +22,10 @@ public record LeaderContext(
         Exchange exchange,
         ControlState state,
         Decisions decisions) {
+    public LeaderContext withPorts(Ports other) {
+        return new LeaderContext(other, settings, topics, job, exchange, state, decisions);
+    }
+
     public long nanos() {
         return ports.loop().nanos();
     }
@@ -31,7 +35,7 @@ public record LeaderContext(
     }
 
     public Partition journal(int index) {
-        return new Partition(topics.journal(), index);
+        return new Partition(topics.journal(), index, state.journalId());
     }
 
     /** Calls a worker. */

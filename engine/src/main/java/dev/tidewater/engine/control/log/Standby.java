@@ -1,12 +1,14 @@
 package dev.tidewater.engine.control.log;
 
+import dev.tidewater.engine.client.Client;
 import dev.tidewater.engine.commit.LogScan;
-import dev.tidewater.engine.port.Backoff;
-import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Settings;
+import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * Follows the control log, and claims it when it has been quiet for too long. The last claim wins.
@@ -18,17 +20,22 @@ import dev.tidewater.engine.protocol.Settings;
 public final class Standby implements LogScan.Visitor<ControlRecord> {
     /** Is given the state as of the claim, which is at this offset. */
     public interface Heir {
-        void lead(ControlState state, long generation);
+        void lead(Partition log, ControlState state, long generation);
     }
 
     private static final long NONE = -1;
     private static final int PROBES_BEFORE_A_CLAIM = 3;
+    private static final String HEADLESS =
+            "has lost its start: it was emptied, created again, or trimmed by something other than the controller. It must have no retention limit";
+    static final String WAY_OUT =
+            "Only a savepoint can bring the state back: stop all the job's nodes, delete its control and journal topics, and start with --from-savepoint ID";
 
     private final Ports ports;
     private final Settings settings;
     private final Partition log;
     private final boolean trimmed;
     private final Heir heir;
+    private final Consumer<Optional<String>> onTrouble;
     private final ControlState state = new ControlState();
 
     /** Differs from one standby to the next, so that they seldom claim together. */
@@ -43,7 +50,14 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
     private boolean claiming;
     private long claimOffset = NONE;
 
-    private Standby(Ports ports, Settings settings, Partition log, boolean trimmed, Heir heir) {
+    private Standby(
+            Ports ports,
+            Settings settings,
+            Partition log,
+            boolean trimmed,
+            Heir heir,
+            Consumer<Optional<String>> onTrouble) {
+        this.onTrouble = onTrouble;
         this.ports = ports;
         this.settings = settings;
         this.log = log;
@@ -54,16 +68,36 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
         this.quietSinceNanos = ports.loop().nanos();
     }
 
-    public static void start(Ports ports, Settings settings, Partition log, Heir heir) {
-        new Backoff(ports.loop())
-                .<Log.Extent>persist(
-                        then -> ports.log().estimateExtent(log, then),
-                        extent -> LogScan.start(
-                                ports,
-                                log,
-                                ControlRecord.FORMAT,
-                                extent.start(),
-                                new Standby(ports, settings, log, extent.start() > 0, heir)));
+    /** @param onTrouble is told why it cannot follow the log, or that it can */
+    public static void start(
+            Ports ports, Settings settings, Partition name, Heir heir, Consumer<Optional<String>> onTrouble) {
+        Consumer<String> again = detail -> {
+            onTrouble.accept(unreadable(name, detail));
+            ports.loop().schedule(settings.tickInterval(), () -> start(ports, settings, name, heir, onTrouble));
+        };
+        ports.log().describeTopic(name.topic(), either(again, topic -> {
+            Partition log = new Partition(name.topic(), name.index(), topic.id());
+            ports.log()
+                    .estimateExtent(
+                            log,
+                            either(
+                                    again,
+                                    extent -> LogScan.start(
+                                            ports,
+                                            log,
+                                            ControlRecord.FORMAT,
+                                            extent.start(),
+                                            new Standby(ports, settings, log, extent.start() > 0, heir, onTrouble))));
+        }));
+    }
+
+    private static <T> Consumer<Result<T>> either(Consumer<String> onFailed, Consumer<T> onOk) {
+        return result -> {
+            switch (result) {
+                case Result.Ok<T>(T value) -> onOk.accept(value);
+                case Result.Failed<T> failed -> onFailed.accept(failed.detail());
+            }
+        };
     }
 
     @Override
@@ -71,23 +105,27 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
         switch (record) {
             case ControlRecord.Claim _ -> {
                 if (trimmed && generation == NONE) {
-                    throw headless();
+                    return refuse(HEADLESS);
                 }
                 generation = offset;
                 nextNumber = 1;
                 waitAfresh();
             }
-            case ControlRecord.Batch batch -> replay(batch);
+
             case ControlRecord.Probe _ -> {}
+            case ControlRecord.Batch batch -> {
+                return replay(batch);
+            }
         }
         return true;
     }
 
     @Override
     public boolean onProgress(long nextOffset, long endOffset) {
+        onTrouble.accept(Optional.empty());
         if (claimOffset != NONE && nextOffset > claimOffset) {
             if (generation == claimOffset) {
-                heir.lead(state, generation);
+                heir.lead(log, state, generation);
                 return false;
             }
             claiming = false;
@@ -110,31 +148,42 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
     @Override
     public void onTrouble(String detail) {
         waitAfresh();
+        onTrouble.accept(unreadable(log, detail));
+    }
+
+    /** What it has read is of a log that is gone. */
+    @Override
+    public boolean onRecreated() {
+        ports.loop().schedule(settings.tickInterval(), this::onTrimmed);
+        return false;
     }
 
     @Override
     public void onTrimmed() {
         waitAfresh();
-        start(ports, settings, log, heir);
+
+        start(ports, settings, log, heir, onTrouble);
     }
 
-    private void replay(ControlRecord.Batch batch) {
+    /** Returns whether to go on. */
+    private boolean replay(ControlRecord.Batch batch) {
         if (generation == NONE) {
             // The log is only ever trimmed to a restatement that counted.
             if (batch.events().isEmpty() || !(batch.events().getFirst() instanceof ControlEvent.Restated)) {
-                throw headless();
+                return refuse(HEADLESS);
             }
             generation = batch.generation();
             nextNumber = batch.number();
         }
         if (batch.generation() == generation && batch.number() > nextNumber) {
-            throw new IllegalStateException(log + " has lost a record that Kafka had acknowledged; check the brokers");
+            return refuse("has lost a record that Kafka had acknowledged; check the brokers");
         }
         if (batch.generation() == generation && batch.number() == nextNumber) {
             nextNumber++;
             waitAfresh();
             batch.events().forEach(state::apply);
         }
+        return true;
     }
 
     private void waitAfresh() {
@@ -172,8 +221,17 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
         });
     }
 
-    private IllegalStateException headless() {
-        return new IllegalStateException("the start of " + log
-                + " has been deleted by something other than the controller. It must have no retention limit");
+    /** It stays up to say why, and looks again in case the topic is replaced. */
+    private boolean refuse(String damage) {
+        ports.witness().saw(Rare.DAMAGED_CONTROL_LOG_REFUSED);
+        onTrouble.accept(
+                Optional.of(Client.REFUSES + ": the control log " + log.topic() + " " + damage + ". " + WAY_OUT));
+        ports.loop().schedule(settings.failureTimeout(), this::onTrimmed);
+        return false;
+    }
+
+    private static Optional<String> unreadable(Partition log, String detail) {
+        return Optional.of(
+                Client.NOT_LEADING.strip() + ", and cannot read the control log " + log.topic() + ": " + detail);
     }
 }

@@ -6,6 +6,7 @@ import dev.tidewater.engine.control.log.LeaderContext;
 import dev.tidewater.engine.control.log.Member;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Admission;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +36,7 @@ public final class Admissions {
     private final LeaderContext context;
     private final Log log;
     private final Vetting vetting;
+    private final StoreVetting storeVetting;
 
     /** The journal partition that is set aside for each worker that is being admitted, by its id. */
     private final Map<String, Integer> underWay = new HashMap<>();
@@ -48,6 +51,7 @@ public final class Admissions {
     /** @param roots gives the checkpoints that new code is tried on, unless it cannot tell just now */
     public Admissions(LeaderContext context, Supplier<Optional<List<Checkpoint>>> roots) {
         this.vetting = new Vetting(context, roots);
+        this.storeVetting = new StoreVetting(context);
         this.context = context;
         this.log = context.ports().log();
         this.lastAdmissionNanos = context.nanos();
@@ -62,7 +66,7 @@ public final class Admissions {
         if (holder.isPresent() && holder.get().admission().nonce() == join.nonce()) {
             return Optional.of(holder.get().term());
         }
-        if (!vetting.passes(join)) {
+        if (!storeVetting.passes(join) || !vetting.passes(join)) {
             return Optional.empty();
         }
         if (holder.isPresent()) {
@@ -85,7 +89,8 @@ public final class Admissions {
     }
 
     public List<String> problems() {
-        return vetting.problems();
+        return Stream.concat(storeVetting.problems().stream(), vetting.problems().stream())
+                .toList();
     }
 
     /** Whether workers have stopped arriving, so that one plan can take them all. */
@@ -107,12 +112,18 @@ public final class Admissions {
         }
         String id = join.info().id();
         underWay.put(id, journal);
+        Partition partition = context.journal(journal);
         log.extent(
-                context.journal(journal),
+                partition,
                 extent -> log.newProducerId(producer -> {
                     underWay.remove(id);
+                    if (extent instanceof Result.Failed) {
+                        // The topic may have been replaced by a smaller one.
+                        journals = 0;
+                    }
                     if (extent instanceof Result.Ok<Log.Extent>(Log.Extent found)
                             && producer instanceof Result.Ok<Long>(Long producerId)
+                            && partition.equals(context.journal(journal))
                             && vetting.obstacleTo(join.code()).isEmpty()) {
                         if (found.end() > 0) {
                             context.ports().witness().saw(Rare.JOURNAL_REUSED);
@@ -123,7 +134,8 @@ public final class Admissions {
                                 join.info(),
                                 journal,
                                 found.end(),
-                                producerId);
+                                producerId,
+                                partition.topicId());
                         LOG.info("Admitted {} at {} as term {}", id, join.info().address(), admission.term());
                         lastAdmissionNanos = context.nanos();
                         context.decisions().decide(new ControlEvent.Admitted(admission, join.code()));

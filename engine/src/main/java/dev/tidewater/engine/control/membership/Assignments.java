@@ -61,6 +61,8 @@ public final class Assignments {
                     ControlEvent.Restored _,
                     ControlEvent.OutputAdded _,
                     ControlEvent.OfSavepoint _,
+                    ControlEvent.StoreMarked _,
+                    ControlEvent.JournalChosen _,
                     ControlEvent.Adopted _,
                     ControlEvent.Advanced _,
                     ControlEvent.Concluded _,

@@ -30,10 +30,16 @@ public final class ClosingTerms {
     public void close(Member member, RecoveryPoint from, TermCloser.Sequel sequel) {
         Term term = member.term();
         closers.put(term, TermCloser.close(context, member.admission(), from, (closings, fenceOffset) -> {
-            closers.remove(term);
-            logged.remove(term);
-            sequel.onClosed(closings, fenceOffset);
+            if (forget(term)) {
+                sequel.onClosed(closings, fenceOffset);
+            }
         }));
+    }
+
+    /** For a term that has ended. Returns whether it was being closed. */
+    public boolean forget(Term term) {
+        logged.remove(term);
+        return closers.remove(term) != null;
     }
 
     /** Logs each problem when it begins or changes. */

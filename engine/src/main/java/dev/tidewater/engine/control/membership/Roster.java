@@ -117,6 +117,10 @@ public final class Roster {
         return reportOf(term).map(Report::stance).orElse(Stance.WARM);
     }
 
+    public boolean hasWrongStore(Term term) {
+        return reportOf(term).filter(report -> report.store().wrong()).isPresent();
+    }
+
     public Optional<RangeStatus> statusOf(Tenure tenure) {
         for (RangeStatus status : reportOf(tenure.owner()).map(Report::ranges).orElse(List.of())) {
             if (status.epoch().equals(tenure.epoch())) {

@@ -45,6 +45,7 @@ final class Candidates {
                 .filter(member -> !state.isDismissed(member) && !state.isOutdated(member))
                 .map(Member::term)
                 .filter(term -> roster.isResponsive(term) && roster.stanceOf(term) == stance)
+                .filter(term -> !roster.hasWrongStore(term))
                 .toList();
     }
 

@@ -23,8 +23,13 @@ public final class Remedies {
     private final LeaderContext context;
     private final ControlState state;
     private final RecordSkipper skipper;
+    private final StoreAcceptor storeAcceptor;
+    private final JournalReplacer journalReplacer;
 
-    public Remedies(LeaderContext context, Roster roster) {
+    public Remedies(
+            LeaderContext context, Roster roster, StoreAcceptor storeAcceptor, JournalReplacer journalReplacer) {
+        this.journalReplacer = journalReplacer;
+        this.storeAcceptor = storeAcceptor;
         this.context = context;
         this.state = context.state();
         this.skipper = new RecordSkipper(context, roster);
@@ -54,6 +59,8 @@ public final class Remedies {
     private void assess(Remedy remedy, Consumer<Assessment> then) {
         switch (remedy) {
             case Remedy.SkipRecord skip -> then.accept(skipper.assess(skip));
+            case Remedy.AcceptStore _ -> then.accept(storeAcceptor.assess());
+            case Remedy.ReplaceJournal _ -> then.accept(journalReplacer.assess());
         }
     }
 
@@ -61,6 +68,8 @@ public final class Remedies {
     private boolean isSpent(AppliedRemedy applied) {
         return switch (applied.remedy()) {
             case Remedy.SkipRecord skip -> skipper.isSpent(applied.nonce(), skip);
+            case Remedy.AcceptStore _ -> true;
+            case Remedy.ReplaceJournal _ -> journalReplacer.completeIfReady();
         };
     }
 

@@ -18,6 +18,7 @@ import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.savepoint.Catalog;
 import dev.tidewater.engine.savepoint.Savepoint;
 import dev.tidewater.engine.savepoint.SavepointId;
+import dev.tidewater.engine.store.StoreGuard;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** Has workers copy a savepoint's parts, and then writes its manifest. A new leader carries on from the parts that are logged. */
@@ -34,7 +36,10 @@ final class PartCopier {
     private final ControlState state;
     private final Roster roster;
     private final SavepointId id;
-    private final Runnable onDone;
+    private final StoreGuard guard;
+
+    /** Is told why the savepoint has failed, if it has. */
+    private final Consumer<Optional<String>> onDone;
 
     /** A part stays with its worker even if the range moves, or a job that kept moving would never be saved. */
     private final Map<Epoch, Term> copiers = new HashMap<>();
@@ -43,7 +48,9 @@ final class PartCopier {
     private final Map<Term, String> problems = new TreeMap<>();
     private final Backoff publishing;
 
-    PartCopier(LeaderContext context, Roster roster, SavepointId id, Runnable onDone) {
+    PartCopier(
+            LeaderContext context, Roster roster, StoreGuard guard, SavepointId id, Consumer<Optional<String>> onDone) {
+        this.guard = guard;
         this.context = context;
         this.state = context.state();
         this.roster = roster;
@@ -131,11 +138,19 @@ final class PartCopier {
                 Restoration.inputsOf(context.job(), state.layout()),
                 List.copyOf(state.provenance().writers().subList(0, saving.writers())),
                 saving.parts());
-        Tasks.Task<Result.Done> task = () -> {
-            new Catalog(context.ports().store()).publish(manifest);
-            return Result.Done.DONE;
+        Tasks.Task<Optional<String>> task = () -> {
+            Catalog catalog = new Catalog(context.ports().store());
+            Optional<String> lost = catalog.findLostRun(manifest);
+            // What another store lacks says nothing about the savepoint.
+            guard.verify();
+            if (lost.isEmpty()) {
+                catalog.publish(manifest);
+            }
+            return lost;
         };
-        publishing.<Result.Done>persist(
-                then -> context.ports().tasks().submit(Tasks.Kind.UPKEEP, task, then), _ -> onDone.run());
+        publishing.<Optional<String>>persist(
+                then -> context.ports().tasks().submit(Tasks.Kind.UPKEEP, task, then),
+                lost -> onDone.accept(lost.map(
+                        run -> "the store has lost its run " + run + " since a worker uploaded it. Take another")));
     }
 }

@@ -16,11 +16,13 @@ import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.Layout;
+import dev.tidewater.engine.protocol.StoreMarker;
 import dev.tidewater.engine.savepoint.Catalog;
 import dev.tidewater.engine.savepoint.Savepoint;
 import dev.tidewater.engine.savepoint.SavepointId;
 import dev.tidewater.engine.schema.Compatibility;
 import dev.tidewater.engine.schema.JobSchema;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -146,7 +148,14 @@ public final class Restoration {
         SavepointId id = state.provenance().origin().get();
         Ports ports = context.ports();
         String instance = state.layout().instance();
-        Tasks.Task<Optional<String>> task = () -> new Catalog(ports.store()).claim(id, instance, generation);
+        Optional<StoreMarker> marker = state.storeMarker();
+        Tasks.Task<Optional<String>> task = () -> {
+            if (marker.isPresent()
+                    && !marker.get().isMetBy(ports.store().list(marker.get().prefix()))) {
+                throw new IOException("the store " + ports.store().location() + " is not the job's");
+            }
+            return new Catalog(ports.store()).claim(id, instance, generation);
+        };
         context.decisions()
                 .whenDurable(() -> new Backoff(ports.loop())
                         .<Optional<String>>persist(

@@ -18,6 +18,7 @@ import dev.tidewater.engine.protocol.SaveStatus;
 import dev.tidewater.engine.run.Layer;
 import dev.tidewater.engine.savepoint.Catalog;
 import dev.tidewater.engine.savepoint.SavepointId;
+import dev.tidewater.engine.store.StoreGuard;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -36,12 +37,14 @@ public final class SavepointTaker {
     private final LeaderContext context;
     private final ControlState state;
     private final Roster roster;
+    private final StoreGuard guard;
     private @Nullable PartCopier copying;
     private long cutBeganNanos;
     private int pauses;
     private String cutProblem = "";
 
-    public SavepointTaker(LeaderContext context, Roster roster) {
+    public SavepointTaker(LeaderContext context, Roster roster, StoreGuard guard) {
+        this.guard = guard;
         this.context = context;
         this.state = context.state();
         this.roster = roster;
@@ -96,7 +99,7 @@ public final class SavepointTaker {
 
     private void carryOn(LoggedSavepoint saving) {
         if (saving.phase() == SaveStatus.Phase.COPYING) {
-            copying = new PartCopier(context, roster, saving.id(), () -> end(Optional.empty()));
+            copying = new PartCopier(context, roster, guard, saving.id(), this::end);
             copying.start();
             return;
         }

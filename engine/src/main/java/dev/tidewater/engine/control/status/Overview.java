@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** What the leader tells operators and readers. */
@@ -45,6 +46,7 @@ public final class Overview {
     private final PlanProgress progress;
     private final Trends trends;
     private final SettingsWatch topicSettings;
+    private final List<Supplier<List<String>>> causes = new ArrayList<>();
 
     /** What to say of each input that has gained partitions. */
     private final Map<String, String> grownInputs = new TreeMap<>();
@@ -60,6 +62,11 @@ public final class Overview {
         this.topicSettings = new SettingsWatch(context.ports(), context.topics());
         this.progress = new PlanProgress(context, roster);
         this.trends = new Trends(context, roster);
+    }
+
+    /** Adds problems that explain others, and so come first. */
+    public void alsoReport(Supplier<List<String>> source) {
+        causes.add(source);
     }
 
     public void start() {
@@ -211,6 +218,7 @@ public final class Overview {
 
     private List<String> problems(List<JobStatus.Worker> workers, long active) {
         List<String> problems = new ArrayList<>(grownInputs.values());
+        causes.forEach(source -> problems.addAll(source.get()));
         List<String> blockedFailovers = closingTerms.problems();
         problems.addAll(blockedFailovers);
         // More workers would only wait for the same failover.

@@ -79,7 +79,7 @@ public final class Committer {
         this.ranges = ranges;
         this.wake = wake;
         Admission admission = facilities.admission();
-        Partition partition = new Partition(topics.journal(), admission.journal());
+        Partition partition = new Partition(topics.journal(), admission.journal(), admission.journalId());
         this.journal = new FencedAppender<>(
                 facilities.ports(),
                 partition,
@@ -98,8 +98,14 @@ public final class Committer {
     /** The first commit has no outputs: it is sealed before the log has learnt the brokers' time, and teaches it that. */
     public boolean hasRoom() {
         return counted > 0
+                && !journal.isWaived()
                 && draft.bytes() < roomBytes
                 && publisher.backlogBytes() < (long) MOST_UNPUBLISHED_COMMITS * roomBytes;
+    }
+
+    /** The journal is lost, so from now on a commit counts as soon as it is sealed, and nothing more is processed. */
+    public void waiveJournal() {
+        journal.waive();
     }
 
     public void commitSoon() {

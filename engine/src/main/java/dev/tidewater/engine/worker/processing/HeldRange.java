@@ -230,7 +230,14 @@ public final class HeldRange implements Participant {
     }
 
     private void releaseIfSucceeded() {
-        if (phase == Phase.OPEN && !grant.successors().isEmpty()) {
+        if (!grant.successors().isEmpty()) {
+            release();
+        }
+    }
+
+    /** Ends the epoch, if it is open, with the next commit. */
+    public void release() {
+        if (phase == Phase.OPEN) {
             phase = Phase.RELEASING;
             processor().stop();
             processor().state().freeze();

@@ -124,8 +124,12 @@ public final class FenceChecker implements SimPartition.Observer {
                 throw new Violation("P4", admission + " has the number or the journal of a term that is not fenced");
             }
         } else if (event instanceof ControlEvent.TermEnded(Term term, long fenceOffset)
+                && !ownership.isJournalWaived()
                 && fenceOffset != life(term).firstFence) {
             throw new Violation("P4", event + " is not at the term's first fence, " + life(term).firstFence);
+        }
+        if (event instanceof ControlEvent.JournalChosen) {
+            lastInJournal.clear();
         }
         ownership.onDecision(event);
         listener.accept(event);

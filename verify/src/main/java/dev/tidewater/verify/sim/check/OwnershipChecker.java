@@ -10,6 +10,8 @@ import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.Admission;
+import dev.tidewater.engine.protocol.AppliedRemedy;
+import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.WorkerInfo;
 import dev.tidewater.engine.schema.Code;
 import dev.tidewater.verify.sim.cluster.Move;
@@ -62,6 +64,7 @@ public final class OwnershipChecker {
     private final Set<Term> released = new HashSet<>();
     private final List<Term> failedOver = new ArrayList<>();
     private int partitions;
+    private boolean journalWaived;
 
     public OwnershipChecker(Coverage coverage, Consumer<Move> onMove) {
         this.coverage = coverage;
@@ -76,8 +79,16 @@ public final class OwnershipChecker {
             case ControlEvent.Planned planned -> plan(planned);
             case ControlEvent.Closed(Checkpoint closing) -> close(closing);
             case ControlEvent.Retired(Epoch epoch) -> tenure(epoch).retired = true;
+            case ControlEvent.RemedyApplied(AppliedRemedy applied) ->
+                journalWaived |= applied.remedy() instanceof Remedy.ReplaceJournal;
+            case ControlEvent.JournalChosen _ -> journalWaived = false;
             default -> {}
         }
+    }
+
+    /** While a lost journal is being replaced, commits count without it, so an epoch may get further than any journal shows. */
+    boolean isJournalWaived() {
+        return journalWaived;
     }
 
     private void createPartition(long offset) {
@@ -135,7 +146,8 @@ public final class OwnershipChecker {
 
     private void close(Checkpoint closing) {
         Tenure tenure = tenure(closing.epoch());
-        if (tenure.checkpoint != null && closing.offset() != tenure.offset) {
+        if (tenure.checkpoint != null
+                && (journalWaived ? closing.offset() < tenure.offset : closing.offset() != tenure.offset)) {
             throw new Violation("P4", "the journal has reached offset " + tenure.offset + ", but not so " + closing);
         }
         advance(tenure, closing);
@@ -195,6 +207,9 @@ public final class OwnershipChecker {
 
     /** All of a key's events before this offset are in commits that count. */
     public long committedOffset(History key) {
+        if (journalWaived) {
+            return Long.MAX_VALUE;
+        }
         int hash = Keys.hash(Codecs.STRING.encode(key.key()));
         long offset = 0;
         for (Tenure tenure : tenures.values()) {

@@ -3,6 +3,7 @@ package dev.tidewater.verify.sim.check;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.RangeStatus;
+import dev.tidewater.engine.protocol.StoreMarker;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.cluster.Scenario;
@@ -21,6 +22,9 @@ import java.util.function.Supplier;
 public final class ProgressChecker {
     /** Several times the longest delay that a fault can leave behind. */
     private static final long PATIENCE_NANOS = 60 * Timeline.SECONDS;
+
+    /** The logged one, and the one before it. */
+    private static final int MAX_MARKERS = 2;
 
     private static final long POLL_NANOS = 100 * Timeline.MILLIS;
 
@@ -105,7 +109,13 @@ public final class ProgressChecker {
                 }
             }
             Set<String> inUse = new TreeSet<>(runsInUse.get());
-            return inUse.equals(cluster.store().names())
+            Set<String> stored = new TreeSet<>(cluster.store().names());
+            stored.stream()
+                    .filter(name -> StoreMarker.parse(name).isPresent())
+                    .limit(MAX_MARKERS)
+                    .toList()
+                    .forEach(stored::remove);
+            return inUse.equals(stored)
                     ? leakOnWorkers(inUse)
                     : Optional.of("the store has " + cluster.store().names() + " but the job uses " + inUse);
         });

@@ -49,7 +49,8 @@ public final class TwinChecker {
 
     private void check(Checkpoint checkpoint) {
         checkpoint.layers().forEach(layer -> {
-            if (!cluster.store().names().contains(layer.run().name())) {
+            if (!cluster.store().names().contains(layer.run().name())
+                    && !cluster.store().lost().contains(layer.run().name())) {
                 throw new Violation("P8", "the store lacks " + layer.run().name() + " of " + checkpoint);
             }
         });

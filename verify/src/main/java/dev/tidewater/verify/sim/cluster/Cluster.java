@@ -5,6 +5,7 @@ import dev.tidewater.api.OnFailure;
 import dev.tidewater.engine.client.Client;
 import dev.tidewater.engine.control.Controller;
 import dev.tidewater.engine.control.savepoints.Origin;
+import dev.tidewater.engine.control.storage.Site;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Network;
 import dev.tidewater.engine.port.Ports;
@@ -72,6 +73,7 @@ public final class Cluster {
     private long warmUpNanos;
     private Supplier<Build> builds;
     private Optional<Origin> origin = Optional.empty();
+    private Site site = Site.UNNAMED;
     private int breakages;
 
     public Cluster(World world, Scenario scenario) {
@@ -150,7 +152,8 @@ public final class Cluster {
                                             job,
                                             controllerAddresses(),
                                             origin,
-                                            scaling)
+                                            scaling,
+                                            site)
                                     .client()
                             : startWorker(machine, id, ports, build));
         });
@@ -258,6 +261,11 @@ public final class Cluster {
     public void startFrom(Origin newOrigin) {
         origin = Optional.of(newOrigin);
         machines().forEach(this::boot);
+    }
+
+    /** Sets what controllers that start from now on are told of earlier jobs. */
+    public void abandon(String instance) {
+        site = new Site(site.kafkaCluster(), List.of(instance));
     }
 
     public Job job() {

@@ -47,6 +47,10 @@ public enum Fault {
     STORE_DOWN,
     FLAKY_STORE,
     FLIP_STORED_BITS,
+    /** Runs vanish from the store or are cut short. A backup brings back those that no worker has uploaded again. */
+    LOSE_OBJECTS,
+    /** A machine's store is swapped for an empty one, or for an old copy. */
+    WRONG_STORE,
     DISK_FULL,
     FLAKY_DISKS,
     FLIP_LOCAL_BITS,

@@ -3,6 +3,7 @@ package dev.tidewater.verify.sim.faults;
 import static dev.tidewater.verify.sim.world.Timeline.MILLIS;
 
 import dev.tidewater.engine.port.OutputRecords.Entry;
+import dev.tidewater.engine.protocol.StoreMarker;
 import dev.tidewater.engine.protocol.WorkerInfo;
 import dev.tidewater.engine.worker.Farewell;
 import dev.tidewater.verify.sim.cluster.Cluster;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -121,6 +123,14 @@ final class Sabotage {
             case STORE_DOWN -> endLater("store outage", world.weather().raise(Mishap.STORE_ERROR, 1));
             case FLAKY_STORE -> raise(Mishap.STORE_ERROR, Mishap.STORE_SLOW, Mishap.STORE_UNSURE);
             case FLIP_STORED_BITS -> endLater("stored damage", cluster.store().flipBits());
+            case LOSE_OBJECTS ->
+                endLater(
+                        "the loss of objects",
+                        cluster.store()
+                                .lose(cluster.store().runs().stream()
+                                        .filter(_ -> dice.chance(0.3))
+                                        .toList()));
+            case WRONG_STORE -> swapStore(victim);
             case DISK_FULL -> endLater("full disk", victim.disk().fill());
             case FLAKY_DISKS -> raise(Mishap.DISK_ERROR, Mishap.DISK_MISWRITE);
             case FLIP_LOCAL_BITS -> victim.disk().flipBits();
@@ -210,6 +220,28 @@ final class Sabotage {
                 }
             });
         }
+    }
+
+    /**
+     * No node can tell the store from a copy that has the last marker it heard of, so this copy's marker is older than any. And
+     * until there is a second marker, the job may yet take whichever store its leader has.
+     */
+    private void swapStore(Machine victim) {
+        NavigableMap<String, byte[]> other = cluster.store().copy();
+        List<StoreMarker> markers = other.keySet().stream()
+                .flatMap(name -> StoreMarker.parse(name).stream())
+                .toList();
+        if (markers.stream().noneMatch(marker -> marker.number() > 1)) {
+            return;
+        }
+        if (dice.chance(0.5)) {
+            other.clear();
+        } else {
+            world.coverage().reached(Situation.STALE_COPY_MOUNTED);
+            markers.forEach(marker -> other.remove(marker.name()));
+            other.put(new StoreMarker(markers.getFirst().prefix(), 0, 0).name(), new byte[0]);
+        }
+        endLater("the wrong store of " + victim, cluster.store().mount(victim.host(), other));
     }
 
     private void scribbleIn(String topic) {

@@ -1,9 +1,11 @@
 package dev.tidewater.verify.sim.ports;
 
+import dev.tidewater.engine.checkpoint.RunName;
 import dev.tidewater.engine.port.Disk;
 import dev.tidewater.engine.port.Store;
 import dev.tidewater.verify.sim.world.Situation;
 import dev.tidewater.verify.sim.world.Timeline;
+import dev.tidewater.verify.sim.world.Violation;
 import dev.tidewater.verify.sim.world.Weather;
 import dev.tidewater.verify.sim.world.Weather.Mishap;
 import dev.tidewater.verify.sim.world.World;
@@ -14,15 +16,25 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** The snapshot store. It keeps what it acknowledged, though for a while it may serve an object with a flipped bit. */
+/**
+ * The snapshot store. For a while it may serve an object with a flipped bit, lose objects or cut them short, or be another store
+ * altogether for some hosts.
+ */
 public final class SimStore {
     private final World world;
     private final NavigableMap<String, byte[]> objects = new TreeMap<>();
     private final Map<String, byte[]> damaged = new HashMap<>();
     private final Map<String, Integer> damagedReads = new HashMap<>();
+
+    /** What an operator's backup has of the objects that were lost, and have not been put back. */
+    private final Map<String, byte[]> backup = new TreeMap<>();
+
+    private final Map<String, NavigableMap<String, byte[]>> wrongMounts = new HashMap<>();
 
     public SimStore(World world) {
         this.world = world;
@@ -34,14 +46,65 @@ public final class SimStore {
 
     /** Damages some objects, and returns what an operator with a backup would do about it. */
     public Runnable flipBits() {
-        List<String> victims =
-                objects.keySet().stream().filter(_ -> world.dice().chance(0.3)).toList();
+        List<String> victims = objects.entrySet().stream()
+                .filter(object -> object.getValue().length > 0 && world.dice().chance(0.3))
+                .map(Map.Entry::getKey)
+                .toList();
         for (String name : victims) {
             byte[] copy = objects.getOrDefault(name, new byte[1]).clone();
             world.dice().flipBit(copy, copy.length);
             damaged.put(name, copy);
         }
         return () -> victims.forEach(damaged::remove);
+    }
+
+    /** Removes objects or cuts them short, and returns what an operator with a backup would do about it. */
+    public Runnable lose(List<String> victims) {
+        for (String name : victims) {
+            byte[] object = objects.get(name);
+            if (object == null || backup.putIfAbsent(name, object) != null) {
+                continue;
+            }
+            if (world.dice().chance(0.3)) {
+                world.coverage().reached(Situation.OBJECT_CUT_SHORT);
+                objects.put(name, Arrays.copyOf(object, world.dice().below(object.length)));
+            } else {
+                objects.remove(name);
+            }
+        }
+        return () ->
+                victims.stream().filter(backup::containsKey).forEach(name -> objects.put(name, backup.remove(name)));
+    }
+
+    /** The objects that a fault took, and that nobody has put back. */
+    public Set<String> lost() {
+        return backup.keySet();
+    }
+
+    /** The names of the runs that are no savepoint's. */
+    public List<String> runs() {
+        return objects.keySet().stream()
+                .filter(name -> RunName.parse(name).isPresent() && !name.startsWith("savepoint."))
+                .toList();
+    }
+
+    /** Puts in an object from nowhere. */
+    public void plant(String name) {
+        objects.put(name, new byte[1]);
+    }
+
+    public Optional<byte[]> bytesOf(String name) {
+        return Optional.ofNullable(objects.get(name));
+    }
+
+    public NavigableMap<String, byte[]> copy() {
+        return new TreeMap<>(objects);
+    }
+
+    /** Gives a host another store, and returns what gives it the right one back. */
+    public Runnable mount(String host, NavigableMap<String, byte[]> other) {
+        wrongMounts.put(host, other);
+        return () -> wrongMounts.remove(host);
     }
 
     /** How often it has served an object while that was damaged. */
@@ -66,37 +129,61 @@ public final class SimStore {
         public void upload(String name, Disk disk, long size) throws IOException {
             byte[] bytes = disk.read(name, 0, (int) size);
             world.timeline().observe(bytes);
-            change(name, () -> objects.put(name, bytes));
+            NavigableMap<String, byte[]> target = mounted();
+            boolean right = !wrongMounts.containsKey(host);
+            if (!right) {
+                world.coverage().reached(Situation.UPLOAD_TO_A_WRONG_STORE);
+            }
+            change(name, () -> {
+                target.put(name, bytes);
+                if (right) {
+                    backup.remove(name);
+                }
+            });
         }
 
         @Override
         public byte[] read(String name, long position, int length) throws IOException {
             call(name);
-            byte[] object = objects.get(name);
+            byte[] object = mounted().get(name);
             if (object == null) {
                 throw new NoSuchFileException(name);
             }
             if (position + length > object.length) {
                 throw new IOException(name + " ends at " + object.length + ", before " + (position + length));
             }
-            if (damaged.containsKey(name)) {
+            byte[] served = object;
+            if (damaged.containsKey(name) && damaged.get(name).length == object.length) {
+                served = damaged.get(name);
                 world.coverage().reached(Situation.DAMAGED_OBJECT_READ);
                 damagedReads.merge(name, 1, Integer::sum);
             }
-            return Arrays.copyOfRange(damaged.getOrDefault(name, object), (int) position, (int) position + length);
+            return Arrays.copyOfRange(served, (int) position, (int) position + length);
         }
 
         @Override
         public void delete(String name) throws IOException {
+            if (wrongMounts.containsKey(host)) {
+                throw new Violation("P8", host + " deletes " + name + " from a store that is not the job's");
+            }
             change(name, () -> objects.remove(name));
         }
 
         @Override
-        public List<String> list(String prefix) throws IOException {
+        public SortedMap<String, Long> sizes(String prefix) throws IOException {
             call(prefix);
-            return objects.keySet().stream()
-                    .filter(name -> name.startsWith(prefix))
-                    .toList();
+            SortedMap<String, Long> sizes = new TreeMap<>();
+            mounted().subMap(prefix, prefix + '~').forEach((name, object) -> sizes.put(name, (long) object.length));
+            return sizes;
+        }
+
+        @Override
+        public String location() {
+            return "sim://store";
+        }
+
+        private NavigableMap<String, byte[]> mounted() {
+            return wrongMounts.getOrDefault(host, objects);
         }
 
         private void change(String name, Runnable effect) throws IOException {

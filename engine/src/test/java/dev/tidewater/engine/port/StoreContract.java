@@ -1,48 +1,38 @@
-package dev.tidewater.adapters.snapshots;
+package dev.tidewater.engine.port;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
-import dev.tidewater.adapters.disk.LocalDisk;
+import dev.tidewater.engine.memory.MemoryDisk;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
-import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-/** What every store must do. */
-abstract class StoreContract {
-    @TempDir
-    Path directory;
+/** What every store must do: the real ones, the one in memory, and the simulator's. */
+public abstract class StoreContract {
+    protected final Disk disk = new MemoryDisk();
+    protected Store store;
 
-    @AutoClose
-    LocalDisk disk;
-
-    @AutoClose
-    OpenStore store;
-
-    /** Where this test's store is: empty at first, and the same on each call. */
-    abstract String location();
+    /** One more node's view of this test's store, which is empty at first. */
+    protected abstract Store connect() throws IOException;
 
     @BeforeEach
     void open() throws IOException {
-        disk = new LocalDisk(directory.resolve("disk"));
-        store = Stores.open(location());
+        store = connect();
     }
 
     @Test
     void anotherNodeReadsAnyPartOfAnUpload() throws IOException {
         byte[] bytes = upload("run-1.a", 300_000);
-        try (OpenStore other = Stores.open(location())) {
-            assertThat(other.read("run-1.a", 0, bytes.length)).isEqualTo(bytes);
-            assertThat(other.read("run-1.a", 1000, 7)).isEqualTo(Arrays.copyOfRange(bytes, 1000, 1007));
-            assertThat(other.read("run-1.a", 299_999, 1)).containsExactly(bytes[299_999]);
-            assertThat(other.read("run-1.a", 5, 0)).isEmpty();
-        }
+        Store other = connect();
+        assertThat(other.read("run-1.a", 0, bytes.length)).isEqualTo(bytes);
+        assertThat(other.read("run-1.a", 1000, 7)).isEqualTo(Arrays.copyOfRange(bytes, 1000, 1007));
+        assertThat(other.read("run-1.a", 299_999, 1)).containsExactly(bytes[299_999]);
+        assertThat(other.read("run-1.a", 5, 0)).isEmpty();
     }
 
     @Test
@@ -100,7 +90,42 @@ abstract class StoreContract {
         assertThat(store.list("")).containsExactly("a-2");
     }
 
-    byte[] upload(String name, int size) throws IOException {
+    @Test
+    void knowsEachObjectsLengthAndWhatIsAbsent() throws IOException {
+        upload("a.1", 10);
+        upload("a.10", 0);
+        upload("b", 3);
+        assertThat(store.sizes("a.")).containsExactly(Map.entry("a.1", 10L), Map.entry("a.10", 0L));
+        assertThat(store.size("a.1")).hasValue(10);
+        assertThat(store.size("a.10")).hasValue(0);
+        assertThat(store.size("a")).isEmpty();
+        assertThat(store.location()).isNotBlank();
+    }
+
+    /** Markers rest on this. */
+    @Test
+    void lengthsAndListingsShowAtOnceWhatAnotherNodeHasDone() throws IOException {
+        Store other = connect();
+        assertThat(other.size("a")).isEmpty();
+        upload("a", 10);
+        assertThat(other.size("a")).hasValue(10);
+        other.read("a", 0, 1);
+        store.delete("a");
+        assertThat(other.size("a")).isEmpty();
+        assertThat(other.list("")).isEmpty();
+    }
+
+    /** This is how a run that was cut short is mended. */
+    @Test
+    void anUploadReplacesAnObjectOfAnotherLength() throws IOException {
+        upload("a", 20);
+        upload("a", 5);
+        assertThat(store.size("a")).hasValue(5);
+        byte[] bytes = upload("a", 10);
+        assertThat(store.read("a", 0, 10)).isEqualTo(bytes);
+    }
+
+    protected byte[] upload(String name, int size) throws IOException {
         byte[] bytes = new byte[size];
         new Random(size).nextBytes(bytes);
         disk.write(name, 0, bytes, size);

@@ -1,0 +1,59 @@
+package dev.tidewater.engine.control.membership;
+
+import dev.tidewater.engine.control.log.LeaderContext;
+import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.StoreMarker;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps out a worker until it has found the job's latest marker in its store. It may go on asking, since a mount can be late. */
+final class StoreVetting {
+    private static final Logger LOG = LoggerFactory.getLogger(StoreVetting.class);
+    private static final int TIMEOUTS_TO_SHOW_A_REFUSAL = 4;
+
+    private record Refusal(String reason, long nanos) {}
+
+    private final LeaderContext context;
+    private final Map<String, Refusal> refusals = new TreeMap<>();
+
+    StoreVetting(LeaderContext context) {
+        this.context = context;
+    }
+
+    boolean passes(Message.Join join) {
+        Optional<StoreMarker> latest = context.state().storeMarker();
+        if (latest.isEmpty()) {
+            return false;
+        }
+        String id = join.info().id();
+        Optional<String> problem = join.store().problem();
+        if (problem.isEmpty()) {
+            refusals.remove(id);
+        } else if (refusals.put(id, new Refusal(problem.get(), context.nanos())) == null) {
+            LOG.warn("Refused {}: {}", id, problem.get());
+        }
+        // The marker may have been replaced while the worker was looking for it.
+        StoreMarker enough = new StoreMarker(latest.get().prefix(), latest.get().number() - 1, 0);
+        if (problem.isEmpty()
+                && join.store().found().filter(found -> found.isAtLeast(enough)).isPresent()) {
+            return true;
+        }
+        context.decisions()
+                .whenDurable(() -> context.exchange()
+                        .send(join.info().address(), new Message.ExpectMarker(join.nonce(), latest.get())));
+        return false;
+    }
+
+    List<String> problems() {
+        long shownNanos = TIMEOUTS_TO_SHOW_A_REFUSAL * context.failureTimeoutNanos();
+        refusals.values().removeIf(refusal -> context.nanos() - refusal.nanos() > shownNanos);
+        List<String> problems = new ArrayList<>();
+        refusals.forEach((id, refusal) -> problems.add("worker " + id + " cannot join: " + refusal.reason()));
+        return problems;
+    }
+}

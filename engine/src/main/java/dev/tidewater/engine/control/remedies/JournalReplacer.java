@@ -1,0 +1,102 @@
+package dev.tidewater.engine.control.remedies;
+
+import dev.tidewater.engine.control.log.ControlEvent;
+import dev.tidewater.engine.control.log.ControlState;
+import dev.tidewater.engine.control.log.LeaderContext;
+import dev.tidewater.engine.control.log.Member;
+import dev.tidewater.engine.control.storage.JournalWatch;
+import dev.tidewater.engine.port.Rare;
+import dev.tidewater.engine.protocol.Remedy;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Handles {@link Remedy.ReplaceJournal}. With the journal gone no term can be closed by a fence, but a worker that still runs can
+ * close its own epochs: it saves all that it has to the store, and releases them. When no checkpoint needs the old journal any
+ * more, one decision ends every term and makes the new topic the journal. The workers then join again, as after a failover.
+ */
+public final class JournalReplacer {
+    private static final Logger LOG = LoggerFactory.getLogger(JournalReplacer.class);
+
+    private final LeaderContext context;
+    private final ControlState state;
+    private final JournalWatch watch;
+    private final Consumer<Member> endTerm;
+
+    /** @param endTerm logs the end of a term that has no open epoch */
+    public JournalReplacer(LeaderContext context, JournalWatch watch, Consumer<Member> endTerm) {
+        this.context = context;
+        this.state = context.state();
+        this.watch = watch;
+        this.endTerm = endTerm;
+    }
+
+    public boolean isUnderWay() {
+        return state.remedies().standing().stream()
+                .anyMatch(applied -> applied.remedy() instanceof Remedy.ReplaceJournal);
+    }
+
+    public List<String> problems() {
+        return isUnderWay()
+                ? List.of("the job's lost journal is being replaced; do not stop any worker. "
+                        + obstacle().orElse(""))
+                : watch.problems();
+    }
+
+    Assessment assess() {
+        if (watch.loss().isEmpty()) {
+            return new Assessment.Refused("the journal topic is still the one that the job has been using");
+        }
+        if (watch.successor().isEmpty()) {
+            return new Assessment.Refused(
+                    watch.loss().get() + ". Create it again first; a controller that starts with --partitions does so");
+        }
+        return watch.findLostOwner()
+                .<Assessment>map(member -> new Assessment.Refused(lostOwner(member)))
+                .orElse(new Assessment.Possible(
+                        "The workers save all their state to the store and join again, and the job goes on with the new topic "
+                                + context.topics().journal()
+                                + ". Nothing is lost, unless a worker stops before that is done."
+                                + " The records of the old topic can never be used again.",
+                        () -> {}));
+    }
+
+    /** Returns whether it has. */
+    boolean completeIfReady() {
+        if (obstacle().isPresent()) {
+            return false;
+        }
+        List.copyOf(state.members()).forEach(endTerm);
+        context.decisions()
+                .decide(new ControlEvent.JournalChosen(watch.successor().orElseThrow()));
+        context.ports().witness().saw(Rare.JOURNAL_REPLACED);
+        LOG.warn("All state is in the store, and the job goes on with its new journal");
+        return true;
+    }
+
+    private Optional<String> obstacle() {
+        if (watch.successor().isEmpty()) {
+            return Optional.of("It waits for the new topic " + context.topics().journal());
+        }
+        return state.tenures().stream()
+                .filter(tenure -> tenure.closing()
+                        .map(closing ->
+                                state.isBuiltOn(tenure) && !closing.spans().isEmpty())
+                        .orElse(true))
+                .findFirst()
+                .map(tenure -> watch.findLostOwner()
+                        .map(member -> "But " + lostOwner(member))
+                        .orElse("It waits for range " + tenure.range()
+                                + " to be saved to the store. If that lasts, start a new job from a savepoint"))
+                .or(() -> state.savingUnderWay()
+                        .map(saving -> "It waits for savepoint " + saving.id() + "; if that is stuck, delete it"));
+    }
+
+    private static String lostOwner(Member member) {
+        return "the latest state of " + member.id() + " is only in that worker, which the controller does not hear."
+                + " If it still runs, restart the leading controller. If not, start a new job from a savepoint";
+    }
+}

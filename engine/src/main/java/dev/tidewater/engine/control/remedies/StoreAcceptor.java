@@ -1,0 +1,31 @@
+package dev.tidewater.engine.control.remedies;
+
+import dev.tidewater.engine.control.storage.Markers;
+import dev.tidewater.engine.store.StoreGuard;
+
+/**
+ * Handles {@link Remedy.AcceptStore}. A store that was emptied, or restored from a backup, looks just like a missing mount or
+ * an old copy, so only an operator can say that the job is to go on with it.
+ */
+public final class StoreAcceptor {
+    private final StoreGuard guard;
+    private final Markers markers;
+
+    public StoreAcceptor(StoreGuard guard, Markers markers) {
+        this.guard = guard;
+        this.markers = markers;
+    }
+
+    Assessment assess() {
+        String location = guard.ports().store().location();
+        if (!guard.check().wrong()) {
+            return new Assessment.Refused("the leading controller has not found its store " + location
+                    + " to be the wrong one. If a worker has, correct that worker's --store");
+        }
+        return new Assessment.Possible(
+                "The store " + location + " becomes the job's, and a node that has any other is refused."
+                        + " Workers upload the files that it lacks, if they have them. A file that is only in the former store is"
+                        + " lost to the job until you copy it over, and 'status' names it.",
+                markers::acceptStore);
+    }
+}

@@ -1,0 +1,130 @@
+package dev.tidewater.engine.control.storage;
+
+import dev.tidewater.engine.control.log.ControlEvent;
+import dev.tidewater.engine.control.log.ControlState;
+import dev.tidewater.engine.control.log.LeaderContext;
+import dev.tidewater.engine.control.log.Member;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.Store;
+import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.StoreMarker;
+import dev.tidewater.engine.savepoint.OneFile;
+import dev.tidewater.engine.store.StoreGuard;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Writes the job's {@link StoreMarker}s. Each is in the store before it is logged, and logged before any worker is told of it,
+ * so the job's own store always has the marker that a node expects, or a later one.
+ */
+public final class Markers {
+    private final LeaderContext context;
+    private final ControlState state;
+    private final Store store;
+    private final StoreGuard guard;
+    private final long generation;
+    private boolean writing;
+    private Optional<String> failure = Optional.empty();
+
+    /** @param context with the store as it is, not as the guard gives it */
+    public Markers(LeaderContext context, StoreGuard guard, long generation) {
+        this.context = context;
+        this.state = context.state();
+        this.store = context.ports().store();
+        this.guard = guard;
+        this.generation = generation;
+    }
+
+    /** The store of whichever leader first gets this far becomes the job's. */
+    public void start(Site site) {
+        if (state.storeMarker().isPresent()) {
+            guard.expect(state.storeMarker().get());
+            return;
+        }
+        String prefix = site.markerPrefix(
+                state.layout().instance(),
+                context.topics().job(),
+                state.provenance().origin());
+        context.decisions().whenDurable(() -> impose(new StoreMarker(prefix, 1, generation)));
+    }
+
+    /** Makes this leader's store the job's, whatever it has. */
+    public void acceptStore() {
+        context.decisions().whenDurable(() -> state.storeMarker().ifPresent(marker -> impose(marker.next(generation))));
+    }
+
+    Optional<String> failure() {
+        return failure;
+    }
+
+    /** Replaces the marker, and deletes the old ones among these objects. The last but one stays, for listings under way. */
+    void advance(Collection<String> objects) {
+        if (writing) {
+            return;
+        }
+        StoreMarker current = state.storeMarker().orElseThrow();
+        StoreMarker next = current.next(generation);
+        List<String> old = objects.stream()
+                .filter(name -> StoreMarker.parse(name)
+                        .filter(marker -> marker.number() < current.number())
+                        .isPresent())
+                .toList();
+        Tasks.Task<Result.Done> task = () -> {
+            requireAll(current);
+            store.upload(next.name(), OneFile.EMPTY, 0);
+            // The mount may have changed meanwhile.
+            requireAll(current, next);
+            store.deleteAll(old);
+            return Result.Done.DONE;
+        };
+        write(next, task, () -> {});
+    }
+
+    private void requireAll(StoreMarker... wanted) throws IOException {
+        for (StoreMarker marker : wanted) {
+            if (store.size(marker.name()).isEmpty()) {
+                throw new IOException("it does not have " + marker.name());
+            }
+        }
+    }
+
+    private void impose(StoreMarker marker) {
+        Tasks.Task<Result.Done> task = () -> {
+            store.upload(marker.name(), OneFile.EMPTY, 0);
+            return Result.Done.DONE;
+        };
+        write(
+                marker,
+                task,
+                () -> context.ports().loop().schedule(context.settings().heartbeatInterval(), () -> impose(marker)));
+    }
+
+    private void write(StoreMarker marker, Tasks.Task<Result.Done> task, Runnable onFailed) {
+        writing = true;
+        context.ports().tasks().submit(Tasks.Kind.UPKEEP, task, result -> {
+            if (result instanceof Result.Failed<Result.Done> failed) {
+                writing = false;
+                failure = Optional.of(failed.detail());
+                onFailed.run();
+                return;
+            }
+            failure = Optional.empty();
+            if (state.storeMarker().filter(logged -> logged.isAtLeast(marker)).isEmpty()) {
+                context.decisions().decide(new ControlEvent.StoreMarked(marker));
+            }
+            guard.expect(marker);
+            context.decisions().whenDurable(() -> {
+                writing = false;
+                for (Member member : state.members()) {
+                    context.exchange()
+                            .send(
+                                    member.address(),
+                                    new Message.ExpectMarker(member.admission().nonce(), marker));
+                }
+            });
+        });
+    }
+}

@@ -1,0 +1,37 @@
+package dev.tidewater.engine.control.storage;
+
+import dev.tidewater.engine.protocol.StoreMarker;
+import dev.tidewater.engine.savepoint.SavepointId;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+
+/**
+ * Where a controller runs, which tells an earlier job of its name from another that only shares the store.
+ *
+ * @param kafkaCluster Kafka's cluster id
+ * @param abandonedJobs the instances of earlier jobs whose state an operator has given up
+ */
+public record Site(String kafkaCluster, List<String> abandonedJobs) {
+    public static final Site UNNAMED = new Site("", List.of());
+
+    /** Is {@code INSTANCE.marker.HOME.ORIGIN.}, so that a listing alone says where a job ran and what it began from. */
+    String markerPrefix(String instance, String job, Optional<SavepointId> origin) {
+        return instance + ".marker." + digest(kafkaCluster + "/" + job) + "."
+                + origin.map(id -> digest(id.text())).orElse("new") + ".";
+    }
+
+    /** Whether a marker is that of a job of this name on this Kafka. */
+    boolean isHomeOf(StoreMarker marker, String job) {
+        return marker.prefix().contains(".marker." + digest(kafkaCluster + "/" + job) + ".");
+    }
+
+    /** These are in stored names, so the function must never change. */
+    private static String digest(String text) {
+        return UUID.nameUUIDFromBytes(text.getBytes(StandardCharsets.UTF_8))
+                .toString()
+                .replace("-", "")
+                .substring(0, 12);
+    }
+}

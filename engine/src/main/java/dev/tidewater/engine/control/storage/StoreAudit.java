@@ -1,0 +1,203 @@
+package dev.tidewater.engine.control.storage;
+
+import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.control.log.ControlState;
+import dev.tidewater.engine.control.log.LeaderContext;
+import dev.tidewater.engine.control.log.Member;
+import dev.tidewater.engine.control.log.Tenure;
+import dev.tidewater.engine.control.membership.Roster;
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.port.Rare;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.Store;
+import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.StoreCheck;
+import dev.tidewater.engine.protocol.StoreMarker;
+import dev.tidewater.engine.run.Layer;
+import dev.tidewater.engine.run.Run;
+import dev.tidewater.engine.savepoint.SavepointId;
+import dev.tidewater.engine.store.StoreGuard;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Compares the store with what the job needs of it. A listing counts as clean if it has the job's marker and every run of every
+ * root at its full length. Only then is garbage collected, and only then is the marker replaced, so a leader with an incomplete
+ * copy of the store never makes that copy the job's. Runs that are lacking are named to the workers, which upload them again.
+ */
+public final class StoreAudit {
+    private static final Logger LOG = LoggerFactory.getLogger(StoreAudit.class);
+    private static final int MAX_RUNS_PER_NOTICE = 256;
+
+    /** @param inStore the run's length there, if it has only been cut short */
+    private record Loss(Run run, Range range, Optional<Long> inStore) {}
+
+    private final LeaderContext context;
+    private final ControlState state;
+    private final Roster roster;
+    private final StoreGuard guard;
+    private final Markers markers;
+    private List<Loss> losses = List.of();
+    private Optional<String> listingFailure = Optional.empty();
+
+    public StoreAudit(LeaderContext context, Roster roster, StoreGuard guard, Markers markers) {
+        this.context = context;
+        this.state = context.state();
+        this.roster = roster;
+        this.guard = guard;
+        this.markers = markers;
+    }
+
+    /**
+     * @param roots as they were before the listing began, so that all their runs must be in it
+     * @param then is given the names of the job's objects, if the listing is clean
+     */
+    public void run(List<Checkpoint> roots, Consumer<Optional<Set<String>>> then) {
+        List<Member> audience = List.copyOf(state.members());
+        String prefix = state.layout().instance() + ".";
+        Optional<StoreMarker> marker = state.storeMarker();
+        Optional<SavepointId> borrowed = state.provenance()
+                .origin()
+                .filter(origin -> roots.stream()
+                        .flatMap(root -> root.layers().stream())
+                        .anyMatch(layer -> origin.owns(layer.run())));
+        Store store = context.ports().store();
+        Tasks.Task<SortedMap<String, Long>> listing = () -> {
+            SortedMap<String, Long> objects = new TreeMap<>(store.sizes(prefix));
+            if (borrowed.isPresent()) {
+                objects.putAll(store.sizes(borrowed.get().instance() + "."));
+            }
+            return objects;
+        };
+        context.ports().tasks().submit(Tasks.Kind.UPKEEP, listing, result -> {
+            listingFailure =
+                    result instanceof Result.Failed<?> failed ? Optional.of(failed.detail()) : Optional.empty();
+            if (!(result instanceof Result.Ok<SortedMap<String, Long>>(SortedMap<String, Long> objects))
+                    || marker.filter(it -> it.isMetBy(objects.keySet())).isEmpty()) {
+                then.accept(Optional.empty());
+                return;
+            }
+            note(lossesOf(
+                    roots,
+                    objects,
+                    run -> run.name().startsWith(prefix)
+                            || borrowed.filter(id -> id.owns(run)).isPresent()));
+            // A worker deletes its old files on a clean report, which a leader that has been deposed cannot give.
+            List<Loss> found = losses;
+            context.decisions().whenConfirmed(() -> audience.forEach(member -> tell(member, found)));
+            if (!losses.isEmpty()) {
+                then.accept(Optional.empty());
+                return;
+            }
+            Set<String> own = objects.subMap(prefix, prefix + '~').keySet();
+            markers.advance(own);
+            then.accept(Optional.of(own));
+        });
+    }
+
+    public List<String> problems() {
+        String location = context.ports().store().location();
+        List<String> problems = new ArrayList<>();
+        StoreCheck own = guard.check();
+        if (own.wrong()) {
+            problems.add(
+                    "the leading controller collects no garbage and completes no savepoint: "
+                            + own.problem().orElseThrow()
+                            + ". If it was emptied or restored from a backup, and the job is to go on with it, run 'tidewater accept-store'");
+        } else {
+            own.problem()
+                    .or(() -> listingFailure.map(why -> "the store " + location + " cannot be listed: " + why))
+                    .or(() -> markers.failure()
+                            .filter(_ -> losses.isEmpty())
+                            .map(why -> "the store " + location + " takes no writes: " + why))
+                    .ifPresent(why -> problems.add("on the leading controller, " + why));
+            describeLosses().ifPresent(problems::add);
+        }
+        Map<String, List<String>> workersByProblem = new TreeMap<>();
+        for (Member member : state.members()) {
+            roster.reportOf(member.term())
+                    .filter(_ -> roster.isAlive(member.term()))
+                    .flatMap(report -> report.store().problem())
+                    .ifPresent(why -> workersByProblem
+                            .computeIfAbsent(why, _ -> new ArrayList<>())
+                            .add(member.id()));
+        }
+        workersByProblem.forEach((why, ids) -> problems.add("on " + ids.getFirst()
+                + (ids.size() == 1 ? "" : " and " + (ids.size() - 1) + " more") + ", " + why
+                + ". A worker that cannot save snapshots stops when it has journaled twice snapshot-journal-bytes"));
+        return problems;
+    }
+
+    private static List<Loss> lossesOf(List<Checkpoint> roots, Map<String, Long> objects, Predicate<Run> listed) {
+        List<Loss> found = new ArrayList<>();
+        for (Checkpoint root : roots) {
+            for (Layer layer : root.layers()) {
+                Optional<Long> size =
+                        Optional.ofNullable(objects.get(layer.run().name()));
+                if (listed.test(layer.run())
+                        && !size.equals(Optional.of(layer.run().size()))) {
+                    found.add(new Loss(layer.run(), root.range(), size));
+                }
+            }
+        }
+        return found;
+    }
+
+    private void note(List<Loss> found) {
+        boolean changed = !found.equals(losses);
+        losses = found;
+        if (changed) {
+            describeLosses()
+                    .ifPresentOrElse(
+                            text -> {
+                                context.ports().witness().saw(Rare.LOST_RUN_NOTICED);
+                                LOG.error("{}", text);
+                            },
+                            () -> LOG.info("The store has all the job's runs again"));
+        }
+    }
+
+    private Optional<String> describeLosses() {
+        return losses.stream().findFirst().map(first -> {
+            long others = losses.stream().map(Loss::run).distinct().count() - 1;
+            return "the store " + context.ports().store().location()
+                    + first.inStore()
+                            .map(size -> " has " + size + " bytes instead of "
+                                    + first.run().size() + " for ")
+                            .orElse(" has lost ")
+                    + first.run().name() + " of range " + first.range()
+                    + (others == 0 ? "" : ", and lacks " + others + " more of the job's files")
+                    + ". Workers that have a copy upload it again, and no garbage is collected meanwhile. If this lasts, no copy is left"
+                    + " and the range is blocked when it needs the file: restore the object from a backup, or start a new job from a savepoint";
+        });
+    }
+
+    /** The runs of a worker's own ranges come first. The others differ from one notice to the next, so all get their turn. */
+    private void tell(Member member, List<Loss> found) {
+        List<Loss> order = new ArrayList<>(found);
+        Collections.shuffle(order, context.ports().random());
+        List<Range> own = found.isEmpty()
+                ? List.of()
+                : state.tenuresOf(member.term()).map(Tenure::range).toList();
+        order.sort(Comparator.comparing(loss -> own.stream().noneMatch(loss.range()::overlaps)));
+        List<Run> runs = order.stream()
+                .map(Loss::run)
+                .distinct()
+                .limit(MAX_RUNS_PER_NOTICE)
+                .toList();
+        context.exchange()
+                .send(member.address(), new Message.LostRuns(member.admission().nonce(), runs));
+    }
+}

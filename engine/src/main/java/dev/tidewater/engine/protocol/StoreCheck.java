@@ -1,0 +1,18 @@
+package dev.tidewater.engine.protocol;
+
+import dev.tidewater.engine.wire.Field;
+import java.util.Optional;
+
+/**
+ * What a node knows about its store.
+ *
+ * @param found the latest marker that it has looked for with success
+ * @param wrong whether the store's last answer showed that it is not the job's
+ * @param problem what to tell an operator, if the store is wrong, failing or slow
+ */
+public record StoreCheck(
+        @Field(1) Optional<StoreMarker> found,
+        @Field(2) boolean wrong,
+        @Field(3) Optional<String> problem) {
+    public static final StoreCheck NONE = new StoreCheck(Optional.empty(), false, Optional.empty());
+}

@@ -1,0 +1,132 @@
+package dev.tidewater.engine.store;
+
+import dev.tidewater.engine.port.Disk;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.Store;
+import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.protocol.StoreMarker;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * A store whose uploads fail unless they went to the job's own, and which deletes nothing from any other. Reads need no
+ * guard, since no two files ever have the same name. Thread-safe.
+ */
+final class GuardedStore implements Store {
+    /** A call that has not returned. Only the loop reads and writes its time. */
+    static final class Call {
+        final String what;
+        final long bytes;
+        OptionalLong firstSeenNanos = OptionalLong.empty();
+
+        Call(String what, long bytes) {
+            this.what = what;
+            this.bytes = bytes;
+        }
+    }
+
+    private final Store store;
+    private final Set<Call> calls = ConcurrentHashMap.newKeySet();
+    private volatile Optional<StoreMarker> expected = Optional.empty();
+    private volatile Optional<String> mismatch = Optional.empty();
+
+    GuardedStore(Store store) {
+        this.store = store;
+    }
+
+    Optional<StoreMarker> expected() {
+        return expected;
+    }
+
+    void expect(StoreMarker marker) {
+        expected = Optional.of(marker);
+    }
+
+    /** Why the store was not the job's when it last answered, if it was not. */
+    Optional<String> mismatch() {
+        return mismatch;
+    }
+
+    Collection<Call> calls() {
+        return calls;
+    }
+
+    /** Returns the marker that it looked for. Listing costs more, and is needed only once that marker has been replaced. */
+    StoreMarker verify() throws IOException {
+        StoreMarker marker = expected.orElseThrow(() -> new IOException("the job's store has no marker yet"));
+        if (size(marker.name()).isEmpty()) {
+            List<String> markers = list(marker.prefix());
+            if (!marker.isMetBy(markers)) {
+                String why = "the store " + location() + " is not the one that job " + marker.instance() + " uses: "
+                        + (markers.isEmpty() ? "it has no marker of that job" : "it is a copy that is out of date");
+                mismatch = Optional.of(why);
+                throw new IOException(why);
+            }
+        }
+        mismatch = Optional.empty();
+        return marker;
+    }
+
+    /** A mount can change during an upload. It would have to change twice for the marker and then the object to be found. */
+    @Override
+    public void upload(String name, Disk disk, long size) throws IOException {
+        if (mismatch.isPresent()) {
+            verify();
+        }
+        track("an upload", size, () -> {
+            store.upload(name, disk, size);
+            return Result.Done.DONE;
+        });
+        verify();
+        if (!size(name).equals(OptionalLong.of(size))) {
+            throw new IOException("the store " + location() + " does not have " + name + " after its upload");
+        }
+    }
+
+    @Override
+    public byte[] read(String name, long position, int length) throws IOException {
+        return track("a read", length, () -> store.read(name, position, length));
+    }
+
+    @Override
+    public void delete(String name) throws IOException {
+        deleteAll(List.of(name));
+    }
+
+    @Override
+    public void deleteAll(List<String> names) throws IOException {
+        verify();
+        store.deleteAll(names);
+    }
+
+    @Override
+    public SortedMap<String, Long> sizes(String prefix) throws IOException {
+        return store.sizes(prefix);
+    }
+
+    @Override
+    public OptionalLong size(String name) throws IOException {
+        return store.size(name);
+    }
+
+    @Override
+    public String location() {
+        return store.location();
+    }
+
+    private <T> T track(String what, long bytes, Tasks.Task<T> work) throws IOException {
+        Call call = new Call(what, bytes);
+        calls.add(call);
+        try {
+            return work.run();
+        } finally {
+            calls.remove(call);
+        }
+    }
+}

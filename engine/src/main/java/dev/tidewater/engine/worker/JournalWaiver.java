@@ -1,0 +1,51 @@
+package dev.tidewater.engine.worker;
+
+import dev.tidewater.engine.protocol.AppliedRemedy;
+import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.worker.committing.Committer;
+import dev.tidewater.engine.worker.processing.HeldRange;
+import dev.tidewater.engine.worker.processing.Processor;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * A term's part in replacing a lost journal. It processes nothing more, counts what it has processed without the journal, saves
+ * that to the store, and releases each epoch once the store has all of it.
+ *
+ * <p>Counting without the journal is safe only because nobody can read that journal any more, and the controller has logged that
+ * it will take this term's word: the term had not ended by then, so no other owner of its keys has begun.
+ */
+final class JournalWaiver {
+    private final Committer committer;
+    private final Collection<HeldRange> ranges;
+    private boolean ordered;
+    private boolean draftCounted;
+
+    JournalWaiver(Committer committer, Collection<HeldRange> ranges) {
+        this.committer = committer;
+        this.ranges = ranges;
+    }
+
+    void update(List<AppliedRemedy> remedies) {
+        if (!ordered && remedies.stream().anyMatch(applied -> applied.remedy() instanceof Remedy.ReplaceJournal)) {
+            ordered = true;
+            committer.afterNextCommit(() -> draftCounted = true);
+            committer.waiveJournal();
+        }
+    }
+
+    void tick() {
+        if (!draftCounted) {
+            return;
+        }
+        for (HeldRange range : ranges) {
+            range.whileOpen().map(Processor::state).ifPresent(state -> {
+                if (state.lineage().spans().isEmpty()) {
+                    range.release();
+                } else {
+                    state.upkeep().snapshotIfDue(committer.counted(), true);
+                }
+            });
+        }
+    }
+}

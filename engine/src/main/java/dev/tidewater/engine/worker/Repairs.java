@@ -1,0 +1,130 @@
+package dev.tidewater.engine.worker;
+
+import dev.tidewater.engine.checkpoint.Restatement;
+import dev.tidewater.engine.lineage.RunShelf;
+import dev.tidewater.engine.migration.Facilities;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Rare;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.run.Layer;
+import dev.tidewater.engine.run.Run;
+import dev.tidewater.engine.run.RunFiles;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Puts back what the store has lost, from this worker's disk. A file that is whole is uploaded again. After a split a worker may
+ * have only its own part of one, and then the range writes that part as a new run.
+ *
+ * <p>The files that an earlier term left on the disk stay until the controller has seen that the store lacks nothing. Nothing
+ * says how old such a file is or whether it is whole, so it is trusted only as far as its checksums have been read.
+ */
+final class Repairs {
+    private static final Logger LOG = LoggerFactory.getLogger(Repairs.class);
+
+    private final Ports ports;
+    private final int blockBytes;
+    private final RunShelf shelf;
+    private final Supplier<Restatement> restatement;
+    private final Set<String> leftovers;
+    private final Deque<Run> waiting = new ArrayDeque<>();
+    private boolean busy;
+
+    Repairs(Facilities facilities, List<String> leftovers, Supplier<Restatement> restatement) {
+        this.ports = facilities.ports();
+        this.blockBytes = facilities.settings().blockBytes();
+        this.shelf = facilities.shelf();
+        this.restatement = restatement;
+        this.leftovers = new TreeSet<>(leftovers);
+        this.leftovers.forEach(shelf::hold);
+    }
+
+    void onLost(List<Run> lost) {
+        if (lost.isEmpty()) {
+            leftovers.forEach(shelf::release);
+            leftovers.clear();
+        }
+        shelf.toRewrite().retainAll(lost.stream().map(Run::name).collect(Collectors.toSet()));
+        waiting.clear();
+        waiting.addAll(lost);
+        repairNext();
+    }
+
+    private void repairNext() {
+        while (!busy && !waiting.isEmpty()) {
+            Run run = waiting.removeFirst();
+            if (leftovers.contains(run.name()) || shelf.files().isLocal(new Layer(run, run.slice()))) {
+                repair(run);
+            } else {
+                rewrite(run);
+            }
+        }
+    }
+
+    private void rewrite(Run run) {
+        if (shelf.isHeld(run.name()) && shelf.toRewrite().add(run.name())) {
+            ports.witness().saw(Rare.LOST_RUN_REWRITTEN);
+        }
+    }
+
+    private void repair(Run run) {
+        busy = true;
+        shelf.hold(run.name());
+        Layer whole = new Layer(run, run.slice());
+        List<Layer> ownParts = restatement.get().checkpoints().stream()
+                .flatMap(checkpoint -> checkpoint.layers().stream())
+                .filter(layer -> layer.run().equals(run) && !shelf.files().isLocal(layer))
+                .toList();
+        Tasks.Task<List<Layer>> task = () -> {
+            if (ports.store().size(run.name()).equals(OptionalLong.of(run.size()))) {
+                return List.of(whole);
+            }
+            if (!isIntact(whole)) {
+                return ownParts.stream().filter(this::isIntact).toList();
+            }
+            ports.store().upload(run.name(), ports.disk(), run.size());
+            LOG.warn("Uploaded {} again, which the store had lost", run.name());
+            return List.of(whole);
+        };
+        ports.tasks().submit(Tasks.Kind.UPKEEP, task, result -> {
+            // After a failure the controller names the run again.
+            if (result instanceof Result.Ok<List<Layer>>(List<Layer> intact)) {
+                if (intact.contains(whole)) {
+                    ports.witness()
+                            .saw(
+                                    leftovers.contains(run.name())
+                                            ? Rare.LOST_RUN_UPLOADED_AFTER_RESTART
+                                            : Rare.LOST_RUN_UPLOADED);
+                } else {
+                    intact.forEach(shelf.files()::markLocal);
+                    rewrite(run);
+                }
+            }
+            shelf.release(run.name());
+            busy = false;
+            repairNext();
+        });
+    }
+
+    /** Reads all of a layer from the disk, with no cache that could hide damage. */
+    private boolean isIntact(Layer layer) {
+        RunFiles files = new RunFiles(ports.disk(), ports.store(), blockBytes, 0);
+        files.markLocal(layer);
+        try {
+            files.scan(layer, _ -> true);
+        } catch (IOException e) {
+            return false;
+        }
+        return files.isLocal(layer);
+    }
+}

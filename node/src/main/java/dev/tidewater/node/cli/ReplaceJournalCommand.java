@@ -1,0 +1,21 @@
+package dev.tidewater.node.cli;
+
+import dev.tidewater.node.document.ReplaceJournal;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(description = "Goes on after the journal topic was deleted, with the state that the workers still have.")
+final class ReplaceJournalCommand implements Callable<Integer> {
+    @ArgGroup(multiplicity = "1")
+    private Target target;
+
+    @Mixin
+    private Confirmation confirmation;
+
+    @Override
+    public Integer call() {
+        return confirmation.send(target, ReplaceJournal.PATH, new ReplaceJournal(confirmation.given()));
+    }
+}

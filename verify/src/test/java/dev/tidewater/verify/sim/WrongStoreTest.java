@@ -1,0 +1,160 @@
+package dev.tidewater.verify.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Response;
+import dev.tidewater.engine.protocol.SaveStatus;
+import dev.tidewater.engine.protocol.StoreMarker;
+import dev.tidewater.verify.sim.cluster.Machine;
+import dev.tidewater.verify.sim.jobs.LedgerResult;
+import dev.tidewater.verify.sim.ports.SimStore;
+import dev.tidewater.verify.sim.world.Trace;
+import dev.tidewater.verify.sim.world.Weather;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What an operator sees and can do when a node's store is wrong, down or emptied. The storms check only that no harm is done. */
+class WrongStoreTest extends StagedJob {
+    private final SimStore store = cluster.store();
+
+    @BeforeEach
+    void runUntilThereAreRuns() {
+        Trace.silence();
+        cluster.kafka()
+                .observe((partition, _, entry) ->
+                        LedgerResult.decode(partition, entry).ifPresent(exactlyOnce::check));
+        cluster.start();
+        operator.watch();
+        await("the workers", () -> workers().count() == cluster.workers().size());
+        operator.client().command(new Command.Rescale(scenario.workers()), _ -> {});
+        serveEveryKey();
+        await("snapshots", () -> store.runs().size() >= scenario.partitions());
+    }
+
+    @Test
+    void aWorkerWithAnOldCopyOfTheStoreJoinsOnlyOnceItHasTheRightOne() {
+        NavigableMap<String, byte[]> copy = store.copy();
+        world.timeline().runFor(2 * scenario.settings().collectionInterval().toNanos());
+        Runnable mend = store.mount(cluster.addWorker("odd").host(), copy);
+
+        awaitProblem("worker odd cannot join: the store sim://store is not the one", "out of date");
+        assertThat(workers().map(worker -> worker.info().id())).doesNotContain("odd");
+
+        mend.run();
+        await(
+                "it to join",
+                () -> workers().anyMatch(worker -> worker.info().id().equals("odd")));
+    }
+
+    @Test
+    void aSpareWhoseMountHasVanishedGetsNoRanges() {
+        String spare = workers()
+                .filter(worker -> worker.role() == JobStatus.Role.SPARE)
+                .findFirst()
+                .orElseThrow()
+                .info()
+                .id();
+        var _ = store.mount(spare, new TreeMap<>());
+        awaitProblem("on " + spare, "no marker");
+
+        operator.client().command(new Command.Rescale(cluster.workers().size()), _ -> {});
+        await(
+                "the others to work",
+                () -> workers().filter(worker -> !worker.ranges().isEmpty()).count()
+                        >= cluster.workers().size() - 1);
+
+        assertThat(workers()
+                        .filter(worker -> worker.ranges().isEmpty())
+                        .map(worker -> worker.info().id()))
+                .containsExactly(spare);
+    }
+
+    @Test
+    void anEmptiedStoreIsFilledAgainOnceAnOperatorHasAcceptedIt() {
+        var _ = store.lose(store.runs());
+        store.names().clear();
+        awaitProblem("tidewater accept-store");
+        assertThat(store.names()).noneMatch(name -> StoreMarker.parse(name).isPresent());
+
+        operator.client().remedy(new Remedy.AcceptStore(), true, _ -> {});
+        await("the runs to be back", () -> store.lost().isEmpty());
+        progress.await("the job to be well", progress::unrest);
+
+        for (Machine machine : cluster.machines()) {
+            machine.losePower();
+            machine.disk().wipe();
+            cluster.boot(machine);
+        }
+        serveEveryKey();
+    }
+
+    @Test
+    void anIdleJobNamesAStoreThatIsDown() {
+        long since = world.timeline().now();
+        Runnable mend = world.weather().raise(Weather.Mishap.STORE_ERROR, 1);
+
+        awaitProblem("the store sim://store fails");
+        assertThat(world.timeline().now() - since)
+                .isLessThan(
+                        scenario.settings().collectionInterval().plusSeconds(1).toNanos());
+
+        mend.run();
+        progress.await("the job to be well", progress::unrest);
+    }
+
+    @Test
+    void aSavepointThatLosesARunBeforeItIsCompleteFails() {
+        List<SaveStatus> seen = new ArrayList<>();
+        cluster.overhearControllers((_, message) -> {
+            if (message instanceof Message.Reply(long _, Response.PartsCopied copied)) {
+                copied.copies()
+                        .forEach(part -> part.layers()
+                                .forEach(layer ->
+                                        store.names().remove(layer.run().name())));
+            }
+        });
+
+        operator.client().save("", _ -> {});
+        await("it to end", () -> {
+            operator.client().saves(new Request.DescribeSaves(), answer -> {
+                if (answer instanceof Result.Ok<Response.Saves>(Response.Saves saves)) {
+                    saves.latest().stream()
+                            .filter(save -> save.phase().compareTo(SaveStatus.Phase.COPYING) > 0)
+                            .forEach(seen::add);
+                }
+            });
+            return !seen.isEmpty();
+        });
+
+        assertThat(seen.getFirst().phase()).isEqualTo(SaveStatus.Phase.FAILED);
+        assertThat(seen.getFirst().problem()).contains("has lost its run");
+    }
+
+    private void serveEveryKey() {
+        senders.touchEveryKey();
+        progress.await("every result", exactlyOnce::missing);
+    }
+
+    private Stream<JobStatus.Worker> workers() {
+        return operator.status().stream().flatMap(job -> job.workers().stream());
+    }
+
+    private void awaitProblem(String... parts) {
+        await(
+                String.join(" ... ", parts),
+                () -> operator.status().stream()
+                        .flatMap(job -> job.problems().stream())
+                        .anyMatch(problem -> Stream.of(parts).allMatch(problem::contains)));
+    }
+}

@@ -1,0 +1,15 @@
+package dev.tidewater.verify.sim.ports;
+
+import dev.tidewater.engine.port.Store;
+import dev.tidewater.engine.port.StoreContract;
+import dev.tidewater.verify.sim.world.Dice;
+import dev.tidewater.verify.sim.world.World;
+
+class SimStoreTest extends StoreContract {
+    private final SimStore shared = new SimStore(World.create(new Dice(1)));
+
+    @Override
+    protected Store connect() {
+        return shared.connect("host");
+    }
+}
