@@ -1,5 +1,8 @@
 # Forgotten producers and wrong clocks
 
+Searches now go by producer state and offsets, not by time, so the first fix below and its planted bugs are gone:
+see [outputs whose records are gone](outputs-without-evidence.md).
+
 **Problem.** Exactly-once output leans on the broker refusing a sequence that it has seen. It forgets a producer id when the
 stamp on its last batch is a day old, and then takes anything. The model showed one way to a repeated batch, and the simulator's
 brokers never forgot. We made them forget as Kafka does (after 45 s, by record stamps; the log's contract test shows a real

@@ -1,49 +1,56 @@
 // One output partition. A term's owner publishes its outputs and lives on as a zombie while two finishers (a controller
 // and its successor) complete them; then the next owner publishes. The broker follows Kafka's rules for producer ids.
+// Its producer state and its records can each be lost without the other, and an operator settles what is then unknown.
 
 mtype = {
-    sharedProducerId,       // without it: exactlyOnceInOrder
-    oneBatchInFlight,       // without it: exactlyOnceInOrder
-    scanBeforeFinishing,    // without it: exactlyOnceInOrder
-    scanOnlyReplicated,     // without it: exactlyOnceInOrder
-    rescanIfOutOfSequence,  // without it: exactlyOnceInOrder
-    scanAfterALongWait,     // without it: exactlyOnceInOrder
-    stampNotBeforeCommit,   // without it: exactlyOnceInOrder
-    stampByBrokersClock,    // without it: exactlyOnceInOrder
-    widenScan               // without it: non-progress cycle
+    sharedProducerId,         // without it: exactlyOnceInOrder
+    oneBatchInFlight,         // without it: exactlyOnceInOrder
+    searchBeforeFinishing,    // without it: exactlyOnceInOrder
+    searchIfOutOfSequence,    // without it: exactlyOnceInOrder
+    searchAfterALongWait,     // without it: exactlyOnceInOrder
+    askProducerState,         // without it: blocksOnlyIfUnknown
+    waitForReplication,       // without it: exactlyOnceInOrder
+    readEndBeforeState,       // without it: exactlyOnceInOrder
+    blockIfOffsetsDeleted,    // without it: exactlyOnceInOrder
+    resumeOnlyThatDoubt,      // without it: exactlyOnceInOrder
+    stampByBrokersClock       // without it: exactlyOnceInOrder
 }
 
 #define OUTPUTS 3
 #define FAULTS 3
 #include "common.h"
 
-bool exactlyOnceInOrder = true, finishes = true;
+bool exactlyOnceInOrder = true, blocksOnlyIfUnknown = true, finishes = true;
 
 // The partition. The term's outputs have the sequences 0 to OUTPUTS - 1, and the next owner's one output follows.
 #define NEXT_OWNERS OUTPUTS
-#define LENGTH (2 * OUTPUTS + 1)
+#define LENGTH (4 * OUTPUTS + 1)
 byte log[LENGTH], length, replicated;
-byte batchStarts, stampedEarly, otherProducers;
+short batchStarts, otherProducers, deleted;
 byte forgotten;
+
+// What a reader expects next, and how far the operator has agreed that it may be disappointed.
+byte expected, missed, mayRepeat, mayLose;
 
 // A batch that timed out and may still arrive. A count of 0 means none.
 byte lateFirst, lateCount;
 
-bool finished, succeeded;
+bool finished, succeeded, senderSkewed;
 
-// A sender's clock may be set back. So may a broker's, which matters if the topic puts its own stamps on records.
-bool senderSkewed, brokerSkewed;
-#define skewed (brokerSkewed || (senderSkewed && !has(stampNotBeforeCommit)))
-
-// Publisher 0 is the owner. Each has a next sequence, and may wait for some records to be replicated before it goes on.
-byte nextOf[3], awaits[3], thenNext[3];
+// Publisher 0 is the owner. Each has a next sequence and a floor, and may wait for some records to be replicated before it goes on.
+byte nextOf[3], floorOf[3], awaits[3], thenNext[3], thenFloor[3];
 byte started = 1, dead;
-bool scanDue[3];
+bool searchDue[3];
 #define next nextOf[id]
-#define mustScan scanDue[id]
+#define floor floorOf[id]
+#define mustSearch searchDue[id]
+
+// The latest resumption in the control log, which only finishers hear of.
+bool resumed, mustFence;
+byte resumedNext, resumedFloor;
 
 mtype:Answer = { Accepted, OutOfSequence }
-hidden byte i, answer, needs, lastKnown, found;
+hidden byte i, answer, needs, lastKnown, lastKnownEnd, found, gone;
 
 #define ofTheTerm(at) (!member(at, otherProducers))
 #define remembered(at) (at >= forgotten && ofTheTerm(at))
@@ -53,20 +60,26 @@ inline write(first, count, foreign) {
     for (i : first .. first + count - 1) {
         log[length] = i;
         otherProducers = otherProducers | (foreign << length);
-        stampedEarly = stampedEarly | (skewed << length);
         length++
     }
     answer = Accepted;
     needs = length
 }
 
-// The answer is held back until the first `needs` records are replicated, for a repeated batch too.
-inline produce(first, count, foreign) {
-    answer = OutOfSequence;
-    needs = 0;
+inline describeProducer() {
     lastKnown = 255;
     for (i : 0 .. length - 1) {
         lastKnown = (remembered(i) -> log[i] : lastKnown);
+        lastKnownEnd = (remembered(i) -> i + 1 : lastKnownEnd)
+    }
+}
+
+// The answer is held back until the first `needs` records are replicated, for a repeated batch too.
+inline produce(first, count, foreign) {
+    describeProducer();
+    answer = OutOfSequence;
+    needs = 0;
+    for (i : 0 .. length - 1) {
         if
         :: (remembered(i) && !foreign && log[i] == first && member(i, batchStarts) && i + count <= length
                 && (((batchStarts | bitOf(length)) >> (i + 1)) & (bitOf(count) - 1)) == bitOf(count - 1)) ->
@@ -81,26 +94,72 @@ inline produce(first, count, foreign) {
     fi
 }
 
-// A scan starts at the first record stamped at or after the commit's time, or, widened, at the partition's start.
+// Finds the last sequence that is left after the floor, and counts the offsets that are gone after it.
 inline scan() {
     found = 0;
-    for (i : 0 .. (has(scanOnlyReplicated) -> replicated : length) - 1) {
-        found = (ofTheTerm(i) && (found > 0 || wide || !member(i, stampedEarly)) -> log[i] + 1 : found)
+    gone = 0;
+    for (i : floor .. replicated - 1) {
+        if
+        :: member(i, deleted) -> gone++
+        :: !member(i, deleted) && ofTheTerm(i) -> found = log[i] + 1; gone = 0
+        :: else
+        fi
     }
-    wide = has(widenScan) && (wide || (refused && found <= next));
-    next = greater(next, found);
-    refused = false;
-    mustScan = false
+}
+
+// Without readEndBeforeState, the end is taken when the answer comes, by which time it may cover another publisher's batch.
+#define LATER 255
+
+inline search() {
+    describeProducer();
+    mustSearch = false;
+    if
+    :: id > 0 && resumed && next <= resumedNext && floor <= resumedFloor -> next = resumedNext; floor = resumedFloor
+    :: else
+    fi;
+    if
+    :: lastKnown != 255 && has(askProducerState) ->
+        if
+        :: has(waitForReplication) ->
+            awaits[id] = lastKnownEnd;
+            thenNext[id] = greater(next, lastKnown + 1);
+            thenFloor[id] = (has(readEndBeforeState) -> replicated : LATER)
+        :: else -> next = greater(next, lastKnown + 1)
+        fi
+    :: else ->
+        scan();
+        next = greater(next, found);
+        if
+        :: gone > 0 && next < OUTPUTS && has(blockIfOffsetsDeleted) && (has(resumeOnlyThatDoubt) || !resumed) ->
+            promise(blocksOnlyIfUnknown, lastKnown == 255);
+            inDoubt = lesser(gone, OUTPUTS - next);
+            doubtEnd = replicated
+        :: else -> floor = replicated
+        fi
+    fi
+}
+
+// The operator may take any time. Later searches by a blocked publisher are left out, since it sends nothing meanwhile.
+inline resume(skipped) {
+    mayRepeat = mayRepeat + inDoubt - skipped;
+    mayLose = mayLose + skipped;
+    resumed = true;
+    resumedNext = next + skipped;
+    resumedFloor = doubtEnd;
+    inDoubt = 0;
+    doubtEnd = 0;
+    mustSearch = true
 }
 
 #define ownId (id > 0 && !has(sharedProducerId))
-#define maySend (!member(id, dead) && awaits[id] == 0 && !mustScan && next < OUTPUTS)
+#define maySend (!member(id, dead) && awaits[id] == 0 && !mustSearch && inDoubt == 0 && next < OUTPUTS)
+#define isLeading (id > 0 && id == started - 1)
 
 inline send(count) {
     produce(next, count, ownId);
     if
-    :: answer == Accepted -> awaits[id] = needs; thenNext[id] = next + count
-    :: answer == OutOfSequence && has(rescanIfOutOfSequence) -> mustScan = true; refused = true
+    :: answer == Accepted -> awaits[id] = needs; thenNext[id] = next + count; thenFloor[id] = needs
+    :: answer == OutOfSequence && has(searchIfOutOfSequence) -> mustSearch = true
     :: else -> next = next + count
     fi
 }
@@ -112,9 +171,9 @@ inline sendLate(count) {
     next = (has(oneBatchInFlight) -> next : next + count)
 }
 
-// Publishers cut their batches differently: one output, or all that are left.
+// Publishers cut their batches differently, and differently after a refusal: one output, or all that are left.
 proctype publisher(byte id) {
-    bool refused, wide;
+    byte inDoubt, doubtEnd;
 end:
     do
     :: d_step { maySend -> send(1) }
@@ -123,14 +182,20 @@ end:
     :: d_step { maySend && faults > 0 && lateCount == 0 -> sendLate(OUTPUTS - next) }
     :: d_step { awaits[id] > 0 && awaits[id] <= replicated ->
         next = thenNext[id];
+        floor = (thenFloor[id] == LATER -> replicated : thenFloor[id]);
         awaits[id] = 0;
-        thenNext[id] = 0
+        thenNext[id] = 0;
+        thenFloor[id] = 0
     }
-    // Replication is not put off for ever, so each scan that overtakes it is a fault.
-    :: d_step { mustScan && awaits[id] == 0 && (replicated == length || faults > 0) ->
+    // Replication is not put off for ever, so each search that overtakes it is a fault.
+    :: d_step { mustSearch && inDoubt == 0 && awaits[id] == 0 && (replicated == length || faults > 0) ->
         faults = faults - (replicated < length);
-        scan()
+        search()
     }
+    :: d_step { inDoubt > 0 && isLeading -> resume(0) }
+    :: d_step { inDoubt > 0 && isLeading -> resume(inDoubt) }
+    // Resuming a live owner fences it.
+    :: d_step { inDoubt > 0 && started == 1 && !mustFence -> mustFence = true }
     :: d_step { id > 0 && next == OUTPUTS && !finished -> finished = true }
     od
 }
@@ -141,30 +206,45 @@ inline truncate() {
     }
     length = replicated;
     batchStarts = batchStarts & (bitOf(length) - 1);
-    stampedEarly = stampedEarly & (bitOf(length) - 1);
     otherProducers = otherProducers & (bitOf(length) - 1);
     for (i : 0 .. 2) {
+        searchDue[i] = searchDue[i] || (awaits[i] > length && i > 0 && has(searchBeforeFinishing));
         awaits[i] = (awaits[i] > length -> 0 : awaits[i])
     }
-    succeeded = succeeded && length > OUTPUTS
+    succeeded = succeeded && expected > OUTPUTS
 }
 
-// The fault model: no batch is on its way or unreplicated for a whole day, and a broker that forgets an id had a right clock.
-#define mayForget (lateCount == 0 && replicated == length && length > forgotten && !brokerSkewed)
+// The fault model: producer state is not lost while a batch is on its way or unreplicated, nor within seconds of a write.
+#define mayForget (lateCount == 0 && replicated == length && length > forgotten)
 
-inline aDayPasses() {
+inline forget() {
     for (i : 0 .. started - 1) {
-        scanDue[i] = scanDue[i] || has(scanAfterALongWait)
+        searchDue[i] = searchDue[i] || has(searchAfterALongWait)
     }
     forgotten = length
 }
+
+inline read(sequence) {
+    if
+    // A zombie may know that a skipped record was never written, and write it after all.
+    :: member(sequence, missed) -> missed = missed & ~bitOf(sequence)
+    :: sequence < expected && !member(sequence, missed) -> promise(exactlyOnceInOrder, mayRepeat > 0); mayRepeat--
+    :: else ->
+        promise(exactlyOnceInOrder, sequence - expected <= mayLose);
+        mayLose = mayLose - (sequence - expected);
+        missed = missed | (bitOf(sequence) - bitOf(expected));
+        expected = sequence + 1
+    fi
+}
+
+#define ALL (bitOf(replicated) - 1)
 
 active proctype broker() {
 end:
     do
     :: d_step { replicated < length ->
         do
-        :: promise(exactlyOnceInOrder, log[replicated] == replicated);
+        :: read(log[replicated]);
             replicated++;
             if
             :: replicated == length || member(replicated, batchStarts) -> break
@@ -175,19 +255,21 @@ end:
     }
     :: d_step { lateCount > 0 -> produce(lateFirst, lateCount, false); lateFirst = 0; lateCount = 0 }
     :: d_step { faults > 0 && replicated < length -> faults--; truncate() }
-    :: d_step { faults > 0 && mayForget -> faults--; aDayPasses() }
-    :: d_step { faults > 0 && mayForget && senderSkewed && !has(stampByBrokersClock) -> forgotten = length }
-    :: d_step { faults > 0 && !senderSkewed -> faults--; senderSkewed = true }
-    :: d_step { faults > 0 && !brokerSkewed && forgotten == 0 -> faults--; brokerSkewed = true }
+    // A purge; expiry; expiry with retention, or a purge with a reassignment; expiry with compaction of the last record.
+    :: d_step { faults > 0 && deleted != ALL -> faults--; deleted = ALL }
+    :: d_step { faults > 0 && mayForget -> faults--; forget() }
+    :: d_step { faults > 0 && mayForget -> faults--; forget(); deleted = ALL }
+    :: d_step { faults > 0 && mayForget -> faults--; forget(); deleted = deleted | bitOf(length - 1) }
+    :: d_step { faults > 0 && mayForget && senderSkewed -> forgotten = length }
+    :: d_step { faults > 0 && !senderSkewed && !has(stampByBrokersClock) -> faults--; senderSkewed = true }
     :: d_step { finished && !succeeded -> succeeded = true; write(NEXT_OWNERS, 1, true) }
     od
 }
 
-// A finisher starts from what the journal says is published, which may be less than the owner knows.
+// A finisher starts from what the journal says is published, which may be less than the owner knows. The commit's floor is 0.
 inline startFinisher(noted) {
-    faults--;
     nextOf[started] = noted;
-    scanDue[started] = has(scanBeforeFinishing);
+    searchDue[started] = has(searchBeforeFinishing);
     run publisher(started);
     started++
 }
@@ -195,10 +277,11 @@ inline startFinisher(noted) {
 init {
     run publisher(0);
     do
-    :: atomic { faults > 0 && started < 3 -> startFinisher(0) }
-    :: atomic { faults > 0 && started < 3 -> startFinisher(nextOf[0]) }
+    :: atomic { faults > 0 && started < 3 -> faults--; startFinisher(0) }
+    :: atomic { faults > 0 && started < 3 -> faults--; startFinisher(nextOf[0]) }
+    :: atomic { mustFence && started == 1 -> startFinisher(0) }
     :: d_step { started > 1 && !member(started - 2, dead) -> dead = dead | bitOf(started - 2) }
     :: timeout -> break
     od;
-    promise(finishes, replicated == OUTPUTS + (started > 1))
+    promise(finishes, expected == OUTPUTS + (started > 1))
 }

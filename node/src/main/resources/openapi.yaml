@@ -195,6 +195,22 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Remedy"}
         "409": {$ref: "#/components/responses/Refused"}
+  /v1/resume-output:
+    post:
+      operationId: resumeOutput
+      summary: Resends or skips the records that block an output, and keeps all state.
+      description: >-
+        The action is resend, which may duplicate the records in doubt, or skip, which may lose them. It covers all the topic's
+        blocked partitions unless one is named. It is refused if nothing is blocked, or if more than max_records are in doubt.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/ResumeOutput"}
+            example: {topic: usage, action: resend, confirm: true}
+      responses:
+        "200": {$ref: "#/components/responses/Remedy"}
+        "409": {$ref: "#/components/responses/Refused"}
   /v1/health:
     get:
       operationId: health

@@ -46,6 +46,7 @@ final class Answers {
     private static Result.Fault fault(Errors error) {
         return switch (error) {
             case OUT_OF_ORDER_SEQUENCE_NUMBER, UNKNOWN_PRODUCER_ID -> Result.Fault.OUT_OF_SEQUENCE;
+            case MESSAGE_TOO_LARGE, RECORD_LIST_TOO_LARGE, INVALID_RECORD -> Result.Fault.BATCH_REFUSED;
             case UNKNOWN_SERVER_ERROR, BROKER_NOT_AVAILABLE, OFFSET_OUT_OF_RANGE -> Result.Fault.UNAVAILABLE;
             default ->
                 error.exception() instanceof RetriableException ? Result.Fault.UNAVAILABLE : Result.Fault.REFUSED;

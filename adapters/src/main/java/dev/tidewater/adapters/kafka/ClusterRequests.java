@@ -5,13 +5,20 @@ import dev.tidewater.engine.port.Result;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.CreatePartitionsRequest;
 import org.apache.kafka.common.requests.CreatePartitionsResponse;
+import org.apache.kafka.common.requests.DescribeConfigsRequest;
+import org.apache.kafka.common.requests.DescribeConfigsResponse;
 import org.apache.kafka.common.requests.InitProducerIdRequest;
 import org.apache.kafka.common.requests.InitProducerIdResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
@@ -19,6 +26,7 @@ import org.apache.kafka.common.requests.MetadataResponse;
 
 /** The calls that any broker can answer. */
 final class ClusterRequests {
+    private static final int DEFAULT_MAX_MESSAGE_BYTES = 1_048_588;
     private static final long RETRY_MILLIS = 25;
     private static final long PATIENCE_MILLIS = 1500;
 
@@ -60,6 +68,33 @@ final class ClusterRequests {
                 Connections.TIMEOUT_MILLIS,
                 CreatePartitionsResponse.class,
                 answer);
+    }
+
+    void maxMessageBytes(String topic, Consumer<Result<Integer>> then) {
+        DescribeConfigsRequestData data = new DescribeConfigsRequestData()
+                .setResources(List.of(new DescribeConfigsResource()
+                        .setResourceType(ConfigResource.Type.TOPIC.id())
+                        .setResourceName(topic)
+                        .setConfigurationKeys(List.of(TopicConfig.MAX_MESSAGE_BYTES_CONFIG))));
+        connections.send(
+                brokers.any(),
+                Lane.QUERY,
+                new DescribeConfigsRequest.Builder(data),
+                Connections.TIMEOUT_MILLIS,
+                DescribeConfigsResponse.class,
+                result -> then.accept(Answers.derive(
+                        result, response -> limitIn(response.data().results().getFirst()))));
+    }
+
+    private static Result<Integer> limitIn(DescribeConfigsResult found) {
+        Errors error = Errors.forCode(found.errorCode());
+        if (error != Errors.NONE && error != Errors.TOPIC_AUTHORIZATION_FAILED) {
+            return Answers.failure("describe the settings of " + found.resourceName(), error);
+        }
+        return Result.ok(found.configs().stream()
+                .findFirst()
+                .map(config -> Integer.parseInt(config.value()))
+                .orElse(DEFAULT_MAX_MESSAGE_BYTES));
     }
 
     void newProducerId(Consumer<Result<Long>> then) {

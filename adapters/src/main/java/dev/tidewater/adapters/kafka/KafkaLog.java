@@ -4,6 +4,8 @@ import dev.tidewater.engine.port.BrokerClock;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Moment;
 import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Position;
+import dev.tidewater.engine.port.ProducerTrace;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.TopicUse;
@@ -11,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -25,6 +26,7 @@ import org.apache.kafka.common.utils.Utils;
  */
 public final class KafkaLog implements Log, AutoCloseable {
     private final BrokerClock clock;
+    private final Timers timers = new Timers();
     private final Connections connections;
     private final Routes routes;
     private final Offsets offsets;
@@ -39,7 +41,6 @@ public final class KafkaLog implements Log, AutoCloseable {
     private KafkaLog(AdminClientConfig config, Executor loop, BrokerClock clock) {
         this.clock = clock;
         List<Endpoint> bootstrap = bootstrapAddresses(config);
-        Timers timers = new Timers();
         connections = new Connections(config, timers);
         Brokers brokers = new Brokers(bootstrap, connections);
         routes = new Routes(brokers, connections, timers);
@@ -92,7 +93,11 @@ public final class KafkaLog implements Log, AutoCloseable {
 
     @Override
     public void append(Partition partition, byte[] record, Consumer<Result<Long>> then) {
-        io.submit(() -> appends.add(partition, record.length, now -> Batches.ofOne(record, now), io.onLoop(then)));
+        io.submit(() -> appends.add(
+                partition,
+                record.length,
+                now -> Batches.ofOne(record, now),
+                io.onLoop(result -> then.accept(result.map(Position::offset)))));
     }
 
     @Override
@@ -142,24 +147,33 @@ public final class KafkaLog implements Log, AutoCloseable {
             int firstSequence,
             int count,
             byte[] records,
-            long notBeforeMillis,
-            Consumer<Result<Result.Done>> then) {
-        Consumer<Result<Result.Done>> answer = io.onLoop(then);
+            Consumer<Result<Position>> then) {
         io.submitAfterStep(() -> publishes.add(
                 partition,
                 records.length,
-                now -> Batches.ofOutputs(producerId, firstSequence, count, records, Math.max(now, notBeforeMillis)),
-                Answers.onOk(answer, offset -> answer.accept(Answers.DONE))));
+                now -> Batches.ofOutputs(producerId, firstSequence, count, records, now),
+                io.onLoop(result ->
+                        then.accept(result.map(first -> new Position(first.topicId(), first.offset() + count))))));
     }
 
-    /** Takes as long as reading those records does. */
+    /** If the broker does not remember the id, it takes as long as reading the records does. */
     @Override
-    public void lastSequence(
-            Partition partition, long producerId, long sinceMillis, Consumer<Result<OptionalInt>> then) {
-        Consumer<Result<OptionalInt>> answer = routes.watching(io.onLoop(then));
-        Consumer<Leader> scan =
-                leader -> new SequenceScan(connections, leader, producerId, answer).start(offsets, sinceMillis);
-        io.submit(() -> routes.find(partition, Answers.onOk(answer, scan)));
+    public void traceProducer(
+            Partition partition, long producerId, Position floor, Consumer<Result<ProducerTrace>> then) {
+        Consumer<Result<ProducerTrace>> answer = routes.watching(io.onLoop(then));
+        Consumer<Leader> search = leader -> new ProducerSearch(connections, offsets, timers, leader, producerId, answer)
+                .start(floor, clock::earliestMillis);
+        io.submit(() -> routes.find(partition, Answers.onOk(answer, search)));
+    }
+
+    @Override
+    public void estimateEnds(String topic, int partitions, Consumer<Result<List<Position>>> then) {
+        io.submit(() -> offsets.estimateEnds(topic, partitions, io.onLoop(then)));
+    }
+
+    @Override
+    public void maxMessageBytes(String topic, Consumer<Result<Integer>> then) {
+        io.submit(() -> cluster.maxMessageBytes(topic, io.onLoop(then)));
     }
 
     @Override

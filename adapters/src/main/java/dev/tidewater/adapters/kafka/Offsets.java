@@ -1,8 +1,11 @@
 package dev.tidewater.adapters.kafka;
 
+import dev.tidewater.engine.port.Gathering;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.port.Result;
+import java.util.List;
 import java.util.function.Consumer;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 
@@ -39,16 +42,26 @@ final class Offsets {
         routes.find(partition, Answers.onOk(then, leader -> extentAt(leader, routes.watching(then))));
     }
 
+    void estimateEnds(String topic, int partitions, Consumer<Result<List<Position>>> then) {
+        Gathering<Position> ends = new Gathering<>(partitions, routes.watching(then));
+        for (int index = 0; index < partitions; index++) {
+            Consumer<Result<Position>> part = ends.part(index);
+            routes.find(
+                    new Partition(topic, index),
+                    Answers.onOk(
+                            part,
+                            leader -> queries.add(
+                                    leader,
+                                    ListOffsetsRequest.LATEST_TIMESTAMP,
+                                    end -> part.accept(
+                                            end.map(offset -> new Position(Leader.idOf(leader.topicId()), offset))))));
+        }
+    }
+
     /** Every record that was acknowledged before this call is before the answer, in this leader's log. */
     void end(Leader leader, Consumer<Result<Long>> then) {
         leaderCheck.confirm(
                 leader, Answers.onOk(then, _ -> queries.add(leader, ListOffsetsRequest.LATEST_TIMESTAMP, then)));
-    }
-
-    /** The first replicated record stamped at or after a time, or -1. */
-    void firstSince(Leader leader, long millis, Consumer<Result<Long>> then) {
-        // Negative times are Kafka's codes for other questions.
-        queries.add(leader, Math.max(0, millis), then);
     }
 
     /** Answers a call that was told "out of range", which does not say on which side. */
@@ -75,7 +88,7 @@ final class Offsets {
     }
 
     /** Asks for the start first, so that it cannot have overtaken the end. */
-    private void extentAt(Leader leader, Consumer<Result<Log.Extent>> then) {
+    void extentAt(Leader leader, Consumer<Result<Log.Extent>> then) {
         queries.add(
                 leader,
                 ListOffsetsRequest.EARLIEST_TIMESTAMP,

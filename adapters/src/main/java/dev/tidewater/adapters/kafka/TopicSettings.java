@@ -13,9 +13,6 @@ import org.apache.kafka.common.record.TimestampType;
 
 /** The settings that we give to new topics, and those that a job's own topics cannot do without. */
 final class TopicSettings {
-    /** A record of 2 MiB, with room for the batch around it. */
-    private static final int JOB_BATCH_BYTES = (2 << 20) + (64 << 10);
-
     /** Trimming frees only whole segments, and every journal partition has one open. */
     private static final int SEGMENT_BYTES = 32 << 20;
 
@@ -29,7 +26,7 @@ final class TopicSettings {
     static Map<String, String> forNewTopic(TopicUse use, int replicas) {
         Map<String, String> settings = new HashMap<>();
         settings.put(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, minInSync(replicas));
-        settings.put(TopicConfig.MAX_MESSAGE_BYTES_CONFIG, Integer.toString(JOB_BATCH_BYTES));
+        settings.put(TopicConfig.MAX_MESSAGE_BYTES_CONFIG, Integer.toString(Topics.MAX_JOB_BATCH_BYTES));
         if (use == TopicUse.BETWEEN_STAGES) {
             // Running out is no silent loss: it blocks the reader. So an operator may choose other limits.
             settings.put(TopicConfig.RETENTION_MS_CONFIG, Long.toString(BETWEEN_STAGES_RETENTION.toMillis()));

@@ -3,6 +3,7 @@ package dev.tidewater.adapters.kafka;
 import dev.tidewater.engine.port.BrokerClock;
 import dev.tidewater.engine.port.Moment;
 import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.port.Result;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -38,7 +39,7 @@ final class Writes {
             int bytes,
             LongFunction<MemoryRecords> batch,
             long madeMillis,
-            Consumer<Result<Long>> then) {}
+            Consumer<Result<Position>> then) {}
 
     private final Lane lane;
     private final Routes routes;
@@ -60,7 +61,7 @@ final class Writes {
      *
      * @param batch builds the batch, given the time of sending
      */
-    void add(Partition partition, int bytes, LongFunction<MemoryRecords> batch, Consumer<Result<Long>> then) {
+    void add(Partition partition, int bytes, LongFunction<MemoryRecords> batch, Consumer<Result<Position>> then) {
         routes.find(partition, Answers.onOk(then, leader -> {
             Write write = new Write(leader, bytes, batch, timers.nowMillis(), routes.watching(then));
             waiting.computeIfAbsent(leader.broker(), unused -> new ArrayDeque<>())
@@ -149,7 +150,7 @@ final class Writes {
                 });
     }
 
-    private Result<Long> outcome(Leader leader, ProduceResponse response, Moment sent) {
+    private Result<Position> outcome(Leader leader, ProduceResponse response, Moment sent) {
         for (TopicProduceResponse topic : response.data().responses()) {
             if (!leader.leadsTopic(topic.name(), topic.topicId())) {
                 continue;
@@ -164,7 +165,7 @@ final class Writes {
                         clock.onStampRefused(sent);
                     }
                     return error == Errors.NONE || error == Errors.DUPLICATE_SEQUENCE_NUMBER
-                            ? Result.ok(partition.baseOffset())
+                            ? Result.ok(new Position(Leader.idOf(leader.topicId()), partition.baseOffset()))
                             : Answers.failure("write to " + leader.partition(), error);
                 }
             }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.wire.ByteWriter;
 import java.nio.file.Path;
@@ -117,7 +118,6 @@ class KafkaFailoverIT {
                     acknowledged,
                     1,
                     out.toArray(),
-                    0,
                     repeating(this::publish, done -> acknowledged++));
         }
 
@@ -139,13 +139,15 @@ class KafkaFailoverIT {
                     repeating(
                             () -> {},
                             extent -> check(extent.end() >= known, extent + " with " + known + " acknowledged")));
-            kafka.log.lastSequence(
+            kafka.log.traceProducer(
                     partition,
                     producerId,
-                    0,
+                    Position.BEGINNING,
                     repeating(
                             this::question,
-                            last -> check(last.orElse(-1) >= known - 1, last + " with " + known + " acknowledged")));
+                            last -> check(
+                                    last.lastSequence().orElse(-1) >= known - 1,
+                                    last + " with " + known + " acknowledged")));
         }
 
         private <T> Consumer<Result<T>> repeating(Runnable again, Consumer<T> onValue) {

@@ -15,10 +15,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.awaitility.Awaitility;
 
 /** A Kafka cluster, a {@link KafkaLog} on it, and Kafka's own clients to compare with. */
 final class KafkaFixture implements AutoCloseable {
@@ -54,6 +58,25 @@ final class KafkaFixture implements AutoCloseable {
         NewTopic topic = new NewTopic("topic-" + topics++, partitions, (short) brokers.size()).configs(settings);
         await(admin.createTopics(List.of(topic)).all().toCompletionStage().toCompletableFuture());
         return topic.name();
+    }
+
+    /** Returns once a broker shows the new value, and has had time to give it to its logs. */
+    void setConfig(String topic, String name, String value) {
+        ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+        AlterConfigOp change = new AlterConfigOp(new ConfigEntry(name, value), AlterConfigOp.OpType.SET);
+        await(admin.incrementalAlterConfigs(Map.of(resource, List.of(change)))
+                .all()
+                .toCompletionStage()
+                .toCompletableFuture());
+        Awaitility.await()
+                .during(Duration.ofMillis(300))
+                .until(() -> admin.describeConfigs(List.of(resource))
+                        .all()
+                        .get()
+                        .get(resource)
+                        .get(name)
+                        .value()
+                        .equals(value));
     }
 
     KafkaLog logWithClockOffBy(Duration skew) {

@@ -10,6 +10,7 @@ import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.LogContract;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.TopicId;
@@ -138,7 +139,7 @@ class KafkaLogIT extends LogContract {
             assertThat(decode(stable)).extracting(Seen::value).containsExactly("plain", "committed");
             assertThat(valueOf(read(partition, stable.nextOffset(), READ_BYTES)).count())
                     .isZero();
-            assertThat(lastSequence(partition, producerId, 0)).hasValue(0);
+            assertThat(lastSequence(partition, producerId)).hasValue(0);
 
             producer.commitTransaction();
         }
@@ -187,7 +188,7 @@ class KafkaLogIT extends LogContract {
                 out,
                 new OutputRecords.Entry(
                         null, "v".getBytes(UTF_8), List.of(new OutputRecords.Header("reason", "späť"))));
-        valueOf(this.<Result.Done>settle(then -> log().publish(partition, producerId, 0, 1, out.toArray(), 0, then)));
+        valueOf(this.<Position>settle(then -> log().publish(partition, producerId, 0, 1, out.toArray(), then)));
 
         Map<String, Object> config = new HashMap<>(kafka.config);
         config.putAll(Map.of("isolation.level", "read_committed", "auto.offset.reset", "earliest"));
@@ -235,7 +236,7 @@ class KafkaLogIT extends LogContract {
         kafka.brokers.getFirst().restart();
 
         assertThat(faultOf(whileDown)).isEqualTo(Result.Fault.UNAVAILABLE);
-        assertThat(lastSequence(partition, producerId, 0)).hasValue(0);
+        assertThat(lastSequence(partition, producerId)).hasValue(0);
         valueOf(publish(partition, producerId, 0, "a"));
         valueOf(publish(partition, producerId, 1, "b"));
         assertThat(values(partition)).containsExactly("a", "b");
@@ -280,5 +281,10 @@ class KafkaLogIT extends LogContract {
     @Override
     protected long nowMillis() {
         return System.currentTimeMillis();
+    }
+
+    @Override
+    protected void setMaxMessageBytes(String topic, int bytes) {
+        kafka.setConfig(topic, "max.message.bytes", Integer.toString(bytes));
     }
 }

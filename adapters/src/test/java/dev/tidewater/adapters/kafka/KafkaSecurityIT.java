@@ -9,6 +9,8 @@ import dev.tidewater.adapters.tls.Identity;
 import dev.tidewater.adapters.tls.Pem;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Position;
+import dev.tidewater.engine.port.ProducerTrace;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Topics;
@@ -118,8 +120,10 @@ class KafkaSecurityIT {
             KafkaSecurityIT.<Long>eventually(then -> log.append(control, new byte[1], then));
             Records read = eventually(then -> log.read(control, 0, 1 << 20, then));
             long producer = KafkaSecurityIT.<Long>eventually(log::newProducerId);
-            KafkaSecurityIT.<Result.Done>eventually(then -> log.publish(output, producer, 0, 1, oneOutput(), 0, then));
-            OptionalInt published = eventually(then -> log.lastSequence(output, producer, 0, then));
+            KafkaSecurityIT.<Position>eventually(then -> log.publish(output, producer, 0, 1, oneOutput(), then));
+            OptionalInt published = KafkaSecurityIT.<ProducerTrace>eventually(
+                            then -> log.traceProducer(output, producer, Position.BEGINNING, then))
+                    .lastSequence();
             KafkaSecurityIT.<Result.Done>eventually(then -> log.trim(control, 1, then));
             KafkaSecurityIT.<Result.Done>eventually(then -> log.growTopic(topics.journal(), 17, then));
 

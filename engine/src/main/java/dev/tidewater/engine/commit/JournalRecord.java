@@ -4,6 +4,7 @@ import dev.tidewater.engine.checkpoint.Restatement;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.wire.Case;
 import dev.tidewater.engine.wire.Field;
 import dev.tidewater.engine.wire.WireFormat;
@@ -12,12 +13,11 @@ import java.util.Optional;
 
 /** One record of a journal partition. Terms reuse partitions, and zombies write late, so each names its term. */
 public sealed interface JournalRecord {
-    WireFormat<JournalRecord> FORMAT = new WireFormat<>(JournalRecord.class, 4);
+    WireFormat<JournalRecord> FORMAT = new WireFormat<>(JournalRecord.class, 5);
 
     /**
      * A checkpoint of every range of a term that advanced.
      *
-     * @param wallMillis by the brokers' clocks; no batch that holds its outputs is stamped earlier
      * @param publishedThrough the outputs of all commits up to this one are in their topics
      * @param restatement includes this commit's own sections
      */
@@ -25,7 +25,6 @@ public sealed interface JournalRecord {
     record Commit(
             @Field(1) Term term,
             @Field(2) long number,
-            @Field(3) long wallMillis,
             @Field(4) long publishedThrough,
             @Field(5) Optional<Restatement> restatement,
             @Field(6) List<Section> sections,
@@ -47,10 +46,15 @@ public sealed interface JournalRecord {
             @Field(3) long watermark,
             @Field(4) byte[] groups) {}
 
-    /** Output records for one partition. Sequences here never wrap; Kafka gets their low 31 bits. */
+    /**
+     * Output records for one partition. Sequences here never wrap; Kafka gets their low 31 bits.
+     *
+     * @param floor an end that the partition had before this commit, so that these records can only be written after it
+     */
     record OutputBatch(
             @Field(1) Partition partition,
             @Field(2) long firstSequence,
             @Field(3) int count,
-            @Field(4) byte[] records) {}
+            @Field(4) byte[] records,
+            @Field(5) Position floor) {}
 }

@@ -5,21 +5,18 @@ import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.wire.ByteReader;
 import dev.tidewater.engine.wire.ByteWriter;
-import java.util.Arrays;
-import java.util.List;
 
 /** The records for one output partition that the next commit will hold. It gives each its sequence number. */
 public final class OutputBuffer {
-    /** The largest key and value, together, that an output record may have. */
-    public static final int MAX_RECORD_BYTES = 1_040_000;
-
+    private final OutputTopic topic;
     private final Partition partition;
     private final ByteWriter records = new ByteWriter(256);
     private int count;
     private long nextSequence;
 
-    public OutputBuffer(Partition partition) {
-        this.partition = partition;
+    public OutputBuffer(OutputTopic topic, int partition) {
+        this.topic = topic;
+        this.partition = new Partition(topic.name(), partition);
     }
 
     public boolean isEmpty() {
@@ -49,36 +46,13 @@ public final class OutputBuffer {
                 new ByteReader(records.array(), position, records.size() - position), key, value);
     }
 
-    /** Empties the buffer into batches that Kafka will accept. */
-    public void drainTo(List<OutputBatch> batches) {
-        ByteReader in = new ByteReader(records.array(), 0, records.size());
-        int start = 0;
-        int inBatch = 0;
-        if (!fits(records.size(), count)) {
-            while (in.remaining() > 0) {
-                int end = in.position();
-                OutputRecords.skip(in);
-                if (inBatch > 0 && !fits(in.position() - start, inBatch + 1)) {
-                    batches.add(take(start, end, inBatch));
-                    start = end;
-                    inBatch = 0;
-                }
-                inBatch++;
-            }
-        }
-        batches.add(take(start, records.size(), count));
-        records.clear();
-    }
-
-    private static boolean fits(int bytes, int records) {
-        return bytes + (long) OutputQueue.RECORD_OVERHEAD_BYTES * records <= OutputQueue.MAX_BATCH_BYTES;
-    }
-
-    private OutputBatch take(int start, int end, int taken) {
+    /** Empties the buffer. */
+    public OutputBatch drain() {
         OutputBatch batch =
-                new OutputBatch(partition, nextSequence, taken, Arrays.copyOfRange(records.array(), start, end));
-        nextSequence += taken;
-        count -= taken;
+                new OutputBatch(partition, nextSequence, count, records.toArray(), topic.floorOf(partition.index()));
+        nextSequence += count;
+        count = 0;
+        records.clear();
         return batch;
     }
 }

@@ -3,94 +3,117 @@ package dev.tidewater.engine.commit;
 import dev.tidewater.engine.commit.JournalRecord.OutputBatch;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.Moment;
-import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Position;
+import dev.tidewater.engine.port.ProducerTrace;
 import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.port.Result;
-import dev.tidewater.engine.wire.ByteReader;
-import dev.tidewater.engine.wire.ByteWriter;
+import dev.tidewater.engine.protocol.OutputDoubt;
+import dev.tidewater.engine.protocol.OutputDoubt.Kind;
+import dev.tidewater.engine.protocol.Resumption;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
-import java.util.OptionalInt;
+import java.util.function.Supplier;
 
 /**
- * One term's unpublished records for one partition. Only one request is in flight, because a broker that does not know
- * the producer takes any sequence, and would let a second batch overtake the first and shut it out.
+ * Publishes one term's records to one partition. Only one request is in flight, because a broker that does not know the
+ * producer takes any sequence, and would let a second batch overtake the first and shut it out.
  *
  * <p>A broker that has forgotten the producer also takes a batch twice. So a batch leaves only on recent evidence that the
  * partition lacks it: any copy is then too young to be forgotten. The evidence is a commit that counted, or a search. A
- * search misses nothing, because no batch is stamped before the commits whose records it holds. And a batch waits
- * while the brokers' time is in doubt, since one that is stamped too early is forgotten however young it is.
+ * search that proves nothing either way is a doubt. The queue then sends nothing, and searches again until the partition or
+ * an operator settles it. A batch also waits while the brokers' time is in doubt, since one that is stamped too early is
+ * forgotten however young it is.
  */
 final class OutputQueue {
-    /** Just under Kafka's default limit on a batch. */
-    static final int MAX_BATCH_BYTES = 1_000_000;
+    /** Larger batches gain nothing, and this is just under Kafka's default limit. */
+    private static final int MAX_BATCH_BYTES = 1_000_000;
 
-    /** What Kafka adds to each record, at most. */
-    static final int RECORD_OVERHEAD_BYTES = 8;
-
-    private static final long FIRST_SEARCH_MARGIN_MILLIS = 100;
-    private static final long WIDEN_AFTER_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long EVIDENCE_KEEPS_NANOS = Duration.ofSeconds(10).toNanos();
+    private static final Duration DOUBT_INTERVAL = Duration.ofSeconds(1);
 
-    private record Request(OutputBatch batch, long notBeforeMillis, Moment evidence) {}
-
-    private record Entry(OutputBatch batch, long committedMillis, Runnable onPublished) {
-        long endSequence() {
-            return batch.firstSequence() + batch.count();
-        }
-    }
+    private record Request(OutputBacklog.Batch batch, Moment evidence) {}
 
     private final Ports ports;
     private final Partition partition;
-    private final long producerId;
+    private final OutputWatch watch;
+    private final OutputTopic topic;
     private final TimeInquiry time;
+    private final Supplier<Optional<Moment>> unfenced;
     private final Backoff backoff;
-    private final Deque<Entry> entries = new ArrayDeque<>();
-    private long nextSequence;
-    private long searchMarginMillis = FIRST_SEARCH_MARGIN_MILLIS;
-    private long widenedNanos;
+    private final OutputBacklog backlog = new OutputBacklog();
+    private final Deque<Resumption> resumptions = new ArrayDeque<>();
+    private long producerId;
+
+    /** No record of the backlog has been written before this, by anybody. */
+    private Position floor = Position.BEGINNING;
+
+    /** The records before this sequence may have been written by requests that were never answered. */
+    private long unansweredThrough;
+
+    /** Shrinks when a batch is refused, which finds the topic's limit or the record that it will not take. */
+    private long batchBytes = MAX_BATCH_BYTES;
+
+    private long refusedSequence = -1;
     private Optional<Moment> evidence = Optional.empty();
     private long evidenceKeepsNanos = EVIDENCE_KEEPS_NANOS;
+    private Optional<OutputDoubt> doubt = Optional.empty();
     private boolean everAcknowledged;
     private boolean busy;
 
-    OutputQueue(Ports ports, Partition partition, long producerId, TimeInquiry time) {
+    /** @param unfenced when the term was last known to have no other publisher, if this is its own */
+    OutputQueue(
+            Ports ports,
+            Partition partition,
+            long producerId,
+            OutputWatch watch,
+            TimeInquiry time,
+            Supplier<Optional<Moment>> unfenced) {
         this.ports = ports;
         this.partition = partition;
         this.producerId = producerId;
+        this.watch = watch;
+        this.topic = watch.topic(partition.topic());
         this.time = time;
-        this.widenedNanos = ports.loop().nanos();
+        this.unfenced = unfenced;
         this.backoff = new Backoff(ports.loop());
     }
 
-    /** @param unfenced when the term was last known to have no other publisher, if this is its own */
-    void add(OutputBatch batch, long committedMillis, Optional<Moment> unfenced, Runnable onPublished) {
-        entries.add(new Entry(batch, committedMillis, onPublished));
-        evidence = unfenced;
+    void add(OutputBatch batch, Runnable onPublished) {
+        backlog.add(batch, onPublished);
+        evidence = unfenced.get();
         if (busy && !everAcknowledged) {
             ports.witness().saw(Rare.BATCH_WAITED_FOR_THE_FIRST);
         }
         if (!busy) {
             busy = true;
-            nextSequence = Math.max(nextSequence, batch.firstSequence());
+            floor = batch.floor();
             proceed();
         }
     }
 
+    /** It takes effect after the next search. */
+    void resume(Resumption resumption) {
+        resumptions.add(resumption);
+    }
+
+    Optional<OutputDoubt> doubt() {
+        return doubt.filter(_ -> resumptions.isEmpty());
+    }
+
     Optional<String> problem() {
-        return backoff.problem().map(why -> "cannot publish to " + partition + ": " + why);
+        return backoff.problem()
+                .map(why -> "cannot publish to " + partition + ": " + why)
+                .or(() -> doubt().map(OutputDoubt::describe));
     }
 
     private void proceed() {
-        while (!entries.isEmpty() && entries.getFirst().endSequence() <= nextSequence) {
-            entries.removeFirst().onPublished().run();
-        }
-        if (entries.isEmpty()) {
+        if (!backlog.dropPublished()) {
             busy = false;
+            doubt = Optional.empty();
             backoff.succeeded();
         } else if (evidence.isEmpty()) {
             search();
@@ -99,31 +122,8 @@ final class OutputQueue {
         }
     }
 
-    /** As many queued records as fit, from the next sequence on. */
     private Request nextRequest(Moment lacking) {
-        OutputBatch first = entries.getFirst().batch();
-        long latestMillis = entries.getFirst().committedMillis();
-        if (entries.size() == 1 && first.firstSequence() == nextSequence) {
-            return new Request(first, latestMillis, lacking);
-        }
-        ByteWriter records = new ByteWriter(first.records().length);
-        int count = 0;
-        for (Entry entry : entries) {
-            OutputBatch batch = entry.batch();
-            long size =
-                    records.size() + batch.records().length + (long) RECORD_OVERHEAD_BYTES * (count + batch.count());
-            if (count > 0 && size > MAX_BATCH_BYTES) {
-                break;
-            }
-            ByteReader in = new ByteReader(batch.records());
-            for (long published = batch.firstSequence(); published < nextSequence; published++) {
-                OutputRecords.skip(in);
-            }
-            records.write(in.array(), in.position(), in.remaining());
-            count = (int) (entry.endSequence() - nextSequence);
-            latestMillis = Math.max(latestMillis, entry.committedMillis());
-        }
-        return new Request(new OutputBatch(partition, nextSequence, count, records.toArray()), latestMillis, lacking);
+        return new Request(backlog.cut(Math.min(batchBytes, topic.maxBatchBytes())), lacking);
     }
 
     private void send(Request request) {
@@ -136,15 +136,13 @@ final class OutputQueue {
             time.whenLearnt(() -> send(request));
             return;
         }
-        OutputBatch batch = request.batch();
         ports.log()
                 .publish(
                         partition,
                         producerId,
-                        wrapped(ports.log().firstSequence() + batch.firstSequence()),
-                        batch.count(),
-                        batch.records(),
-                        request.notBeforeMillis(),
+                        nextKafkaSequence(),
+                        request.batch().count(),
+                        request.batch().records(),
                         result -> onAnswer(request, result));
     }
 
@@ -154,66 +152,160 @@ final class OutputQueue {
         return now.nanos() - lacking.nanos() > evidenceKeepsNanos || now.clockJumpedSince(lacking);
     }
 
-    private void onAnswer(Request request, Result<Result.Done> result) {
+    private void onAnswer(Request request, Result<Position> result) {
         switch (result) {
-            case Result.Ok<Result.Done> _ -> {
-                backoff.succeeded();
-                everAcknowledged = true;
-                searchMarginMillis = FIRST_SEARCH_MARGIN_MILLIS;
-                evidenceKeepsNanos = EVIDENCE_KEEPS_NANOS;
-                nextSequence += request.batch().count();
-                proceed();
-            }
-            case Result.Failed<Result.Done> failed
+            case Result.Ok<Position>(Position end) -> onAcknowledged(request, end);
+            case Result.Failed<Position> failed
             when failed.fault() == Result.Fault.OUT_OF_SEQUENCE -> {
                 ports.witness().saw(Rare.OUTPUT_OUT_OF_SEQUENCE);
                 backoff.retry(failed.detail(), this::search);
             }
-            case Result.Failed<Result.Done> failed -> backoff.retry(failed.detail(), () -> send(request));
+            case Result.Failed<Position> failed
+            when failed.fault() == Result.Fault.BATCH_REFUSED -> onRefused(request, failed.detail());
+            case Result.Failed<Position> failed -> {
+                if (failed.fault() == Result.Fault.UNAVAILABLE) {
+                    unansweredThrough = Math.max(
+                            unansweredThrough,
+                            backlog.nextSequence() + request.batch().count());
+                }
+                doubt = Optional.empty();
+                backoff.retry(failed.detail(), () -> send(request));
+            }
         }
     }
 
+    private void onAcknowledged(Request request, Position end) {
+        backoff.succeeded();
+        everAcknowledged = true;
+        evidenceKeepsNanos = EVIDENCE_KEEPS_NANOS;
+        batchBytes = Math.min(MAX_BATCH_BYTES, batchBytes + batchBytes / 8 + 1);
+        doubt = Optional.empty();
+        floor = end;
+        topic.setFloor(partition.index(), end);
+        backlog.advanceBy(request.batch().count());
+        proceed();
+    }
+
     /**
-     * Learns from the partition itself how far it has got. If the topic puts its own stamps on records, by a clock that is
-     * behind, a search starts too late and finds nothing; the broker then refuses the next request, and later searches
-     * start earlier. They do so slowly, since a batch that is not yet replicated has the same effect and a long search is
-     * dear.
+     * A smaller batch from the same sequence is safe, since of all the batches that start there a broker takes one. A broker
+     * judges a batch before it looks for a duplicate, so a record counts as refused only once a search has not found it.
      */
+    private void onRefused(Request request, String detail) {
+        watch.refreshLimit(topic);
+        if (request.batch().count() > 1) {
+            ports.witness().saw(Rare.OUTPUT_BATCH_SPLIT);
+            batchBytes = request.batch().bytes() / 2;
+            send(nextRequest(request.evidence()));
+        } else if (refusedSequence != backlog.nextSequence()) {
+            refusedSequence = backlog.nextSequence();
+            search();
+        } else {
+            int bytes = request.batch().records().length;
+            block(Kind.RECORD_REFUSED, 1, floor, "it refuses a record of " + bytes + " bytes (" + detail + ")");
+        }
+    }
+
+    /** Learns from the partition itself how far it has got. */
     private void search() {
-        long sinceMillis = Math.max(0, entries.getFirst().committedMillis() - searchMarginMillis);
         Moment began = Moment.now(ports.loop());
-        ports.log().lastSequence(partition, producerId, sinceMillis, result -> {
+        ports.log().traceProducer(partition, producerId, floor, result -> {
             switch (result) {
-                case Result.Ok<OptionalInt>(OptionalInt last) -> {
-                    long now = ports.loop().nanos();
-                    evidence = Optional.of(began);
-                    if (now - began.nanos() > evidenceKeepsNanos) {
+                case Result.Ok<ProducerTrace>(ProducerTrace trace) -> {
+                    if (ports.loop().nanos() - began.nanos() > evidenceKeepsNanos) {
                         // Or a partition that takes this long to search would be searched for ever.
                         evidenceKeepsNanos *= 2;
                     }
-                    if (last.isPresent()) {
-                        skipThrough(last.getAsInt());
-                    } else if (sinceMillis > 0 && now - widenedNanos > WIDEN_AFTER_NANOS) {
-                        widenedNanos = now;
-                        searchMarginMillis *= 2;
-                    }
-                    proceed();
+                    onTrace(trace, began);
                 }
-                case Result.Failed<OptionalInt> failed -> backoff.retry(failed.detail(), this::search);
+                case Result.Failed<ProducerTrace> failed -> backoff.retry(failed.detail(), this::search);
             }
         });
     }
 
-    private void skipThrough(int lastPublished) {
-        int next = wrapped(ports.log().firstSequence() + nextSequence);
-        int ahead = wrapped(lastPublished + 1L - next);
-        if (ahead > 0 && ahead < Integer.MAX_VALUE / 2) {
-            ports.witness().saw(lastPublished < next ? Rare.OUTPUT_FOUND_ACROSS_THE_WRAP : Rare.OUTPUT_FOUND_PUBLISHED);
-            nextSequence += ahead;
+    private void onTrace(ProducerTrace trace, Moment began) {
+        int ahead =
+                trace.lastSequence().isPresent() ? aheadBy(trace.lastSequence().getAsInt()) : 0;
+        if (ahead > 0) {
+            boolean wrapped = trace.lastSequence().getAsInt() < nextKafkaSequence();
+            ports.witness().saw(wrapped ? Rare.OUTPUT_FOUND_ACROSS_THE_WRAP : Rare.OUTPUT_FOUND_PUBLISHED);
+            backlog.advanceBy(ahead);
+            doubt = Optional.empty();
+        }
+        if (!resumptions.isEmpty()) {
+            apply(resumptions.removeFirst());
+            search();
+            return;
+        }
+        // Nobody but this queue can have written for a term that is not fenced.
+        Optional<Moment> alone = unfenced.get().filter(moment -> !isStale(moment));
+        long maybeWritten =
+                Math.max(0, (alone.isPresent() ? unansweredThrough : backlog.endSequence()) - backlog.nextSequence());
+        Optional<String> lostEvidence = lostEvidence(trace);
+        if (trace.remembered() && ahead < 0) {
+            String detail = "it has lost the last " + -ahead + " records that it acknowledged to this worker,"
+                    + " as after an unclean leader election";
+            block(Kind.TAIL_LOST, maybeWritten, trace.end(), detail);
+        } else if (lostEvidence.isPresent() && maybeWritten > 0) {
+            long records = isSameLog(trace) ? Math.min(maybeWritten, trace.deletedOffsets()) : maybeWritten;
+            block(Kind.EVIDENCE_GONE, records, trace.end(), lostEvidence.get());
+        } else {
+            doubt = doubt.filter(it -> it.kind() == Kind.RECORD_REFUSED);
+            evidence = lostEvidence.isPresent() ? alone : Optional.of(began);
+            floor = trace.end();
+            proceed();
         }
     }
 
-    private static int wrapped(long sequence) {
-        return (int) (sequence & Integer.MAX_VALUE);
+    /** Why a trace does not prove that the partition never had the backlog's records, if it does not. */
+    private Optional<String> lostEvidence(ProducerTrace trace) {
+        if (trace.remembered()) {
+            return Optional.empty();
+        }
+        if (!isSameLog(trace)) {
+            return Optional.of(
+                    floor.topicId().contradicts(trace.end().topicId())
+                            ? "the topic was deleted and created again"
+                            : "its log has been cut back from offset " + floor.offset()
+                                    + ", as after an unclean leader election");
+        }
+        return trace.deletedOffsets() == 0
+                ? Optional.empty()
+                : Optional.of("the broker has forgotten the producer, and records after offset " + floor.offset()
+                        + " have been deleted or compacted");
+    }
+
+    /** Whatever was written before a batch that the trace found does not matter, wherever it went. */
+    private boolean isSameLog(ProducerTrace trace) {
+        return trace.lastSequence().isPresent()
+                || (!floor.topicId().contradicts(trace.end().topicId())
+                        && floor.offset() <= trace.end().offset());
+    }
+
+    private void block(Kind kind, long records, Position end, String detail) {
+        ports.witness().saw(Rare.OUTPUT_IN_DOUBT);
+        doubt = Optional.of(new OutputDoubt(partition, kind, producerId, backlog.nextSequence(), records, end, detail));
+        backoff.succeeded();
+        ports.loop().schedule(DOUBT_INTERVAL, this::search);
+    }
+
+    /** The doubt may have settled itself before the operator did. Another id would then repeat what has been written since. */
+    private void apply(Resumption resumption) {
+        doubt = Optional.empty();
+        if (backlog.nextSequence() <= resumption.nextSequence()) {
+            ports.witness().saw(Rare.OUTPUT_RESUMED);
+            backlog.advanceBy(resumption.nextSequence() - backlog.nextSequence());
+            producerId = resumption.producerId();
+            floor = resumption.floor();
+        }
+    }
+
+    /** How many of the backlog's records the partition has. It is negative if the partition lacks earlier ones. */
+    private int aheadBy(int lastSequence) {
+        // Sequences have 31 bits, so this extends the sign of their difference.
+        return (lastSequence + 1 - nextKafkaSequence()) << 1 >> 1;
+    }
+
+    private int nextKafkaSequence() {
+        return (int) ((ports.log().firstSequence() + backlog.nextSequence()) & Integer.MAX_VALUE);
     }
 }

@@ -5,6 +5,8 @@ import dev.tidewater.engine.commit.JournalRecord.OutputBatch;
 import dev.tidewater.engine.port.Moment;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.protocol.OutputDoubt;
+import dev.tidewater.engine.protocol.Resumption;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -31,6 +33,7 @@ public final class Publisher {
 
     private final Ports ports;
     private final long producerId;
+    private final OutputWatch watch;
     private final TimeInquiry time;
     private final Runnable onProgress;
     private final Map<Partition, OutputQueue> queues = new LinkedHashMap<>();
@@ -39,21 +42,23 @@ public final class Publisher {
     private long publishedThrough;
     private long backlogBytes;
 
-    private Publisher(Ports ports, Partition journal, long producerId, Runnable onProgress) {
+    private Publisher(Ports ports, Partition journal, long producerId, OutputWatch watch, Runnable onProgress) {
         this.ports = ports;
         this.producerId = producerId;
+        this.watch = watch;
         this.time = new TimeInquiry(ports, journal);
         this.onProgress = onProgress;
     }
 
     /** For the term itself. */
-    public static Publisher ofOwnTerm(Ports ports, Partition journal, long producerId, Runnable onProgress) {
-        return new Publisher(ports, journal, producerId, onProgress);
+    public static Publisher ofOwnTerm(
+            Ports ports, Partition journal, long producerId, OutputWatch watch, Runnable onProgress) {
+        return new Publisher(ports, journal, producerId, watch, onProgress);
     }
 
     /** For a fenced term, which may have published any prefix of the commits that it is given. */
     public static Publisher ofFencedTerm(Ports ports, Partition journal, long producerId) {
-        return new Publisher(ports, journal, producerId, () -> {});
+        return new Publisher(ports, journal, producerId, new OutputWatch(ports), () -> {});
     }
 
     /** Says that nobody else had published for the term by a time, which spares the commits added next a search. */
@@ -67,14 +72,18 @@ public final class Publisher {
         for (OutputBatch batch : commit.outputs()) {
             int bytes = batch.records().length;
             backlogBytes += bytes;
-            queues.computeIfAbsent(batch.partition(), partition -> new OutputQueue(ports, partition, producerId, time))
-                    .add(batch, commit.wallMillis(), unfenced, () -> {
-                        backlogBytes -= bytes;
-                        entry.batchesLeft--;
-                        advance();
-                    });
+            queueOf(batch.partition()).add(batch, () -> {
+                backlogBytes -= bytes;
+                entry.batchesLeft--;
+                advance();
+            });
         }
         advance();
+    }
+
+    /** Only a fenced term is resumed, so that no worker has to hear of it. Give them in the order in which they were logged. */
+    public void resume(Resumption resumption) {
+        queueOf(resumption.partition()).resume(resumption);
     }
 
     /** Runs an action once the outputs of all commits added so far are in their topics. */
@@ -95,10 +104,20 @@ public final class Publisher {
     }
 
     public Optional<String> problem() {
-        return time.problem()
+        return watch.problem()
+                .or(time::problem)
                 .or(() -> queues.values().stream()
                         .flatMap(queue -> queue.problem().stream())
                         .findFirst());
+    }
+
+    public List<OutputDoubt> doubts() {
+        return queues.values().stream().flatMap(queue -> queue.doubt().stream()).toList();
+    }
+
+    private OutputQueue queueOf(Partition partition) {
+        return queues.computeIfAbsent(
+                partition, _ -> new OutputQueue(ports, partition, producerId, watch, time, () -> unfenced));
     }
 
     private void advance() {

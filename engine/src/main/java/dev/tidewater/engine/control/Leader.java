@@ -82,7 +82,7 @@ final class Leader implements Exchange.Handler {
         this.savepoints = new SavepointTaker(context, roster, guard);
         this.journal = new JournalWatch(context, roster);
         this.journalReplacer = new JournalReplacer(context, journal, this::endWithoutFence);
-        this.remedies = new Remedies(context, roster, new StoreAcceptor(guard, markers), journalReplacer);
+        this.remedies = new Remedies(context, roster, closingTerms, new StoreAcceptor(guard, markers), journalReplacer);
         this.overview = new Overview(context, roster, admissions, closingTerms, planning);
         this.replies = new DurableReplies(context, overview);
         overview.alsoReport(journalReplacer::problems);

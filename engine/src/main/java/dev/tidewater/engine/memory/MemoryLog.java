@@ -4,6 +4,8 @@ import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Position;
+import dev.tidewater.engine.port.ProducerTrace;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.TopicId;
@@ -19,6 +21,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -139,8 +142,7 @@ public class MemoryLog implements Log {
             int firstSequence,
             int count,
             byte[] records,
-            long notBeforeMillis,
-            Consumer<Result<Result.Done>> then) {
+            Consumer<Result<Position>> then) {
         shelf(partition).lastSequences.put(producerId, (firstSequence + count - 1) & Integer.MAX_VALUE);
         if (keepsPublished.test(partition.topic())) {
             ByteReader in = new ByteReader(records);
@@ -148,7 +150,7 @@ public class MemoryLog implements Log {
                 keep(partition, OutputRecords.read(in));
             }
         }
-        answer(then, Result.Done.DONE);
+        answer(then, endOf(partition));
     }
 
     protected void keep(Partition partition, OutputRecords.Entry record) {
@@ -156,10 +158,33 @@ public class MemoryLog implements Log {
     }
 
     @Override
-    public void lastSequence(
-            Partition partition, long producerId, long sinceMillis, Consumer<Result<OptionalInt>> then) {
+    public void traceProducer(
+            Partition partition, long producerId, Position floor, Consumer<Result<ProducerTrace>> then) {
         Integer last = shelf(partition).lastSequences.get(producerId);
-        answer(then, last == null ? OptionalInt.empty() : OptionalInt.of(last));
+        Position end = endOf(partition);
+        answer(
+                then,
+                last == null
+                        ? new ProducerTrace(end, OptionalInt.empty(), false, 0)
+                        : ProducerTrace.remembered(end, last));
+    }
+
+    @Override
+    public void estimateEnds(String topic, int partitions, Consumer<Result<List<Position>>> then) {
+        answer(
+                then,
+                IntStream.range(0, partitions)
+                        .mapToObj(index -> endOf(new Partition(topic, index)))
+                        .toList());
+    }
+
+    @Override
+    public void maxMessageBytes(String topic, Consumer<Result<Integer>> then) {
+        answer(then, Integer.MAX_VALUE);
+    }
+
+    private Position endOf(Partition partition) {
+        return new Position(TopicId.UNKNOWN, shelf(partition).end());
     }
 
     private Shelf shelf(Partition partition) {

@@ -3,7 +3,6 @@ package dev.tidewater.engine.port;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.function.Consumer;
 
 /**
@@ -181,16 +180,24 @@ public final class Lifetime {
                 int firstSequence,
                 int count,
                 byte[] records,
-                long notBeforeMillis,
-                Consumer<Result<Result.Done>> then) {
-            outer.log()
-                    .publish(partition, producerId, firstSequence, count, records, notBeforeMillis, whileAlive(then));
+                Consumer<Result<Position>> then) {
+            outer.log().publish(partition, producerId, firstSequence, count, records, whileAlive(then));
         }
 
         @Override
-        public void lastSequence(
-                Partition partition, long producerId, long sinceMillis, Consumer<Result<OptionalInt>> then) {
-            outer.log().lastSequence(partition, producerId, sinceMillis, whileAlive(then));
+        public void traceProducer(
+                Partition partition, long producerId, Position floor, Consumer<Result<ProducerTrace>> then) {
+            outer.log().traceProducer(partition, producerId, floor, whileAlive(then));
+        }
+
+        @Override
+        public void estimateEnds(String topic, int partitions, Consumer<Result<List<Position>>> then) {
+            outer.log().estimateEnds(topic, partitions, whileAlive(then));
+        }
+
+        @Override
+        public void maxMessageBytes(String topic, Consumer<Result<Integer>> then) {
+            outer.log().maxMessageBytes(topic, whileAlive(then));
         }
     }
 }

@@ -2,7 +2,6 @@ package dev.tidewater.engine.port;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.function.Consumer;
 
 /**
@@ -96,10 +95,11 @@ public interface Log {
      * without a second copy, though a broker that has restarted may remember only the last.
      * Otherwise a broker that knows the id takes only the next sequence, and one that does not
      * takes any. It forgets an id when the stamp on its last batch is a day old. Sequences wrap from
-     * {@link Integer#MAX_VALUE} to 0.
+     * {@link Integer#MAX_VALUE} to 0. The batch is stamped with the brokers' time as it leaves. A broker checks its size
+     * before its sequence, so it may refuse a batch that it already has.
      *
-     * @param notBeforeMillis the batch is stamped with the later of this and the brokers' time as it leaves
      * @param records {@code count} records in the layout of {@link OutputRecords}
+     * @param then is told where the batch ends
      */
     void publish(
             Partition partition,
@@ -107,12 +107,19 @@ public interface Log {
             int firstSequence,
             int count,
             byte[] records,
-            long notBeforeMillis,
-            Consumer<Result<Result.Done>> then);
+            Consumer<Result<Position>> then);
 
     /**
-     * Finds the last sequence that a producer id has in a partition's replicated records, looking from the first record
-     * stamped at or after a time to the end.
+     * Finds how far a producer id has got in a partition. Like {@link #extent}, it fails rather than take the word of a
+     * leader that may have been deposed.
+     *
+     * @param floor where to start reading, if the broker does not remember the id
      */
-    void lastSequence(Partition partition, long producerId, long sinceMillis, Consumer<Result<OptionalInt>> then);
+    void traceProducer(Partition partition, long producerId, Position floor, Consumer<Result<ProducerTrace>> then);
+
+    /** The ends of a topic's first so many partitions, with one request to each leader. Any of them may be out of date. */
+    void estimateEnds(String topic, int partitions, Consumer<Result<List<Position>>> then);
+
+    /** A topic's {@code max.message.bytes}, or Kafka's default if this client may not read the topic's settings. */
+    void maxMessageBytes(String topic, Consumer<Result<Integer>> then);
 }

@@ -25,6 +25,8 @@ public sealed interface Result<T> {
         OUT_OF_SEQUENCE,
         /** The topic of this name has another id than the call named. A broker that is behind may say so wrongly. */
         RECREATED,
+        /** The topic does not take this batch, for its size or for one of its records. Nothing was written. */
+        BATCH_REFUSED,
         /** Trying again will not help until somebody acts: a missing topic, no permission, an offset past the end. */
         REFUSED
     }

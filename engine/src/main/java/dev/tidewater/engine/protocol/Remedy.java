@@ -1,7 +1,9 @@
 package dev.tidewater.engine.protocol;
 
+import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.wire.Case;
 import dev.tidewater.engine.wire.Field;
+import java.util.Optional;
 
 /**
  * An operator's way out for a job that is blocked. Each gives something up, so none is carried out unless it is confirmed.
@@ -27,4 +29,23 @@ public sealed interface Remedy {
     /** Goes on with a journal topic that was created again, and with the state that the running workers have. */
     @Case(11)
     record ReplaceJournal() implements Remedy {}
+
+    /**
+     * Settles the {@link OutputDoubt}s that a topic has just now, and no later ones.
+     *
+     * @param partition empty for all of the topic's
+     * @param skip whether the records in doubt are skipped, rather than resent
+     * @param maxRecords it is refused if more than this many are in doubt
+     */
+    @Case(3)
+    record ResumeOutput(
+            @Field(1) String topic,
+            @Field(2) Optional<Integer> partition,
+            @Field(3) boolean skip,
+            @Field(4) Optional<Long> maxRecords)
+            implements Remedy {
+        public boolean covers(Partition blocked) {
+            return blocked.topic().equals(topic) && partition.orElse(blocked.index()) == blocked.index();
+        }
+    }
 }

@@ -31,4 +31,5 @@ public record Report(
         @Field(10) List<Long> skippedTimers,
         @Field(15) StoreCheck store,
         @Field(20) boolean throttled,
-        @Field(21) long commitTimeoutMillis) {}
+        @Field(21) long commitTimeoutMillis,
+        @Field(12) List<OutputDoubt> outputDoubts) {}

@@ -11,8 +11,8 @@ public record Topics(String job) {
     /** The largest record that they must accept. */
     public static final int MAX_RECORD_BYTES = 17 << 20;
 
-    /** The largest record that the job's input and outputs are created to accept. */
-    public static final int MAX_JOB_RECORD_BYTES = 2 << 20;
+    /** What the job's input and outputs are created to accept: a record of 2 MiB, with room for the batch around it. */
+    public static final int MAX_JOB_BATCH_BYTES = (2 << 20) + (64 << 10);
 
     /** Has one partition. */
     public String control() {

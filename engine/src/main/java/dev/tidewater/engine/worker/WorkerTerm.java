@@ -115,7 +115,7 @@ final class WorkerTerm implements Exchange.Handler {
                 ports, settings, topics, layout, committer::roundNanos, committer::earliestMillis, this::wake);
         this.workshop = new Workshop(
                 facilities,
-                new Stages(job, layout, ports.loop()),
+                new Stages(job, layout, ports.loop(), draft::maxRecordBytes),
                 new MissHabits(),
                 pulse,
                 inputs,
@@ -347,7 +347,8 @@ final class WorkerTerm implements Exchange.Handler {
                 workshop.skips().skippedTimers(),
                 guard.check(),
                 committer.isThrottled(),
-                committer.timeoutMillis());
+                committer.timeoutMillis(),
+                committer.doubts());
     }
 
     private void end(Ending ending) {

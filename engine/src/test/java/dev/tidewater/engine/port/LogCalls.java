@@ -28,6 +28,9 @@ public abstract class LogCalls {
     /** Creates a topic of one partition with the settings of a job's own topics. */
     protected abstract String createJournal();
 
+    /** Sets a topic's {@code max.message.bytes}, and returns once it holds. */
+    protected abstract void setMaxMessageBytes(String topic, int bytes);
+
     /** A new client, on a machine whose clock is wrong. */
     protected abstract Log logWithClockOffBy(Duration skew);
 
@@ -101,18 +104,21 @@ public abstract class LogCalls {
         return valueOf(settle(log()::newProducerId));
     }
 
-    protected final Result<Result.Done> publish(Partition partition, long producerId, int sequence, String... values) {
-        return settle(then -> log().publish(partition, producerId, sequence, values.length, outputs(values), 0, then));
+    protected final Result<Position> publish(Partition partition, long producerId, int sequence, String... values) {
+        return settle(then -> log().publish(partition, producerId, sequence, values.length, outputs(values), then));
     }
 
     /** Publishes the first record of a producer id. */
-    protected final Result<Result.Done> publishFirst(
-            Log log, Partition partition, long producerId, long notBeforeMillis) {
-        return settle(then -> log.publish(partition, producerId, 0, 1, outputs("first"), notBeforeMillis, then));
+    protected final Result<Position> publishFirst(Log log, Partition partition, long producerId) {
+        return settle(then -> log.publish(partition, producerId, 0, 1, outputs("first"), then));
     }
 
-    protected final OptionalInt lastSequence(Partition partition, long producerId, long sinceMillis) {
-        return valueOf(settle(then -> log().lastSequence(partition, producerId, sinceMillis, then)));
+    protected final ProducerTrace trace(Partition partition, long producerId, Position floor) {
+        return valueOf(settle(then -> log().traceProducer(partition, producerId, floor, then)));
+    }
+
+    protected final OptionalInt lastSequence(Partition partition, long producerId) {
+        return trace(partition, producerId, Position.BEGINNING).lastSequence();
     }
 
     protected final List<Seen> readToEnd(Partition partition, long offset) {

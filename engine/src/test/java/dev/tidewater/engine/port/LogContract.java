@@ -11,6 +11,7 @@ import dev.tidewater.engine.wire.ByteWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -202,7 +203,7 @@ public abstract class LogContract extends LogCalls {
         OutputRecords.write(out, new byte[0], "w".repeat(300).getBytes(UTF_8));
 
         long before = nowMillis();
-        valueOf(this.<Result.Done>settle(then -> log().publish(partition, producer, 0, 3, out.toArray(), 0, then)));
+        valueOf(this.<Position>settle(then -> log().publish(partition, producer, 0, 3, out.toArray(), then)));
 
         assertThat(readToEnd(partition, 0))
                 .allSatisfy(seen -> assertThat(seen.timestamp()).isBetween(before, nowMillis()))
@@ -286,7 +287,7 @@ public abstract class LogContract extends LogCalls {
         valueOf(publish(partition, between, Integer.MAX_VALUE, "a"));
         valueOf(publish(partition, between, 0, "b"));
         valueOf(publish(partition, inside, Integer.MAX_VALUE, "c", "d", "e"));
-        assertThat(lastSequence(partition, inside, 0)).hasValue(1);
+        assertThat(lastSequence(partition, inside)).hasValue(1);
         valueOf(publish(partition, inside, 2, "f"));
 
         assertThat(values(partition)).containsExactly("other", "a", "b", "c", "d", "e", "f");
@@ -298,29 +299,24 @@ public abstract class LogContract extends LogCalls {
         long punctual = newProducerId();
         long backdated = newProducerId();
         Log behind = logWithClockOffBy(Duration.ofDays(-2));
-        valueOf(publishFirst(log(), partition, punctual, 0));
+        valueOf(publishFirst(log(), partition, punctual));
 
         // A broker looks for expired producers only now and then.
         for (int sent = 0; sent < 10_000 && extent(partition).end() < 3; sent++) {
-            valueOf(publishFirst(behind, partition, backdated, 0));
+            valueOf(publishFirst(behind, partition, backdated));
         }
         assertThat(values(partition)).hasSize(3);
 
-        valueOf(publishFirst(log(), partition, punctual, 0));
+        valueOf(publishFirst(log(), partition, punctual));
         assertThat(values(partition)).hasSize(3);
     }
 
     @Test
-    void aBatchIsStampedNoEarlierThanAskedButIsRefusedIfThatIsHoursAhead() {
-        Partition partition = newPartition();
-        long soon = nowMillis() + Duration.ofMinutes(10).toMillis();
-        long late = nowMillis() + Duration.ofHours(2).toMillis();
+    void aBatchStampedHoursAheadIsRefused() {
+        Log ahead = logWithClockOffBy(Duration.ofHours(2));
 
-        valueOf(publishFirst(log(), partition, newProducerId(), soon));
-
-        assertThat(faultOf(publishFirst(log(), partition, newProducerId(), late)))
+        assertThat(faultOf(publishFirst(ahead, newPartition(), newProducerId())))
                 .isEqualTo(REFUSED);
-        assertThat(readToEnd(partition, 0)).extracting(Seen::timestamp).containsExactly(soon);
     }
 
     @Test
@@ -333,7 +329,7 @@ public abstract class LogContract extends LogCalls {
             long before = nowMillis();
 
             valueOf(this.<Long>settle(then -> log.append(journal, new byte[1], then)));
-            valueOf(publishFirst(log, partition, newProducerId(), 0));
+            valueOf(publishFirst(log, partition, newProducerId()));
 
             assertThat(readToEnd(partition, 0).getFirst().timestamp()).isBetween(before - 10, nowMillis() + 10);
             assertThat(log.nowMillis()).isBetween(before - 10, nowMillis() + 10);
@@ -345,26 +341,100 @@ public abstract class LogContract extends LogCalls {
         Partition partition = newPartition();
         long producer = newProducerId();
         long other = newProducerId();
-        assertThat(lastSequence(partition, producer, 0)).isEmpty();
+        assertThat(lastSequence(partition, producer)).isEmpty();
 
         valueOf(publish(partition, producer, 0, "a"));
         IntStream.range(0, 6).forEach(n -> valueOf(publish(partition, other, n, noise(1 << 20))));
         valueOf(publish(partition, producer, 1, "b", "c"));
         valueOf(publish(partition, other, 6, "y"));
 
-        assertThat(lastSequence(partition, producer, 0)).hasValue(2);
-        assertThat(lastSequence(partition, newProducerId(), 0)).isEmpty();
+        assertThat(lastSequence(partition, producer)).hasValue(2);
+        assertThat(lastSequence(partition, newProducerId())).isEmpty();
     }
 
     @Test
-    void theLastSequenceIsSoughtFromTheGivenTimeOn() {
+    void anAcknowledgementSaysWhereTheBatchEndsEvenForARepeat() {
         Partition partition = newPartition();
         long producer = newProducerId();
-        valueOf(publish(partition, producer, 0, "a"));
-        long stamp = readToEnd(partition, 0).getFirst().timestamp();
+        append(partition, "other");
 
-        assertThat(lastSequence(partition, producer, stamp)).hasValue(0);
-        assertThat(lastSequence(partition, producer, stamp + 1)).isEmpty();
+        Position end = valueOf(publish(partition, producer, 0, "a", "b"));
+        append(partition, "other");
+
+        assertThat(end.offset()).isEqualTo(3);
+        assertThat(end.topicId()).isNotEqualTo(TopicId.UNKNOWN);
+        assertThat(valueOf(publish(partition, producer, 0, "a", "b"))).isEqualTo(end);
+    }
+
+    @Test
+    void theEndsOfATopicComeInOrderWithItsId() {
+        List<Partition> partitions = newPartitions(2);
+        Position end = valueOf(publish(partitions.get(1), newProducerId(), 0, "a"));
+        String topic = partitions.getFirst().topic();
+
+        assertThat(valueOf(this.<List<Position>>settle(then -> log().estimateEnds(topic, 2, then))))
+                .containsExactly(new Position(end.topicId(), 0), end);
+        assertThat(faultOf(this.<List<Position>>settle(then -> log().estimateEnds(topic, 3, then))))
+                .isEqualTo(REFUSED);
+    }
+
+    @Test
+    void aProducerIsRememberedAfterItsRecordsAreDeleted() {
+        Partition partition = newPartition();
+        long producer = newProducerId();
+        Position end = valueOf(publish(partition, producer, 0, "a", "b"));
+
+        valueOf(trim(partition, 2));
+
+        assertThat(trace(partition, producer, Position.BEGINNING)).isEqualTo(ProducerTrace.remembered(end, 1));
+        assertThat(faultOf(publish(partition, producer, 0, "a"))).isEqualTo(OUT_OF_SEQUENCE);
+    }
+
+    @Test
+    void aForgottenProducerIsSoughtFromTheFloorOnAndDeletedOffsetsAreCounted() {
+        Partition partition = newPartition();
+        long forgotten = newProducerId();
+        long other = newProducerId();
+        Position before = valueOf(publish(partition, other, 0, "x", "y"));
+        Position after = valueOf(publishFirst(logWithClockOffBy(Duration.ofDays(-2)), partition, forgotten));
+        IntStream.range(2, 8).forEach(n -> valueOf(publish(partition, other, n, noise(1 << 20))));
+        Position end = new Position(before.topicId(), 9);
+        ProducerTrace found = new ProducerTrace(end, OptionalInt.of(0), false, 0);
+
+        assertThat(trace(partition, forgotten, before)).isEqualTo(found);
+        assertThat(trace(partition, forgotten, after)).isEqualTo(new ProducerTrace(end, OptionalInt.empty(), false, 0));
+        assertThat(trace(partition, forgotten, new Position(new TopicId(7, 7), 5)))
+                .as("from a floor in another topic")
+                .isEqualTo(found);
+
+        valueOf(trim(partition, 2));
+        assertThat(trace(partition, forgotten, Position.BEGINNING)).isEqualTo(found);
+
+        valueOf(trim(partition, 5));
+        assertThat(trace(partition, forgotten, before))
+                .isEqualTo(new ProducerTrace(end, OptionalInt.empty(), false, 3));
+
+        valueOf(trim(partition, 9));
+        assertThat(trace(partition, forgotten, end)).isEqualTo(new ProducerTrace(end, OptionalInt.empty(), false, 0));
+    }
+
+    @Test
+    void aBatchOverTheLimitIsRefusedEvenIfItIsARepeatAndUsesUpNoSequence() {
+        Partition partition = newPartition();
+        long producer = newProducerId();
+        String large = noise(3_000);
+        valueOf(publish(partition, producer, 0, large, noise(3_001)));
+
+        setMaxMessageBytes(partition.topic(), 4_000);
+
+        assertThat(valueOf(this.<Integer>settle(then -> log().maxMessageBytes(partition.topic(), then))))
+                .isEqualTo(4_000);
+        assertThat(faultOf(publish(partition, producer, 0, large, noise(3_001))))
+                .isEqualTo(Result.Fault.BATCH_REFUSED);
+        assertThat(faultOf(publish(partition, producer, 2, large, noise(3_001))))
+                .isEqualTo(Result.Fault.BATCH_REFUSED);
+        valueOf(publish(partition, producer, 2, large));
+        assertThat(extent(partition).end()).isEqualTo(3);
     }
 
     /** Text that an adapter's compression leaves as large as it is, since Kafka's limits count compressed bytes. */

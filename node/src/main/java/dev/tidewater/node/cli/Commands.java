@@ -49,6 +49,7 @@ public final class Commands {
             "skip-record",
             "accept-store",
             "replace-journal",
+            "resume-output",
             "savepoint",
             "upgrade",
             "worker",
@@ -129,6 +130,7 @@ public final class Commands {
             case "skip-record" -> new SkipRecordCommand();
             case "accept-store" -> new AcceptStoreCommand();
             case "replace-journal" -> new ReplaceJournalCommand();
+            case "resume-output" -> new ResumeOutputCommand();
             case "savepoint" -> new SavepointCommand();
             case "upgrade" -> new UpgradeCommand();
             case "worker" -> new WorkerCommand();

@@ -11,6 +11,7 @@ import dev.tidewater.node.document.RemedyResult;
 import dev.tidewater.node.document.Repartition;
 import dev.tidewater.node.document.ReplaceJournal;
 import dev.tidewater.node.document.Rescale;
+import dev.tidewater.node.document.ResumeOutput;
 import dev.tidewater.node.document.SavepointInfo;
 import dev.tidewater.node.document.SkipRecord;
 import dev.tidewater.node.document.Status;
@@ -39,6 +40,7 @@ public final class OpenApi {
             Repartition.class,
             ReplaceJournal.class,
             Rescale.class,
+            ResumeOutput.class,
             SavepointInfo.All.class,
             SavepointInfo.Deleted.class,
             SavepointInfo.Order.class,

@@ -1,6 +1,7 @@
 package dev.tidewater.verify.sim;
 
 import dev.tidewater.engine.port.OutputRecords.Entry;
+import dev.tidewater.engine.port.OutputRecords.Header;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.verify.sim.check.Audit;
@@ -10,6 +11,7 @@ import dev.tidewater.verify.sim.check.OrderChecker;
 import dev.tidewater.verify.sim.check.OwnershipChecker;
 import dev.tidewater.verify.sim.check.ProgressChecker;
 import dev.tidewater.verify.sim.check.ReadChecker;
+import dev.tidewater.verify.sim.check.ResumptionChecker;
 import dev.tidewater.verify.sim.check.TwinChecker;
 import dev.tidewater.verify.sim.clients.LedgerSenders;
 import dev.tidewater.verify.sim.clients.Operator;
@@ -82,6 +84,9 @@ final class LedgerSimulation extends Simulation {
             loseAKafkaTopic();
             return;
         }
+        if (world.dice().chance(0.2)) {
+            harmOutputs();
+        }
         if (world.dice().chance(0.05)) {
             growInput();
         }
@@ -95,9 +100,13 @@ final class LedgerSimulation extends Simulation {
     private void checkOutput(Partition partition, Entry entry) {
         LedgerResult.decode(partition, entry).ifPresent(result -> {
             LOG.debug("{} has {}", partition, result);
-            exactlyOnce.check(result);
-            order.check(partition, result);
-            reads.check(result);
+            if (entry.headers().contains(new Header("truncated", "true"))) {
+                world.coverage().reached(Situation.DEAD_LETTER_TRUNCATED);
+            }
+            if (exactlyOnce.check(result)) {
+                order.check(partition, result);
+                reads.check(result);
+            }
         });
     }
 
@@ -208,6 +217,15 @@ final class LedgerSimulation extends Simulation {
             }
             case 1 -> losses.loseJournalWithItsWorkers(fences);
             default -> losses.loseControlLog(fences);
+        }
+    }
+
+    private void harmOutputs() {
+        fences.listen(new ResumptionChecker(world.coverage(), cluster.kafka(), exactlyOnce)::onDecision);
+        OutputTrial trial = new OutputTrial(world, scenario, cluster, senders, operator, exactlyOnce);
+        for (int rounds = world.dice().between(1, 2); rounds > 0; rounds--) {
+            trial.playRound();
+            settleAndAudit();
         }
     }
 

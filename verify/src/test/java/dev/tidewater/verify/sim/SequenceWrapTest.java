@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.engine.commit.JournalRecord.Commit;
 import dev.tidewater.engine.commit.JournalRecord.OutputBatch;
+import dev.tidewater.engine.commit.OutputWatch;
 import dev.tidewater.engine.commit.Publisher;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Moment;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.wire.ByteWriter;
 import dev.tidewater.verify.sim.ports.SimKafka;
 import dev.tidewater.verify.sim.ports.SimLog;
@@ -53,11 +55,11 @@ class SequenceWrapTest {
         world.weather().raise(Mishap.ANSWER_LOST, 0.1);
 
         Ports zombiePorts = ports(world, kafka);
-        Publisher zombie = Publisher.ofOwnTerm(zombiePorts, JOURNAL, 1, () -> {});
+        Publisher zombie = Publisher.ofOwnTerm(zombiePorts, JOURNAL, 1, new OutputWatch(zombiePorts), () -> {});
         Publisher finisher = Publisher.ofFencedTerm(ports(world, kafka), JOURNAL, 1);
         List<Commit> commits = new ArrayList<>();
         for (int number = 0; number < COMMITS; number++) {
-            commits.add(commit(number, world.timeline().wallMillis()));
+            commits.add(commit(number));
             zombie.wasUnfencedAt(Moment.now(zombiePorts.loop()));
             zombie.add(commits.getLast());
             world.timeline().runFor(10 * Timeline.MILLIS);
@@ -69,14 +71,14 @@ class SequenceWrapTest {
         return published;
     }
 
-    private static Commit commit(int number, long millis) {
+    private static Commit commit(int number) {
         long first = FIRST_SEQUENCE + (long) number * RECORDS_PER_COMMIT;
         ByteWriter records = new ByteWriter(64);
         for (long sequence = first; sequence < first + RECORDS_PER_COMMIT; sequence++) {
             OutputRecords.write(records, new byte[0], Codecs.LONG.encode(sequence));
         }
-        OutputBatch batch = new OutputBatch(OUTPUT, first, RECORDS_PER_COMMIT, records.toArray());
-        return new Commit(new Term(1), number + 1, millis, 0, Optional.empty(), List.of(), List.of(batch));
+        OutputBatch batch = new OutputBatch(OUTPUT, first, RECORDS_PER_COMMIT, records.toArray(), Position.BEGINNING);
+        return new Commit(new Term(1), number + 1, 0, Optional.empty(), List.of(), List.of(batch));
     }
 
     private static Ports ports(World world, SimKafka kafka) {

@@ -11,6 +11,7 @@ import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.wire.ByteWriter;
 import dev.tidewater.verify.sim.ports.SimKafka;
 import dev.tidewater.verify.sim.ports.SimLog;
@@ -56,7 +57,7 @@ class WakingTest {
         SimLog log = new SimLog(world, kafka, loop, SECONDS);
         log.append(JOURNAL, new byte[1], _ -> {});
         world.timeline().runFor(SECONDS);
-        Commit commit = commitOfOneOutput(log.nowMillis());
+        Commit commit = commitOfOneOutput();
 
         Runnable wake = suspended ? loop.suspend() : loop.pause();
         world.timeline().runFor(ABSENCE_NANOS);
@@ -70,10 +71,10 @@ class WakingTest {
         return (int) written.stream().filter(OUTPUT::equals).count();
     }
 
-    private static Commit commitOfOneOutput(long millis) {
+    private static Commit commitOfOneOutput() {
         ByteWriter records = new ByteWriter(64);
         OutputRecords.write(records, new byte[0], Codecs.LONG.encode(1L));
-        OutputBatch batch = new OutputBatch(OUTPUT, 0, 1, records.toArray());
-        return new Commit(new Term(1), 1, millis, 0, Optional.empty(), List.of(), List.of(batch));
+        OutputBatch batch = new OutputBatch(OUTPUT, 0, 1, records.toArray(), Position.BEGINNING);
+        return new Commit(new Term(1), 1, 0, Optional.empty(), List.of(), List.of(batch));
     }
 }

@@ -10,6 +10,7 @@ import dev.tidewater.engine.protocol.Admission;
 import dev.tidewater.engine.protocol.AppliedRemedy;
 import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.PastPlan;
+import dev.tidewater.engine.protocol.Resumption;
 import dev.tidewater.engine.protocol.StoreMarker;
 import dev.tidewater.engine.savepoint.SavepointId;
 import dev.tidewater.engine.schema.Code;
@@ -87,6 +88,10 @@ public sealed interface ControlEvent {
     /** The journal is the topic with this id, and no term has been in it yet. */
     @Case(26)
     record JournalChosen(@Field(1) TopicId topic) implements ControlEvent {}
+
+    /** An operator has settled a doubt about a term's outputs. The term is to be fenced, and its finisher goes by this. */
+    @Case(22)
+    record OutputResumed(@Field(1) Term term, @Field(2) Resumption resumption) implements ControlEvent {}
 
     /** A step of the one savepoint that is under way; see {@link LoggedSavepoint}. */
     sealed interface OfSavepoint extends ControlEvent {}

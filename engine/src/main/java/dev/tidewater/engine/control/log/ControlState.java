@@ -94,6 +94,8 @@ public final class ControlState {
             case ControlEvent.Retired(Epoch epoch) -> remove(tenure(epoch));
             case ControlEvent.Advanced(Term term, RecoveryPoint point) ->
                 members.put(term, member(term).advancedTo(point));
+            case ControlEvent.OutputResumed resumed ->
+                members.put(resumed.term(), member(resumed.term()).with(resumed.resumption()));
             case ControlEvent.Concluded(PastPlan past) -> {
                 history.add(past);
                 history.subList(0, Math.max(0, history.size() - PLANS_KEPT)).clear();

@@ -65,6 +65,7 @@ public final class Assignments {
                     ControlEvent.JournalChosen _,
                     ControlEvent.Adopted _,
                     ControlEvent.Advanced _,
+                    ControlEvent.OutputResumed _,
                     ControlEvent.Concluded _,
                     ControlEvent.Restated _ -> {}
         }

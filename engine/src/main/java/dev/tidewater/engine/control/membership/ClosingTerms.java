@@ -4,9 +4,12 @@ import dev.tidewater.engine.checkpoint.RecoveryPoint;
 import dev.tidewater.engine.control.log.LeaderContext;
 import dev.tidewater.engine.control.log.Member;
 import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.protocol.OutputDoubt;
+import dev.tidewater.engine.protocol.Resumption;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.slf4j.Logger;
@@ -27,6 +30,7 @@ public final class ClosingTerms {
         this.context = context;
     }
 
+    /** All that has been decided about the member must be durable. */
     public void close(Member member, RecoveryPoint from, TermCloser.Sequel sequel) {
         Term term = member.term();
         closers.put(term, TermCloser.close(context, member.admission(), from, (closings, fenceOffset) -> {
@@ -34,6 +38,7 @@ public final class ClosingTerms {
                 sequel.onClosed(closings, fenceOffset);
             }
         }));
+        Objects.requireNonNull(closers.get(term)).resume(member.resumptions());
     }
 
     /** For a term that has ended. Returns whether it was being closed. */
@@ -42,13 +47,23 @@ public final class ClosingTerms {
         return closers.remove(term) != null;
     }
 
-    /** Logs each problem when it begins or changes. */
+    /** None while an operator's answer is on its way to the finisher, so that no doubt is answered twice. */
+    public List<OutputDoubt> doubtsOf(Member member) {
+        TermCloser closer = closers.get(member.term());
+        return closer != null && closer.hasTaken(member.resumptions()) ? closer.doubts() : List.of();
+    }
+
+    /** Passes on what operators have decided, and logs each problem when it begins or changes. */
     public void tick() {
-        for (Term term : closers.keySet()) {
+        closers.forEach((term, closer) -> {
+            List<Resumption> resumptions = context.state().member(term).resumptions();
+            if (!closer.hasTaken(resumptions)) {
+                context.decisions().whenDurable(() -> closer.resume(resumptions));
+            }
             problemOf(term)
                     .filter(problem -> !problem.equals(logged.put(term, problem)))
                     .ifPresent(problem -> LOG.warn("{}", problem));
-        }
+        });
     }
 
     public List<String> problems() {

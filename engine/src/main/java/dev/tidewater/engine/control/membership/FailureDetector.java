@@ -78,7 +78,9 @@ public final class FailureDetector {
         long patienceNanos = 2 * context.failureTimeoutNanos();
         long extraNanos = massSilence.extraNanos(context.state().members().size(), now);
         boolean maySuspect = !grace.isUnderWay(now);
-        if (now >= presence.deadlineNanos && context.state().isDismissed(member)) {
+        if (!member.resumptions().isEmpty()) {
+            fence.accept(member, "an operator has resumed its output");
+        } else if (now >= presence.deadlineNanos && context.state().isDismissed(member)) {
             fence.accept(member, "it has left");
         } else if (now >= presence.deadlineNanos && presence.disconnects > 0) {
             fence.accept(member, "its connection closed");

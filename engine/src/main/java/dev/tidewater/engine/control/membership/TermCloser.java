@@ -15,9 +15,12 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.protocol.Admission;
+import dev.tidewater.engine.protocol.OutputDoubt;
+import dev.tidewater.engine.protocol.Resumption;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -41,6 +44,7 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
     private final Map<Epoch, Checkpoint> checkpoints = new TreeMap<>();
     private final Deque<Commit> unpublished = new ArrayDeque<>();
     private long ownFenceOffset;
+    private int resumptionsTaken;
     private Optional<String> readProblem = Optional.empty();
 
     private TermCloser(LeaderContext context, Admission admission, RecoveryPoint from, Sequel sequel) {
@@ -66,6 +70,21 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
                 .map(why -> "cannot write a fence to " + journal + ": " + why)
                 .or(() -> readProblem)
                 .or(publisher::problem);
+    }
+
+    /** @param durable all of the term's resumptions so far */
+    void resume(List<Resumption> durable) {
+        for (; resumptionsTaken < durable.size(); resumptionsTaken++) {
+            publisher.resume(durable.get(resumptionsTaken));
+        }
+    }
+
+    boolean hasTaken(List<Resumption> resumptions) {
+        return resumptionsTaken == resumptions.size();
+    }
+
+    List<OutputDoubt> doubts() {
+        return publisher.doubts();
     }
 
     private void appendFence(RecoveryPoint from) {

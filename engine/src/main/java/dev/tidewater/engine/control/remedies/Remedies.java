@@ -3,6 +3,7 @@ package dev.tidewater.engine.control.remedies;
 import dev.tidewater.engine.control.log.ControlEvent;
 import dev.tidewater.engine.control.log.ControlState;
 import dev.tidewater.engine.control.log.LeaderContext;
+import dev.tidewater.engine.control.membership.ClosingTerms;
 import dev.tidewater.engine.control.membership.Roster;
 import dev.tidewater.engine.protocol.AppliedRemedy;
 import dev.tidewater.engine.protocol.Remedy;
@@ -23,16 +24,22 @@ public final class Remedies {
     private final LeaderContext context;
     private final ControlState state;
     private final RecordSkipper skipper;
+    private final OutputResumer resumer;
     private final StoreAcceptor storeAcceptor;
     private final JournalReplacer journalReplacer;
 
     public Remedies(
-            LeaderContext context, Roster roster, StoreAcceptor storeAcceptor, JournalReplacer journalReplacer) {
+            LeaderContext context,
+            Roster roster,
+            ClosingTerms closingTerms,
+            StoreAcceptor storeAcceptor,
+            JournalReplacer journalReplacer) {
         this.journalReplacer = journalReplacer;
         this.storeAcceptor = storeAcceptor;
         this.context = context;
         this.state = context.state();
         this.skipper = new RecordSkipper(context, roster);
+        this.resumer = new OutputResumer(context, roster, closingTerms);
     }
 
     /** The caller must hold the answer back until all that has been decided is durable. */
@@ -61,6 +68,7 @@ public final class Remedies {
             case Remedy.SkipRecord skip -> then.accept(skipper.assess(skip));
             case Remedy.AcceptStore _ -> then.accept(storeAcceptor.assess());
             case Remedy.ReplaceJournal _ -> then.accept(journalReplacer.assess());
+            case Remedy.ResumeOutput resume -> resumer.assess(resume, then);
         }
     }
 
@@ -70,6 +78,7 @@ public final class Remedies {
             case Remedy.SkipRecord skip -> skipper.isSpent(applied.nonce(), skip);
             case Remedy.AcceptStore _ -> true;
             case Remedy.ReplaceJournal _ -> journalReplacer.completeIfReady();
+            case Remedy.ResumeOutput _ -> true;
         };
     }
 

@@ -1,13 +1,15 @@
 package dev.tidewater.engine.worker.call;
 
+import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.Stage;
-import dev.tidewater.engine.commit.OutputBuffer;
+import dev.tidewater.engine.commit.OutputTopic;
 import dev.tidewater.engine.state.Unencoded;
 import dev.tidewater.engine.time.Envelope;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 
 /** The records that one call emitted, kept apart until it has returned. */
 final class Emissions {
@@ -17,10 +19,14 @@ final class Emissions {
     /** The place of each of the stage's outputs among the job's. */
     private final int[] outputPlaces;
 
+    /** By an output's place among the job's. */
+    private final IntUnaryOperator maxRecordBytes;
+
     private final List<Emitted> emitted = new ArrayList<>();
     private long emittedBytes;
 
-    Emissions(Job job, Stage<?, ?> stage) {
+    Emissions(Job job, Stage<?, ?> stage, IntUnaryOperator maxRecordBytes) {
+        this.maxRecordBytes = maxRecordBytes;
         this.stage = stage;
         this.outputs = stage.outputs();
         this.outputPlaces = outputs.stream().mapToInt(job.outputs()::indexOf).toArray();
@@ -49,19 +55,32 @@ final class Emissions {
         int index = outputPlaces[place];
         byte[] keyBytes = output.keyCodec().encode(key);
         Unencoded<V> late = keyIsHot && output.upserts() ? Unencoded.of(keyBytes, output.valueCodec(), value) : null;
-        if (late != null && late.mostBytes() <= OutputBuffer.MAX_RECORD_BYTES) {
-            keep(output, new Emitted.LateUpsert(index, late), late.mostBytes());
+        int maxBytes = maxRecordBytes.applyAsInt(index);
+        if (late != null && late.mostBytes() <= maxBytes) {
+            keep(new Emitted.LateUpsert(index, late), late.mostBytes());
         } else {
             byte[] encoded = output.valueCodec().encode(value);
             byte[] valueBytes = output.isInternal() ? Envelope.ofEvent(timestampMillis, encoded) : encoded;
-            keep(output, new Emitted.Encoded(index, keyBytes, valueBytes), keyBytes.length + valueBytes.length);
+            int bytes = keyBytes.length + valueBytes.length;
+            if (bytes > maxBytes) {
+                throw tooLarge(output, bytes, maxBytes);
+            }
+            keep(new Emitted.Encoded(index, keyBytes, valueBytes), bytes);
         }
     }
 
-    private void keep(Output<?, ?> output, Emitted record, int bytes) {
-        if (bytes > OutputBuffer.MAX_RECORD_BYTES) {
-            throw new IllegalArgumentException("a record of " + bytes + " bytes is too large for " + output.topic());
+    /** A record that no setting would let pass between stages is a bad one, since any sender can cause it. */
+    private static RuntimeException tooLarge(Output<?, ?> output, int bytes, int maxBytes) {
+        String what = "a record of " + bytes + " bytes is too large for " + output.topic();
+        if (bytes <= OutputTopic.MAX_RECORD_BYTES) {
+            return new IllegalArgumentException(
+                    what + ", whose max.message.bytes leaves room for " + maxBytes + "; raise that setting");
         }
+        String why = what + ": no output record may have more than " + OutputTopic.MAX_RECORD_BYTES;
+        return output.isInternal() ? new BadRecordException(why) : new IllegalArgumentException(why);
+    }
+
+    private void keep(Emitted record, int bytes) {
         emitted.add(record);
         emittedBytes += bytes + 16;
     }

@@ -31,6 +31,7 @@ import dev.tidewater.engine.time.Envelope;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import java.util.function.LongSupplier;
 
 /** Calls the job's code for one key and keeps what it did apart, so that a call takes effect whole or not at all. */
@@ -46,14 +47,15 @@ public final class JobCall<K, V> implements Context {
     private boolean rehearsing;
     private boolean keyIsHot;
 
-    public JobCall(Job job, Stage<K, V> stage, Layout layout, LongSupplier wallMillis) {
+    public JobCall(
+            Job job, Stage<K, V> stage, Layout layout, LongSupplier wallMillis, IntUnaryOperator maxRecordBytes) {
         int number = job.stages().indexOf(stage);
         if (stage.onTimer() != null && !layout.inputs().get(number).timers()) {
             throw new IllegalStateException("stage " + stage.name()
                     + " had no timers when the job began, and cannot gain them; start a new job from a savepoint");
         }
         this.stage = stage;
-        this.emissions = new Emissions(job, stage);
+        this.emissions = new Emissions(job, stage, maxRecordBytes);
         this.firstPartition = layout.firstPartitionOf(number);
         this.partitions = layout.inputs().get(number).partitions();
         this.hasEventTime = job.hasEventTime(stage);

@@ -12,6 +12,7 @@ import dev.tidewater.engine.time.WatermarkRule;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /** The job's stages as one term runs them. */
@@ -20,7 +21,7 @@ public final class Stages {
     private final Layout layout;
     private final List<JobCall<?, ?>> calls = new ArrayList<>();
 
-    public Stages(Job job, Layout layout, Loop loop) {
+    public Stages(Job job, Layout layout, Loop loop, IntUnaryOperator maxRecordBytes) {
         this.job = job;
         this.layout = layout;
         List<String> names = job.stages().stream().map(Stage::name).toList();
@@ -28,7 +29,7 @@ public final class Stages {
             throw new IllegalStateException("this worker's job has the stages " + names
                     + ", which are not those of the running job. Run the same job on every node");
         }
-        job.stages().forEach(stage -> calls.add(new JobCall<>(job, stage, layout, loop::wallMillis)));
+        job.stages().forEach(stage -> calls.add(new JobCall<>(job, stage, layout, loop::wallMillis, maxRecordBytes)));
     }
 
     /** @param partition as the job numbers them */

@@ -6,13 +6,11 @@ import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.commit.JournalRecord.OutputBatch;
 import dev.tidewater.engine.commit.OutputBuffer;
+import dev.tidewater.engine.commit.OutputTopic;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.OutputRecords;
-import dev.tidewater.engine.port.OutputRecords.Header;
-import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.Settings;
-import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.state.CachedKey;
 import dev.tidewater.engine.state.Unencoded;
 import dev.tidewater.engine.worker.call.Emitted;
@@ -21,12 +19,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The commit that has not been sealed yet: its number, its size, and the outputs of all ranges. */
 public final class CommitDraft {
-    private static final int LONGEST_REASON = 1000;
-
     private static final int RESERVED_OVERHEAD_BYTES = 16;
 
     /** An upsert's place is its buffer and position; or -1 for none; or, from here downwards, its index among the held. */
@@ -36,11 +33,13 @@ public final class CommitDraft {
     private record Held(int output, Unencoded<?> value, long previous) {}
 
     /** One topic's buffers, made when first used. They last for the term, because they count its sequences. */
-    private record Topic(int id, String name, @Nullable OutputBuffer[] buffers) {}
+    private record Topic(
+            int id, OutputTopic known, @Nullable OutputBuffer[] buffers) {}
 
     private final List<Output<?, ?>> outputs;
     private final Map<String, Topic> topics = new HashMap<>();
     private final List<Topic> topicOfOutput;
+    private final List<OutputTopic> written;
     private final List<OutputBuffer> used = new ArrayList<>();
     private final List<@Nullable Held> held = new ArrayList<>();
     private long number = 1;
@@ -50,12 +49,26 @@ public final class CommitDraft {
     public CommitDraft(Job job, Layout layout) {
         this.outputs = job.outputs();
         for (Layout.Topic topic : layout.outputs()) {
-            topics.put(topic.name(), new Topic(topics.size(), topic.name(), new OutputBuffer[topic.partitions()]));
+            OutputTopic known = new OutputTopic(topic.name(), topic.partitions());
+            topics.put(topic.name(), new Topic(topics.size(), known, new OutputBuffer[topic.partitions()]));
         }
-        job.outputTopics().forEach(this::topic);
         this.topicOfOutput = outputs.stream()
                 .map(output -> topic(nameOf(output, job, layout)))
                 .toList();
+        this.written = Stream.concat(job.outputTopics().stream().map(this::topic), topicOfOutput.stream())
+                .map(Topic::known)
+                .distinct()
+                .toList();
+    }
+
+    /** The largest key and value, together, that the output with this place among the job's can take just now. */
+    public int maxRecordBytes(int output) {
+        return topicOfOutput.get(output).known().maxRecordBytes();
+    }
+
+    /** The layout may also have topics that only older code wrote. */
+    List<OutputTopic> writtenTopics() {
+        return written;
     }
 
     public long number() {
@@ -97,27 +110,13 @@ public final class CommitDraft {
         return upsert;
     }
 
-    /**
-     * Adds a record that the job did not process, saying why and where it came from. Returns false if it is too large.
-     */
-    boolean addDeadLetter(
-            String topicName,
-            int partition,
-            long offset,
-            byte @Nullable [] key,
-            byte @Nullable [] value,
-            String reason) {
-        if ((key == null ? 0 : key.length) + (value == null ? 0 : value.length)
-                > Topics.MAX_JOB_RECORD_BYTES - 8 * LONGEST_REASON) {
-            return false;
-        }
+    /** Adds a record that the job did not process, cut short if its topic would not take it whole. */
+    void addDeadLetter(String topicName, DeadLetter letter) {
         Topic topic = topic(topicName);
-        List<Header> headers = List.of(
-                new Header("reason", reason.substring(0, Math.min(reason.length(), LONGEST_REASON))),
-                new Header("partition", Integer.toString(partition)),
-                new Header("offset", Long.toString(offset)));
-        add(topic, partition % topic.buffers().length, new OutputRecords.Entry(key, value, headers));
-        return true;
+        add(
+                topic,
+                letter.partition() % topic.buffers().length,
+                letter.fitting(topic.known().maxRecordBytes()));
     }
 
     public void addToEveryPartition(String topicName, byte[] value) {
@@ -135,7 +134,7 @@ public final class CommitDraft {
         held.clear();
         reservedBytes = 0;
         List<OutputBatch> batches = new ArrayList<>();
-        used.forEach(buffer -> buffer.drainTo(batches));
+        used.forEach(buffer -> batches.add(buffer.drain()));
         used.clear();
         number++;
         bytes = 0;
@@ -222,7 +221,7 @@ public final class CommitDraft {
     private OutputBuffer buffer(Topic topic, int partition) {
         OutputBuffer buffer = topic.buffers()[partition];
         if (buffer == null) {
-            buffer = new OutputBuffer(new Partition(topic.name(), partition));
+            buffer = new OutputBuffer(topic.known(), partition);
             topic.buffers()[partition] = buffer;
         }
         if (buffer.isEmpty()) {

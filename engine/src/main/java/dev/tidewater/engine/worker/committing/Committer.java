@@ -6,6 +6,7 @@ import dev.tidewater.engine.checkpoint.Restatement;
 import dev.tidewater.engine.commit.FencedAppender;
 import dev.tidewater.engine.commit.JournalRecord;
 import dev.tidewater.engine.commit.JournalRecord.Commit;
+import dev.tidewater.engine.commit.OutputWatch;
 import dev.tidewater.engine.commit.Publisher;
 import dev.tidewater.engine.migration.Facilities;
 import dev.tidewater.engine.port.BrokerClock;
@@ -16,6 +17,7 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Patience;
 import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.protocol.Admission;
+import dev.tidewater.engine.protocol.OutputDoubt;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.worker.vitals.Pulse;
@@ -34,6 +36,7 @@ public final class Committer {
     private static final int MOST_UNPUBLISHED_COMMITS = 4;
 
     private static final int MAX_SHRINKAGE = 32;
+    private static final int TIMEOUTS_PER_OUTPUT_SURVEY = 10;
     private static final int PART_OVERHEAD_BYTES = 64;
     private static final long MAX_TIMEOUT_MILLIS = 120_000;
 
@@ -45,6 +48,7 @@ public final class Committer {
     private final Collection<? extends Participant> ranges;
     private final Runnable wake;
     private final FencedAppender<JournalRecord> journal;
+    private final OutputWatch outputs;
     private final Publisher publisher;
     private final Cadence cadence;
     private final Patience patience = new Patience(MAX_TIMEOUT_MILLIS);
@@ -87,7 +91,12 @@ public final class Committer {
                 admission.startOffset(),
                 new JournalRecord.Fence(admission.term())::equals,
                 onFenced);
-        this.publisher = Publisher.ofOwnTerm(facilities.ports(), partition, admission.producerId(), wake);
+        this.outputs = OutputWatch.start(
+                facilities.ports(),
+                draft.writtenTopics(),
+                settings.failureTimeout().multipliedBy(TIMEOUTS_PER_OUTPUT_SURVEY),
+                wake);
+        this.publisher = Publisher.ofOwnTerm(facilities.ports(), partition, admission.producerId(), outputs, wake);
         this.recoveryPoint = new RecoveryPoint(1, admission.startOffset());
         this.cadence = new Cadence(settings.commitInterval(), loop.nanos());
         this.restatedNanos = loop.nanos();
@@ -99,6 +108,7 @@ public final class Committer {
     public boolean hasRoom() {
         return counted > 0
                 && !journal.isWaived()
+                && outputs.isReady()
                 && draft.bytes() < roomBytes
                 && publisher.backlogBytes() < (long) MOST_UNPUBLISHED_COMMITS * roomBytes;
     }
@@ -209,6 +219,10 @@ public final class Committer {
                 .toList();
     }
 
+    public List<OutputDoubt> doubts() {
+        return publisher.doubts();
+    }
+
     private void seal(long now) {
         RecoveryPoint here = new RecoveryPoint(draft.number(), journal.expectedOffset());
         List<JournalRecord.Section> sections = new ArrayList<>();
@@ -222,7 +236,6 @@ public final class Committer {
         Commit commit = new Commit(
                 facilities.admission().term(),
                 here.commit(),
-                facilities.ports().log().nowMillis(),
                 publisher.publishedThrough(),
                 restateIfDue(now),
                 sections,

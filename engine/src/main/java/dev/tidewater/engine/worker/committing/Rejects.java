@@ -35,10 +35,9 @@ public final class Rejects {
 
     /** A timer that failed becomes a record with its key and no value. */
     public boolean add(KeyedTimer failed, long offset, String reason) {
-        String topic = stage.deadLetterTopic();
-        return count(topic != null
-                && draft.addDeadLetter(
-                        topic, partition.index(), offset, failed.key(), null, failed.timer() + ": " + reason));
+        return count(add(
+                stage.deadLetterTopic(),
+                new DeadLetter(partition.index(), offset, failed.key(), null, failed.timer() + ": " + reason)));
     }
 
     public boolean addLate(Records records, int index, long watermark) {
@@ -51,17 +50,17 @@ public final class Rejects {
 
     private boolean add(@Nullable String topic, Records records, int index, String reason) {
         int header = stage.isInternal() && Envelope.holdsEvent(records, index) ? Envelope.HEADER_BYTES : 0;
-        return topic != null
-                && draft.addDeadLetter(
-                        topic,
-                        partition.index(),
-                        records.offsets()[index],
-                        copy(records.data(), records.keyStarts()[index], records.keyLengths()[index]),
-                        copy(
-                                records.data(),
-                                records.valueStarts()[index] + header,
-                                records.valueLengths()[index] - header),
-                        reason);
+        byte[] key = copy(records.data(), records.keyStarts()[index], records.keyLengths()[index]);
+        byte[] value =
+                copy(records.data(), records.valueStarts()[index] + header, records.valueLengths()[index] - header);
+        return add(topic, new DeadLetter(partition.index(), records.offsets()[index], key, value, reason));
+    }
+
+    private boolean add(@Nullable String topic, DeadLetter letter) {
+        if (topic != null) {
+            draft.addDeadLetter(topic, letter);
+        }
+        return topic != null;
     }
 
     private boolean count(boolean added) {

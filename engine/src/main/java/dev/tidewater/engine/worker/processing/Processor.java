@@ -265,9 +265,7 @@ public final class Processor {
                 stall.onEventMissed(key, query);
                 yield false;
             }
-            case Outcome.Late _ ->
-                rejects.addLate(records, index, input.watermark())
-                        || hold(siteOfHead(), "a late event is too large to be passed on", null);
+            case Outcome.Late _ -> rejects.addLate(records, index, input.watermark());
             case Outcome.Rejected(String reason) -> reject(records, index, reason);
             case Outcome.Failed(Throwable error) -> hold(siteOfHead(), "the function threw " + error, error);
         };

@@ -34,8 +34,8 @@ final class OneCommit {
                 .process((_, _, context) -> function.accept(context));
         Layout layout = new Layout(
                 "test", List.of(new Layout.Input("in", "in", 1, false)), List.of(new Layout.Topic("out", 1)));
-        call = new JobCall<>(job, job.stages().getFirst(), layout, () -> 0);
         draft = new CommitDraft(job, layout);
+        call = new JobCall<>(job, job.stages().getFirst(), layout, () -> 0, draft::maxRecordBytes);
         changes = new ChangedCells(cache, draft);
     }
 

@@ -77,7 +77,7 @@ public final class LedgerSenders {
         sendBursts();
     }
 
-    private void sendMany(int events) {
+    public void sendMany(int events) {
         for (int i = 0; i < events; i++) {
             sendOne();
         }
@@ -138,6 +138,13 @@ public final class LedgerSenders {
                 produce(partition, record(key, new LedgerEvent(LedgerEvent.Kind.COUNT, ++sent, 0, 0)));
             }
         }
+    }
+
+    /** A bad record whose dead letter does not fit a topic with a low size limit. */
+    public void sendLargeRubbish() {
+        History key = someKey();
+        Entry large = new Entry(Codecs.STRING.encode(key.key()), new byte[6_000], List.of());
+        oracle.reject(new Place(key.partition(), produce(key.partition(), large)), large);
     }
 
     private void sendOne() {

@@ -21,22 +21,17 @@ import org.slf4j.LoggerFactory;
 /**
  * A fault that lasts until the brokers have forgotten every producer id. It strikes when an output batch is in its topic
  * but not yet acknowledged, so that whoever takes up the work has only the topic to learn that from.
- *
- * <p>The wide aim pairs any kind of absence with clocks that are set back by any amount, or not at all. The narrow aim is
- * the one pairing that shows a stamp that is too early, and which the wide one seldom draws: clocks go back by too little
- * to be overruled, and all lose power, so that nobody looks for the batch before it is forgotten.
  */
 public final class LongAbsence implements SimPartition.Observer {
     private static final Logger LOG = LoggerFactory.getLogger(LongAbsence.class);
     private static final long AMBUSH_NANOS = 3 * SECONDS;
 
     /** Leaves time for a successor to finish the outputs, and for its batches to be forgotten too. */
-    private static final long DURATION_NANOS = SimPartition.PRODUCER_EXPIRY_MILLIS * Timeline.MILLIS + 10 * SECONDS;
+    public static final long DURATION_NANOS = SimPartition.PRODUCER_EXPIRY_MILLIS * Timeline.MILLIS + 10 * SECONDS;
 
     private final World world;
     private final Dice dice;
     private final Cluster cluster;
-    private final boolean aimsNarrowly;
     private boolean mustSetClocksBack;
     private boolean lyingInWait;
     private List<Runnable> remedies = List.of();
@@ -45,12 +40,11 @@ public final class LongAbsence implements SimPartition.Observer {
         this.world = world;
         this.dice = world.dice().fork();
         this.cluster = cluster;
-        this.aimsNarrowly = dice.chance(0.4);
     }
 
     /** Returns when it has struck, or has found no batch to strike at. */
     public void begin() {
-        mustSetClocksBack = aimsNarrowly || dice.chance(0.5);
+        mustSetClocksBack = dice.chance(0.5);
         lyingInWait = true;
         cluster.kafka().observe(this);
         world.timeline().runUntil(() -> !lyingInWait, AMBUSH_NANOS);
@@ -60,9 +54,13 @@ public final class LongAbsence implements SimPartition.Observer {
     public void sitOut() {
         if (!remedies.isEmpty()) {
             world.timeline().runFor(DURATION_NANOS);
-            LOG.info("the long absence ends");
-            remedies.forEach(Runnable::run);
+            end();
         }
+    }
+
+    public void end() {
+        LOG.info("the long absence ends");
+        remedies.forEach(Runnable::run);
     }
 
     @Override
@@ -73,7 +71,7 @@ public final class LongAbsence implements SimPartition.Observer {
         if (mustSetClocksBack && partition.topic().equals(Cluster.TOPICS.journal())) {
             // Between the sealing of a commit and the sending of its outputs.
             mustSetClocksBack = false;
-            long skewMillis = aimsNarrowly ? -dice.between(300, 999) : -dice.spread(100, 3_000);
+            long skewMillis = -dice.spread(100, 3_000);
             cluster.workers().forEach(worker -> worker.loop().setWallSkewMillis(skewMillis));
         } else if (!mustSetClocksBack && LedgerResult.decode(partition, entry).isPresent()) {
             lyingInWait = false;
@@ -85,7 +83,7 @@ public final class LongAbsence implements SimPartition.Observer {
     private List<Runnable> strike() {
         List<Machine> victims =
                 cluster.workers().stream().filter(_ -> dice.chance(0.6)).toList();
-        if (aimsNarrowly || dice.chance(0.25)) {
+        if (dice.chance(0.4)) {
             return cluster.machines().stream().map(this::switchOff).toList();
         }
         return switch (dice.below(3)) {

@@ -54,10 +54,10 @@ public final class Ledger {
         };
     }
 
-    static final Output<String, Line> TOTALS = Output.upserts("totals", Codecs.STRING, Line.CODEC);
+    public static final Output<String, Line> TOTALS = Output.upserts("totals", Codecs.STRING, Line.CODEC);
 
     /** Not keyed like the input, so that many workers write to each of its partitions. */
-    static final Output<String, Line> ENTRIES = Output.appends("entries", Codecs.STRING, Line.CODEC);
+    public static final Output<String, Line> ENTRIES = Output.appends("entries", Codecs.STRING, Line.CODEC);
 
     /** Many events write only this, which lets the engine overwrite their changes within a commit. */
     public static final ValueSpec<Line> LAST = new ValueSpec<>("last", Line.CODEC);

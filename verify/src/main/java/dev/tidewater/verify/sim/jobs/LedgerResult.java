@@ -18,6 +18,14 @@ public sealed interface LedgerResult {
 
     record DeadLetter(Place place, Entry record) implements LedgerResult {}
 
+    default String topic() {
+        return switch (this) {
+            case Total _ -> Ledger.TOTALS.topic();
+            case BookEntry _ -> Ledger.ENTRIES.topic();
+            case DeadLetter _ -> Ledger.DEAD_LETTERS;
+        };
+    }
+
     /** Empty if the partition is not of an output. */
     static Optional<LedgerResult> decode(Partition partition, Entry record) {
         if (partition.topic().equals(Ledger.TOTALS.topic())) {

@@ -19,6 +19,7 @@ public final class SimKafka {
     private final World world;
     private final Map<String, List<SimPartition>> topics = new HashMap<>();
     private final Map<String, TopicId> ids = new HashMap<>();
+    private final Map<String, Integer> maxMessageBytes = new HashMap<>();
     private final List<Broker> brokers = new ArrayList<>();
     private final List<SimPartition.Observer> observers = new ArrayList<>();
     private final int firstSequence;
@@ -64,6 +65,15 @@ public final class SimKafka {
 
     public TopicId idOf(String topic) {
         return ids.getOrDefault(topic, TopicId.UNKNOWN);
+    }
+
+    /** Only published batches are held to it. */
+    public void setMaxMessageBytes(String topic, int bytes) {
+        maxMessageBytes.put(topic, bytes);
+    }
+
+    int maxMessageBytes(String topic) {
+        return maxMessageBytes.getOrDefault(topic, SimPartition.DEFAULT_MAX_MESSAGE_BYTES);
     }
 
     private void announce(Partition partition, long offset, Entry entry) {

@@ -1,14 +1,18 @@
 package dev.tidewater.verify.sim.ports;
 
 import dev.tidewater.engine.port.BrokerClock;
+import dev.tidewater.engine.port.Gathering;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Moment;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Position;
+import dev.tidewater.engine.port.ProducerTrace;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Result.Done;
+import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.wire.ByteReader;
 import dev.tidewater.verify.sim.world.Situation;
 import dev.tidewater.verify.sim.world.Violation;
@@ -18,7 +22,6 @@ import dev.tidewater.verify.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -149,39 +152,73 @@ public final class SimLog implements Log {
             int firstSequence,
             int count,
             byte[] records,
-            long notBeforeMillis,
-            Consumer<Result<Done>> then) {
+            Consumer<Result<Position>> then) {
         world.timeline().observe(records);
         ByteReader in = new ByteReader(records);
         List<Entry> entries = new ArrayList<>();
         while (entries.size() < count) {
             entries.add(OutputRecords.read(in));
         }
-        long millis = Math.max(clock.latestMillis(), notBeforeMillis);
+        long millis = clock.latestMillis();
         Moment sent = clock.moment();
-        Consumer<Result<Long>> withoutOffset = result -> {
-            if (result instanceof Result.Failed<Long>(Result.Fault fault, String detail)) {
-                if (fault == Result.Fault.REFUSED) {
-                    clock.onStampRefused(sent);
-                }
-                then.accept(Result.failed(fault, detail));
-            } else {
-                then.accept(Result.ok(Done.DONE));
+        Consumer<Result<Position>> watchingTheClock = result -> {
+            if (result instanceof Result.Failed<Position> failed && failed.fault() == Result.Fault.REFUSED) {
+                clock.onStampRefused(sent);
             }
+            then.accept(result);
         };
-        call(
-                partition,
-                withoutOffset,
-                (leader, answer) -> leader.write(producerId, firstSequence, entries, millis, answer));
+        call(partition, watchingTheClock, (leader, answer) -> {
+            TopicId id = kafka.idOf(partition.topic());
+            // About what Kafka adds to a batch and to each record.
+            if (61 + records.length + 4L * count > kafka.maxMessageBytes(partition.topic())) {
+                answer.accept(Result.failed(Result.Fault.BATCH_REFUSED, "the batch is too large for " + partition));
+            } else {
+                leader.write(
+                        producerId,
+                        firstSequence,
+                        entries,
+                        millis,
+                        result -> answer.accept(result.map(first -> new Position(id, first + count))));
+            }
+        });
     }
 
     @Override
-    public void lastSequence(
-            Partition partition, long producerId, long sinceMillis, Consumer<Result<OptionalInt>> then) {
+    public void traceProducer(
+            Partition partition, long producerId, Position floor, Consumer<Result<ProducerTrace>> then) {
         callConfirmed(
                 partition,
                 then,
-                (leader, answer) -> answer.accept(Result.ok(leader.lastSequence(producerId, sinceMillis))));
+                (leader, answer) -> leader.trace(producerId, floor, kafka.idOf(partition.topic()), answer));
+    }
+
+    @Override
+    public void estimateEnds(String topic, int partitions, Consumer<Result<List<Position>>> then) {
+        call(then, answer -> {
+            Gathering<Position> ends = new Gathering<>(partitions, answer);
+            for (int index = 0; index < partitions; index++) {
+                Partition partition = new Partition(topic, index);
+                Consumer<Result<Position>> part = ends.part(index);
+                kafka.route(
+                        partition,
+                        part,
+                        current -> part.accept(Result.ok(new Position(
+                                kafka.idOf(topic),
+                                kafka.reachedBy(this, partition, current)
+                                        .extent()
+                                        .end()))));
+            }
+        });
+    }
+
+    @Override
+    public void maxMessageBytes(String topic, Consumer<Result<Integer>> then) {
+        call(
+                then,
+                answer -> answer.accept(
+                        kafka.partitions(topic).isEmpty()
+                                ? noSuchTopic(topic)
+                                : Result.ok(kafka.maxMessageBytes(topic))));
     }
 
     private <T> void call(

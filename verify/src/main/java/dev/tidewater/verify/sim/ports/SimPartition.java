@@ -3,30 +3,39 @@ package dev.tidewater.verify.sim.ports;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Position;
+import dev.tidewater.engine.port.ProducerTrace;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.TopicId;
+import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.verify.sim.world.Situation;
 import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.Weather.Mishap;
 import dev.tidewater.verify.sim.world.World;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A Kafka partition as its leader holds it: replicated batches, then a tail that a new leader may lack. What it knows of
  * producers it takes from its batches, the tail included, and it forgets one by the stamp on its last, as a broker does.
+ * So that knowledge outlives records that are deleted or compacted, until a replica is rebuilt from what is left.
  */
 public final class SimPartition {
     static final long NO_PRODUCER = -1;
 
     /** Kafka's day. The documented limit holds here too: no batch is on its way, or unreplicated, for nearly this long. */
     public static final long PRODUCER_EXPIRY_MILLIS = 45_000;
+
+    /** As a job's topics are created. */
+    public static final int DEFAULT_MAX_MESSAGE_BYTES = Topics.MAX_JOB_BATCH_BYTES;
 
     private static final long MOST_STAMP_LEAD_MILLIS = 3_600_000;
     private static final int REMEMBERED_BATCHES = 5;
@@ -53,6 +62,9 @@ public final class SimPartition {
 
     /** By producer id, the offset before which its batches are forgotten. */
     private final Map<Long, Long> forgottenBefore = new HashMap<>();
+
+    /** The base offsets of the batches that compaction has removed, headers and all. */
+    private final Set<Long> compacted = new HashSet<>();
 
     private OptionalLong ownClockLagMillis = OptionalLong.empty();
     private List<Waiter> writers = new ArrayList<>();
@@ -209,6 +221,7 @@ public final class SimPartition {
         SimPartition copy = new SimPartition(world, name, (_, _, _) -> {});
         copy.batches.addAll(batches);
         copy.forgottenBefore.putAll(forgottenBefore);
+        copy.compacted.addAll(compacted);
         copy.ownClockLagMillis = ownClockLagMillis;
         copy.replicatedBatches = replicatedBatches;
         copy.start = start;
@@ -231,6 +244,57 @@ public final class SimPartition {
         leadership++;
         writers.clear();
         replicateSoon();
+    }
+
+    /** A replica that was out of sync takes over, without the last few replicated batches. Returns how many records they had. */
+    public long electUncleanly(int lostBatches) {
+        long end = extent().end();
+        replicatedBatches =
+                Math.max(replicatedBatches - lostBatches, Math.min(replicatedBatches, firstEndingAfter(start) + 1));
+        batches.subList(replicatedBatches, batches.size()).clear();
+        compacted.removeIf(base -> base >= writtenEnd());
+        forgottenBefore.replaceAll((_, offset) -> Math.min(offset, writtenEnd()));
+        changeLeader();
+        return end - extent().end();
+    }
+
+    /** The cleaner removes some batches. It keeps the header of each remembered producer's last. */
+    public void compact() {
+        for (Batch batch : batches.subList(0, replicatedBatches)) {
+            if (world.dice().chance(0.6)) {
+                compacted.add(batch.base);
+            }
+        }
+        producers()
+                .forEach(id -> rememberedBatchesOf(id).stream()
+                        .filter(batch -> batch.end <= extent().end())
+                        .limit(1)
+                        .forEach(last -> compacted.remove(last.base)));
+    }
+
+    /** As on a reassignment: the new replica knows only the producers whose batches it could still fetch. */
+    public void rebuildFromRecords() {
+        long deletedBefore = endOf(firstEndingAfter(start));
+        for (long id : producers()) {
+            if (rememberedBatchesOf(id).stream().limit(1).anyMatch(last -> last.end <= deletedBefore)) {
+                world.coverage().reached(Situation.PRODUCER_LOST_IN_A_REASSIGNMENT);
+            }
+            forgottenBefore.merge(id, deletedBefore, Math::max);
+        }
+    }
+
+    private List<Long> producers() {
+        return batches.stream().map(Batch::producerId).distinct().toList();
+    }
+
+    /** Whether it has known the producer all the time since it ended at this offset. */
+    public boolean hasRememberedSince(long producerId, long offset) {
+        return rememberedBatchesOf(producerId).stream().anyMatch(batch -> batch.end <= offset);
+    }
+
+    /** With the unreplicated tail. */
+    public long writtenEnd() {
+        return endOf(batches.size());
     }
 
     public Result<Result.Done> trim(long offset) {
@@ -297,18 +361,30 @@ public final class SimPartition {
         return low;
     }
 
-    OptionalInt lastSequence(long producerId, long sinceMillis) {
-        @Nullable Batch last = null;
-        boolean looking = false;
-        for (Batch batch : batches.subList(Math.min(firstEndingAfter(start), replicatedBatches), replicatedBatches)) {
-            looking |= batch.millis >= sinceMillis;
-            if (looking && batch.producerId == producerId) {
-                last = batch;
+    /** What it remembers may be unreplicated, so then the answer waits, and is lost with the tail. */
+    void trace(long producerId, Position floor, TopicId topicId, Consumer<Result<ProducerTrace>> then) {
+        Position end = new Position(topicId, extent().end());
+        List<Batch> known = rememberedBatchesOf(producerId);
+        if (!known.isEmpty()) {
+            Batch last = known.getFirst();
+            if (last.end <= start) {
+                world.coverage().reached(Situation.DELETED_BATCH_REMEMBERED);
+            }
+            acknowledge(last, _ -> then.accept(Result.ok(ProducerTrace.remembered(end, last.lastSequence()))));
+            return;
+        }
+        ProducerTrace.Scan scan = new ProducerTrace.Scan(floor, end);
+        for (int i = firstEndingAfter(Math.max(start, scan.nextOffset())); i < replicatedBatches; i++) {
+            Batch batch = batches.get(i);
+            if (!compacted.contains(batch.base)) {
+                boolean own = batch.producerId == producerId;
+                scan.onBatch(batch.base, batch.end, own ? OptionalInt.of(batch.lastSequence()) : OptionalInt.empty());
             }
         }
-        if (last != null && hasExpired(last)) {
+        ProducerTrace trace = scan.finish();
+        if (trace.lastSequence().isPresent()) {
             world.coverage().reached(Situation.FORGOTTEN_BATCH_FOUND);
         }
-        return last == null ? OptionalInt.empty() : OptionalInt.of(last.lastSequence());
+        then.accept(Result.ok(trace));
     }
 }

@@ -58,4 +58,9 @@ class SimLogTest extends LogContract {
     protected long nowMillis() {
         return loop.wallMillis();
     }
+
+    @Override
+    protected void setMaxMessageBytes(String topic, int bytes) {
+        kafka.setMaxMessageBytes(topic, bytes);
+    }
 }

@@ -1,0 +1,191 @@
+package dev.tidewater.adapters.kafka;
+
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Position;
+import dev.tidewater.engine.port.ProducerTrace;
+import dev.tidewater.engine.port.Result;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.message.DescribeProducersRequestData;
+import org.apache.kafka.common.message.DescribeProducersResponseData.PartitionResponse;
+import org.apache.kafka.common.message.DescribeProducersResponseData.ProducerState;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopicCollection;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.DescribeProducersRequest;
+import org.apache.kafka.common.requests.DescribeProducersResponse;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
+
+/**
+ * One search for a producer's last sequence: in the broker's producer state, or failing that in the batch headers from a
+ * floor to the high watermark. It begins by confirming the leader. DescribeProducers cannot name a leader epoch, but the
+ * requests before and after it name the same one, so the answer describes one leader's log or the search fails.
+ */
+final class ProducerSearch {
+    private static final int FETCH_BYTES = 4 << 20;
+    private static final long REPLICATION_POLL_MILLIS = 5;
+
+    /**
+     * Kafka's default expiry. A replica that is rebuilt from a compacted log can briefly remember an expired producer by a
+     * batch that was not its last.
+     */
+    private static final long MAX_STATE_AGE_MILLIS = Duration.ofDays(1).toMillis();
+
+    private final Connections connections;
+    private final Offsets offsets;
+    private final Timers timers;
+    private final Leader leader;
+    private final Partition partition;
+    private final long producerId;
+    private final Consumer<Result<ProducerTrace>> then;
+
+    ProducerSearch(
+            Connections connections,
+            Offsets offsets,
+            Timers timers,
+            Leader leader,
+            long producerId,
+            Consumer<Result<ProducerTrace>> then) {
+        this.connections = connections;
+        this.offsets = offsets;
+        this.timers = timers;
+        this.leader = leader;
+        this.partition = leader.partition();
+        this.producerId = producerId;
+        this.then = then;
+    }
+
+    void start(Position floor, LongSupplier brokersMillis) {
+        offsets.end(leader, Answers.onOk(then, offset -> {
+            Position end = new Position(Leader.idOf(leader.topicId()), offset);
+            describe(producers -> producers.stream()
+                    .filter(state -> state.producerId() == producerId && state.lastSequence() >= 0)
+                    .filter(state -> brokersMillis.getAsLong() - state.lastTimestamp() < MAX_STATE_AGE_MILLIS)
+                    .findFirst()
+                    .ifPresentOrElse(
+                            state -> answerOnceReplicated(ProducerTrace.remembered(end, state.lastSequence())),
+                            () -> scan(new ProducerTrace.Scan(floor, end), offset)));
+        }));
+    }
+
+    private void describe(Consumer<List<ProducerState>> next) {
+        DescribeProducersRequest.Builder request =
+                new DescribeProducersRequest.Builder(new DescribeProducersRequestData());
+        request.addTopic(partition.topic()).setPartitionIndexes(List.of(partition.index()));
+        ask(request, DescribeProducersResponse.class, response -> {
+            PartitionResponse found =
+                    response.data().topics().getFirst().partitions().getFirst();
+            if (isOk(found.errorCode(), "describe the producers of")) {
+                next.accept(found.activeProducers());
+            }
+        });
+    }
+
+    /** Producer state covers batches that a new leader might lack. The end of the current epoch is the end of those too. */
+    private void answerOnceReplicated(ProducerTrace trace) {
+        OffsetForLeaderTopicCollection topics = new OffsetForLeaderTopicCollection();
+        topics.add(new OffsetForLeaderTopic()
+                .setTopic(partition.topic())
+                .setPartitions(List.of(new OffsetForLeaderPartition()
+                        .setPartition(partition.index())
+                        .setCurrentLeaderEpoch(leader.epoch())
+                        .setLeaderEpoch(leader.epoch()))));
+        ask(OffsetsForLeaderEpochRequest.Builder.forConsumer(topics), OffsetsForLeaderEpochResponse.class, response -> {
+            EpochEndOffset found =
+                    response.data().topics().iterator().next().partitions().getFirst();
+            if (!isOk(found.errorCode(), "find the end of")) {
+                return;
+            }
+            if (found.endOffset() < 0) {
+                then.accept(Answers.unavailable("the leader of " + partition + " does not know where its log ends"));
+            } else {
+                long deadlineMillis = timers.nowMillis() + Connections.TIMEOUT_MILLIS;
+                awaitReplication(trace.end().offset(), found.endOffset(), deadlineMillis, trace);
+            }
+        });
+    }
+
+    private void awaitReplication(long replicated, long written, long deadlineMillis, ProducerTrace trace) {
+        if (replicated >= written) {
+            then.accept(Result.ok(trace));
+        } else if (timers.nowMillis() > deadlineMillis) {
+            then.accept(Answers.unavailable(partition + " has not replicated its last records yet"));
+        } else {
+            timers.after(
+                    REPLICATION_POLL_MILLIS,
+                    () -> offsets.extentAt(
+                            leader,
+                            Answers.onOk(then, now -> awaitReplication(now.end(), written, deadlineMillis, trace))));
+        }
+    }
+
+    private void scan(ProducerTrace.Scan scan, long end) {
+        offsets.extentAt(
+                leader, Answers.onOk(then, extent -> fetch(scan, Math.max(scan.nextOffset(), extent.start()), end)));
+    }
+
+    private void fetch(ProducerTrace.Scan scan, long offset, long end) {
+        if (offset >= end) {
+            then.accept(Result.ok(scan.finish()));
+            return;
+        }
+        Fetch fetch = new Fetch();
+        fetch.add(leader, offset, FETCH_BYTES);
+        // Somebody else's open transaction must not hide our batches behind it.
+        fetch.send(
+                connections,
+                leader.broker(),
+                Lane.READ,
+                IsolationLevel.READ_UNCOMMITTED,
+                0,
+                Answers.onOk(then, response -> receive(scan, Fetch.share(leader, response), offset, end)));
+    }
+
+    private void receive(ProducerTrace.Scan scan, PartitionData share, long offset, long end) {
+        if (!isOk(share.errorCode(), "read")) {
+            return;
+        }
+        long next = offset;
+        try {
+            for (RecordBatch batch : FetchResponse.recordsOrFail(share).batches()) {
+                batch.ensureValid();
+                scan.onBatch(
+                        batch.baseOffset(),
+                        batch.nextOffset(),
+                        batch.producerId() == producerId ? OptionalInt.of(batch.lastSequence()) : OptionalInt.empty());
+                next = batch.nextOffset();
+            }
+        } catch (KafkaException e) {
+            then.accept(Answers.refused(partition + " is damaged at offset " + next + ": " + e.getMessage()));
+            return;
+        }
+        // If there was nothing, compaction has left nothing before the end.
+        fetch(scan, next > offset ? next : end, end);
+    }
+
+    private <R extends AbstractResponse> void ask(AbstractRequest.Builder<?> request, Class<R> type, Consumer<R> next) {
+        connections.send(
+                leader.broker(), Lane.QUERY, request, Connections.TIMEOUT_MILLIS, type, Answers.onOk(then, next));
+    }
+
+    /** Otherwise the search has been ended. */
+    private boolean isOk(short errorCode, String action) {
+        if (errorCode != Errors.NONE.code()) {
+            then.accept(Answers.failure(action + " " + partition, Errors.forCode(errorCode)));
+        }
+        return errorCode == Errors.NONE.code();
+    }
+}

@@ -1,0 +1,172 @@
+package dev.tidewater.adapters.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.OutputRecords;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Position;
+import dev.tidewater.engine.port.ProducerTrace;
+import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.wire.ByteWriter;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** When real brokers keep and lose their producer state, which the simulator's partitions imitate. */
+@Timeout(120)
+class ProducerStateIT {
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+    private static KafkaFixture kafka;
+
+    @BeforeAll
+    static void startKafka(@TempDir Path directory) throws IOException {
+        kafka = new KafkaFixture(directory, 3, "log.cleaner.backoff.ms=100");
+    }
+
+    @AfterAll
+    static void stopKafka() {
+        kafka.close();
+    }
+
+    @Test
+    void anEmptiedPartitionForgetsItsProducersWhenItMovesButOneWithRecordsDoesNot() throws Exception {
+        Partition partition = create("moved", List.of(1), Map.of());
+        long purged = eventually(kafka.log::newProducerId);
+        long kept = eventually(kafka.log::newProducerId);
+        publish(partition, purged, 0);
+        Position end = publish(partition, kept, 0);
+        ProducerStateIT.<Result.Done>eventually(then -> kafka.log.trim(partition, 1, then));
+        assertThat(trace(partition, purged)).isEqualTo(ProducerTrace.remembered(end, 0));
+
+        move(partition, 2);
+
+        assertThat(trace(partition, purged)).isEqualTo(new ProducerTrace(end, OptionalInt.empty(), false, 1));
+        assertThat(trace(partition, kept)).isEqualTo(ProducerTrace.remembered(end, 0));
+    }
+
+    @Test
+    void compactionKeepsEnoughOfAProducersLastBatchForANewReplicaToKnowIt() throws Exception {
+        Partition partition = create(
+                "compacted",
+                List.of(1),
+                Map.of("cleanup.policy", "compact", "segment.ms", "100", "min.cleanable.dirty.ratio", "0"));
+        long producerId = eventually(kafka.log::newProducerId);
+        publish(partition, producerId, 0);
+        publish(partition, producerId, 1);
+        try (KafkaProducer<String, String> other = kafka.producer(Map.of())) {
+            Awaitility.await().atMost(PATIENCE).until(() -> {
+                other.send(new ProducerRecord<>(partition.topic(), "key", "newer"))
+                        .get();
+                return firstOffsetIn(partition) > 1;
+            });
+        }
+
+        assertThat(trace(partition, producerId).lastSequence()).hasValue(1);
+        move(partition, 2);
+        assertThat(trace(partition, producerId).lastSequence()).hasValue(1);
+    }
+
+    @Test
+    void aBatchIsReportedOnlyOnceItIsReplicated() throws Exception {
+        Partition partition = create("lagging", List.of(1, 2), Map.of());
+        long producerId = eventually(kafka.log::newProducerId);
+        // The replicas are always a moment behind, and still answer that the leader is the leader.
+        for (int sequence = 0; sequence < 300; sequence++) {
+            CompletableFuture<Result<ProducerTrace>> trace = new CompletableFuture<>();
+            CompletableFuture<Result<Log.Extent>> extent = new CompletableFuture<>();
+            kafka.log.traceProducer(partition, producerId, Position.BEGINNING, result -> {
+                trace.complete(result);
+                kafka.log.estimateExtent(partition, extent::complete);
+            });
+            publish(partition, producerId, sequence);
+
+            if (KafkaFixture.await(trace) instanceof Result.Ok<ProducerTrace>(ProducerTrace found)
+                    && KafkaFixture.await(extent) instanceof Result.Ok<Log.Extent>(Log.Extent replicated)) {
+                assertThat((long) found.lastSequence().orElse(-1)).isBetween(sequence - 1L, replicated.end() - 1);
+                assertThat(found.end().offset())
+                        .isLessThanOrEqualTo(found.lastSequence().orElse(-1) + 1);
+            }
+        }
+    }
+
+    private static Partition create(String topic, List<Integer> replicas, Map<String, String> settings)
+            throws Exception {
+        Map<String, String> all = new HashMap<>(settings);
+        all.put("min.insync.replicas", "1");
+        kafka.admin
+                .createTopics(List.of(new NewTopic(topic, Map.of(0, replicas)).configs(all)))
+                .all()
+                .get();
+        return new Partition(topic, 0);
+    }
+
+    private static void move(Partition partition, int broker) throws Exception {
+        TopicPartition name = new TopicPartition(partition.topic(), 0);
+        kafka.admin
+                .alterPartitionReassignments(Map.of(name, Optional.of(new NewPartitionReassignment(List.of(broker)))))
+                .all()
+                .get();
+        Awaitility.await()
+                .atMost(PATIENCE)
+                .until(() -> kafka.admin
+                                .describeTopics(List.of(name.topic()))
+                                .allTopicNames()
+                                .get()
+                                .get(name.topic())
+                                .partitions()
+                                .getFirst()
+                                .leader()
+                                .id()
+                        == broker);
+    }
+
+    private static Position publish(Partition partition, long producerId, int sequence) {
+        return eventually(then -> kafka.log.publish(partition, producerId, sequence, 1, oneRecord(), then));
+    }
+
+    private static ProducerTrace trace(Partition partition, long producerId) {
+        return eventually(then -> kafka.log.traceProducer(partition, producerId, Position.BEGINNING, then));
+    }
+
+    private static long firstOffsetIn(Partition partition) {
+        Records records = eventually(then -> kafka.log.read(partition, 0, 1 << 20, then));
+        return records.count() == 0 ? -1 : records.offsets()[0];
+    }
+
+    private static byte[] oneRecord() {
+        ByteWriter out = new ByteWriter(32);
+        OutputRecords.write(out, "key".getBytes(UTF_8), "value".getBytes(UTF_8));
+        return out.toArray();
+    }
+
+    private static <T> T eventually(Consumer<Consumer<Result<T>>> call) {
+        Result<T> result = Awaitility.await()
+                .pollDelay(Duration.ZERO)
+                .pollInterval(Duration.ofMillis(5))
+                .atMost(PATIENCE)
+                .until(() -> kafka.call(call), it -> it instanceof Result.Ok);
+        return ((Result.Ok<T>) result).value();
+    }
+}

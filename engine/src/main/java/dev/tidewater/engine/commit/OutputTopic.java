@@ -1,0 +1,67 @@
+package dev.tidewater.engine.commit;
+
+import dev.tidewater.engine.port.Position;
+import dev.tidewater.engine.protocol.Topics;
+import java.util.HashMap;
+import java.util.Map;
+
+/** What a term knows of a topic that it writes: how large a batch it takes, and a recent end of each partition. */
+public final class OutputTopic {
+    /** The largest key, value and headers, together, that any output record may have, whatever its topic would take. */
+    public static final int MAX_RECORD_BYTES = recordBytesWithin(Topics.MAX_JOB_BATCH_BYTES);
+
+    private static final int BATCH_HEADER_BYTES = 64;
+    private static final int RECORD_FRAMING_BYTES = 32;
+
+    private final String name;
+    private final int partitions;
+    private final Map<Integer, Position> floors = new HashMap<>();
+    private int maxMessageBytes = Topics.MAX_JOB_BATCH_BYTES;
+    private int maxRecordBytes = MAX_RECORD_BYTES;
+
+    public OutputTopic(String name, int partitions) {
+        this.name = name;
+        this.partitions = partitions;
+    }
+
+    public String name() {
+        return name;
+    }
+
+    public int partitions() {
+        return partitions;
+    }
+
+    /** The largest key, value and headers, together, that the topic is sure to take. */
+    public int maxRecordBytes() {
+        return maxRecordBytes;
+    }
+
+    /** What a batch has room for, after its header. */
+    int maxBatchBytes() {
+        return batchBytesWithin(maxMessageBytes);
+    }
+
+    void setMaxMessageBytes(int bytes) {
+        maxMessageBytes = Math.min(bytes, Topics.MAX_JOB_BATCH_BYTES);
+        maxRecordBytes = recordBytesWithin(maxMessageBytes);
+    }
+
+    /** A position that lies before everything that is appended to the partition from now on. */
+    Position floorOf(int partition) {
+        return floors.getOrDefault(partition, Position.BEGINNING);
+    }
+
+    void setFloor(int partition, Position floor) {
+        floors.put(partition, floor);
+    }
+
+    /** Leaves room for a broker that compresses the batch again and makes it slightly larger. */
+    private static int batchBytesWithin(int maxMessageBytes) {
+        return maxMessageBytes - maxMessageBytes / 128 - BATCH_HEADER_BYTES;
+    }
+
+    private static int recordBytesWithin(int maxMessageBytes) {
+        return Math.max(0, batchBytesWithin(maxMessageBytes) - RECORD_FRAMING_BYTES);
+    }
+}

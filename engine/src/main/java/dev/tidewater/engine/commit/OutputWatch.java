@@ -1,0 +1,115 @@
+package dev.tidewater.engine.commit;
+
+import dev.tidewater.engine.port.Backoff;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Position;
+import dev.tidewater.engine.port.Result;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Keeps a term's {@link OutputTopic}s up to date. The term processes nothing until it has heard about each once, since a
+ * commit must hold only records that their topics take, and a floor for each batch. An old floor is still true, so later
+ * rounds only keep searches short and ahead of retention.
+ */
+public final class OutputWatch {
+    /** Every worker asks about every partition, so wider topics are asked about in fewer rounds. */
+    private static final int PARTITIONS_PER_ROUND = 128;
+
+    private final Ports ports;
+    private final Map<String, OutputTopic> topics = new LinkedHashMap<>();
+    private final Map<String, Backoff> unheard = new LinkedHashMap<>();
+    private final Set<String> askingForLimit = new HashSet<>();
+
+    /** One that surveys nothing, and learns a topic's limit only when a batch is refused. */
+    public OutputWatch(Ports ports) {
+        this.ports = ports;
+    }
+
+    public static OutputWatch start(
+            Ports ports, Collection<OutputTopic> written, Duration interval, Runnable onLearnt) {
+        OutputWatch watch = new OutputWatch(ports);
+        for (OutputTopic topic : written) {
+            watch.topics.put(topic.name(), topic);
+            watch.learnAbout(topic, interval, onLearnt);
+        }
+        return watch;
+    }
+
+    public boolean isReady() {
+        return unheard.isEmpty();
+    }
+
+    Optional<String> problem() {
+        return unheard.entrySet().stream()
+                .flatMap(topic -> topic.getValue().problem().stream()
+                        .map(why -> "cannot process until Kafka describes output " + topic.getKey() + ": " + why))
+                .findFirst();
+    }
+
+    OutputTopic topic(String name) {
+        return topics.computeIfAbsent(name, _ -> new OutputTopic(name, 0));
+    }
+
+    void refreshLimit(OutputTopic topic) {
+        if (askingForLimit.add(topic.name())) {
+            askForLimit(topic, _ -> askingForLimit.remove(topic.name()));
+        }
+    }
+
+    private void learnAbout(OutputTopic topic, Duration interval, Runnable onLearnt) {
+        Backoff backoff = new Backoff(ports.loop());
+        unheard.put(topic.name(), backoff);
+        backoff.<Integer>persist(
+                then -> askForLimit(topic, then),
+                _ -> backoff.<List<Position>>persist(then -> askForFloors(topic, then), _ -> {
+                    unheard.remove(topic.name());
+                    onLearnt.run();
+                    refreshLater(topic, interval, 1);
+                }));
+    }
+
+    private void refreshLater(OutputTopic topic, Duration interval, long round) {
+        ports.loop().schedule(interval, () -> {
+            refreshLimit(topic);
+            if (round % Math.ceilDiv(topic.partitions(), PARTITIONS_PER_ROUND) == 0) {
+                askForFloors(topic, _ -> {});
+            }
+            refreshLater(topic, interval, round + 1);
+        });
+    }
+
+    private void askForLimit(OutputTopic topic, Consumer<Result<Integer>> then) {
+        ports.log().maxMessageBytes(topic.name(), result -> {
+            if (result instanceof Result.Ok<Integer>(Integer bytes)) {
+                topic.setMaxMessageBytes(bytes);
+            }
+            then.accept(result);
+        });
+    }
+
+    /** Even a deposed leader's end will do, since it can only be too low. */
+    private void askForFloors(OutputTopic topic, Consumer<Result<List<Position>>> then) {
+        List<Position> before =
+                IntStream.range(0, topic.partitions()).mapToObj(topic::floorOf).toList();
+        ports.log().estimateEnds(topic.name(), topic.partitions(), result -> {
+            if (result instanceof Result.Ok<List<Position>>(List<Position> ends)) {
+                for (int index = 0; index < ends.size(); index++) {
+                    // An acknowledgement that came meanwhile is the later news.
+                    if (topic.floorOf(index).equals(before.get(index))) {
+                        topic.setFloor(index, ends.get(index));
+                    }
+                }
+            }
+            then.accept(result);
+        });
+    }
+}

@@ -1,0 +1,56 @@
+package dev.tidewater.engine.protocol;
+
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Position;
+import dev.tidewater.engine.wire.Case;
+import dev.tidewater.engine.wire.Field;
+
+/**
+ * Why a publisher will send nothing more to a partition unless an operator decides what becomes of its next records.
+ *
+ * @param firstSequence that of the first record in doubt, which is the next to be published
+ * @param records how many are in doubt. Those after them are known not to have been written
+ * @param end the partition has none of them before this
+ * @param detail what was seen, as a clause
+ */
+public record OutputDoubt(
+        @Field(1) Partition partition,
+        @Field(2) Kind kind,
+        @Field(3) long producerId,
+        @Field(4) long firstSequence,
+        @Field(5) long records,
+        @Field(6) Position end,
+        @Field(7) String detail) {
+    /** What has happened. */
+    public enum Kind {
+        /** The broker has forgotten the producer, and the records that would tell are gone. */
+        @Case(1)
+        EVIDENCE_GONE,
+        /** The partition has lost records that it had acknowledged, as after an unclean election. */
+        @Case(2)
+        TAIL_LOST,
+        /** The topic refuses the next record for its size or its contents. */
+        @Case(3)
+        RECORD_REFUSED
+    }
+
+    /** Whether the broker expects a sequence that will never come, so that publishing can go on only under another id. */
+    public boolean needsNewProducerId() {
+        return kind != Kind.EVIDENCE_GONE;
+    }
+
+    /** The cause and the way out, to follow the name of whoever is blocked. */
+    public String describe() {
+        String command = "'tidewater resume-output --topic " + partition.topic() + "'";
+        String unknown =
+                "whether " + records + (records == 1 ? " record was" : " records were") + " written is unknown";
+        return "cannot publish to " + partition + ": " + detail
+                + switch (kind) {
+                    case EVIDENCE_GONE -> ", so " + unknown + ". Run " + command + " with --resend or --skip";
+                    case TAIL_LOST ->
+                        (records == 0 ? "" : ", and " + unknown) + ". Run " + command + " with --resend or --skip";
+                    case RECORD_REFUSED ->
+                        ". Change the topic's settings to accept the record, or else run " + command + " with --skip";
+                };
+    }
+}

@@ -1,0 +1,47 @@
+# Outputs whose records are gone
+
+**Problem.** To finish a dead worker's outputs, the controller must know which of them are already in the topic. It used to read the topic from the
+time of the commit. An attack from outside, on stock brokers, removed those records in three ordinary ways: retention while the job was
+stopped, `DeleteRecords`, and compaction. The search found nothing. If the broker still knew the producer, it refused the resent batch, and the job
+stayed down for a day. If it did not, the outputs were doubled: 117 records in our run of "stop, purge, reassign, start". `status` advised starting more workers.
+The same attack showed that a batch was never split, so one large dead letter stopped a worker's outputs for good.
+
+## What can prove what
+| evidence | proves | fails when |
+| --- | --- | --- |
+| the broker's producer state | exactly how far the producer got | it expires (a day), or a replica is rebuilt from an emptied log |
+| a batch header with the producer's id | that the producer got at least that far | the batch is deleted or compacted |
+| an unbroken run of offsets after a known earlier end | that nothing else was written | any of those offsets is gone, or the topic is another |
+| a commit that counted, and a request that was never sent | that nobody has written the records | the term is fenced |
+
+We use all four. If none decides, nobody can know, and the partition blocks until an operator chooses.
+
+## Options
+- **Keep searching by time, and add producer state.** That mends the stall, but time cannot prove absence: other producers' stamps are arbitrary, so an
+  old record at the log's start does not show that ours was not deleted before it. Jobs will also want to set their own stamps.
+- **An offset in each commit.** [We rejected this once](forgotten-producers.md), because every worker must know an end for every partition before it first
+  writes there. It is the only proof of absence, so we now pay that: one `ListOffsets` to each broker when a term begins and every 15 s, and about 25 bytes for each
+  batch of a commit. It let us delete the commit's time, the rule that no batch is stamped before it, and the search that widened itself.
+  Our first version asked about each partition separately, and the fleet test caught a worker's calls growing with the fleet (68 a second where 20 were allowed).
+- **Let a term start without floors.** An output that is offline would then delay nothing. But a batch with no floor, on any topic with retention, needs an
+  operator if its worker dies. A wait that ends by itself is the lesser evil, so a new term processes nothing until it has heard about its outputs.
+
+## The operator's choice
+- **A flag that says "resend" or "skip"** would also settle the next doubt, when a second controller finds the resent records gone too. So a resumption is
+  a new floor instead: "nothing before this offset counts". The model's `resumeOnlyThatDoubt` shows the difference.
+- **Telling a live worker** would spare a failover. But the worker may or may not have heard before it dies, and with a new producer id its finisher must know
+  which. Fencing the worker leaves one place where a resumption is applied, and the new term has a fresh id anyway.
+- **Going on after a lost tail or a skipped record** needs the broker to accept a gap in the sequences. Shifting the numbers would let a late request of the old numbering
+  pass for one of the new. A new producer epoch must start at 0, which is a shift too. A new producer id may start anywhere, so we take one.
+
+## What we got wrong
+- We expected a skipped record to stay skipped. The model's first run showed a zombie that knows its record was never written, and writes it late. That is one copy, out of
+  order. It needs a fenced node that wakes and sends before it notices the fence, so it is a caveat.
+- It is tempting to take the partition's end after asking for producer state. A zombie's batch can fall between the two, and the floor then hides it from a
+  later search (`readEndBeforeState` in the model).
+- A broker checks a batch's size before it looks for a duplicate. After the limit is lowered, "too large" may be the answer for a batch that it already has.
+
+## What remains
+A stopped job whose output expired starts by itself for a day, and afterwards asks about the outputs of its last commit or two, unless it was idle or
+drained when it stopped. A worker's first batch to a partition is in doubt as soon as other records after its floor are deleted, since a broker that never knew
+a producer looks like one that forgot it. The other limits are in [the guarantees](../docs/guarantees.md#caveats).

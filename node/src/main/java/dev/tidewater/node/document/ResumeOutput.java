@@ -1,0 +1,23 @@
+package dev.tidewater.node.document;
+
+import dev.tidewater.engine.protocol.Remedy;
+import java.util.Optional;
+
+/**
+ * The body of {@code POST /v1/resume-output}.
+ *
+ * @param action "resend" or "skip"
+ */
+public record ResumeOutput(
+        String topic, Optional<Integer> partition, String action, Optional<Long> maxRecords, Optional<Boolean> confirm)
+        implements RemedyRequest {
+    public static final String PATH = "/v1/resume-output";
+
+    @Override
+    public Remedy toRemedy() {
+        if (!action.equals("resend") && !action.equals("skip")) {
+            throw new IllegalArgumentException("the action must be resend or skip");
+        }
+        return new Remedy.ResumeOutput(topic, partition, action.equals("skip"), maxRecords);
+    }
+}

@@ -1,0 +1,70 @@
+package dev.tidewater.verify.sim;
+
+import static dev.tidewater.verify.sim.world.Timeline.MILLIS;
+import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
+
+import dev.tidewater.verify.sim.check.ExactlyOnceChecker;
+import dev.tidewater.verify.sim.clients.LedgerSenders;
+import dev.tidewater.verify.sim.clients.Operator;
+import dev.tidewater.verify.sim.clients.OutputOperator;
+import dev.tidewater.verify.sim.cluster.Cluster;
+import dev.tidewater.verify.sim.cluster.Scenario;
+import dev.tidewater.verify.sim.faults.LongAbsence;
+import dev.tidewater.verify.sim.faults.Nemesis;
+import dev.tidewater.verify.sim.faults.OutputTroubles;
+import dev.tidewater.verify.sim.world.Dice;
+import dev.tidewater.verify.sim.world.World;
+
+/** A last act for a ledger job at rest: its output topics are harmed while nodes are away, and an operator uses the way out. */
+final class OutputTrial {
+    private final World world;
+    private final Dice dice;
+    private final Scenario scenario;
+    private final Cluster cluster;
+    private final LedgerSenders senders;
+    private final OutputTroubles troubles;
+    private boolean sending;
+
+    OutputTrial(
+            World world,
+            Scenario scenario,
+            Cluster cluster,
+            LedgerSenders senders,
+            Operator operator,
+            ExactlyOnceChecker exactlyOnce) {
+        this.world = world;
+        this.dice = world.dice().fork();
+        this.scenario = scenario;
+        this.cluster = cluster;
+        this.senders = senders;
+        this.troubles = new OutputTroubles(world, cluster, exactlyOnce::allowRepeats);
+        new OutputOperator(world, operator, troubles::raiseSizeLimits).start();
+    }
+
+    /** Returns when the faults are over, with more events on their way. */
+    void playRound() {
+        Nemesis nemesis = new Nemesis(world, scenario, cluster);
+        nemesis.start();
+        sending = true;
+        sendMore();
+        if (dice.chance(0.4)) {
+            troubles.lowerSizeLimits();
+            senders.sendLargeRubbish();
+        }
+        world.timeline().runFor(dice.uniform(0, 2 * SECONDS));
+        nemesis.stop();
+        LongAbsence absence = new LongAbsence(world, cluster);
+        absence.begin();
+        sending = false;
+        troubles.during(dice.chance(0.6) ? LongAbsence.DURATION_NANOS : dice.spread(100 * MILLIS, 30 * SECONDS));
+        absence.end();
+        senders.touchEveryKey();
+    }
+
+    private void sendMore() {
+        if (sending) {
+            senders.sendMany(dice.between(1, 30));
+            world.timeline().after(dice.uniform(0, 200 * MILLIS), this::sendMore);
+        }
+    }
+}

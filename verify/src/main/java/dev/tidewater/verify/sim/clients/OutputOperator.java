@@ -1,0 +1,55 @@
+package dev.tidewater.verify.sim.clients;
+
+import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
+
+import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.verify.sim.world.Dice;
+import dev.tidewater.verify.sim.world.World;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Does what the status advises about a blocked output, and tosses a coin where it offers a choice. */
+public final class OutputOperator {
+    private static final Logger LOG = LoggerFactory.getLogger(OutputOperator.class);
+    private static final Pattern ADVICE = Pattern.compile("'tidewater resume-output --topic (\\S+)' with --(\\w+)");
+
+    private final World world;
+    private final Dice dice;
+    private final Operator operator;
+    private final Runnable raiseLimits;
+
+    /** It never does both, since a record that is skipped just as its topic takes it can double the next ones. */
+    private final boolean skipsRefusedRecords;
+
+    public OutputOperator(World world, Operator operator, Runnable raiseLimits) {
+        this.world = world;
+        this.dice = world.dice().fork();
+        this.operator = operator;
+        this.raiseLimits = raiseLimits;
+        this.skipsRefusedRecords = dice.chance(0.6);
+    }
+
+    public void start() {
+        world.timeline().after(dice.uniform(0, 2 * SECONDS), () -> {
+            operator.status().map(JobStatus::problems).orElse(List.of()).stream()
+                    .flatMap(problem -> ADVICE.matcher(problem).results())
+                    .forEach(advice -> follow(advice.group(1), advice.group(2).equals("skip")));
+            start();
+        });
+    }
+
+    private void follow(String topic, boolean recordIsRefused) {
+        if (recordIsRefused && !skipsRefusedRecords) {
+            LOG.info("raising the size limits");
+            raiseLimits.run();
+            return;
+        }
+        boolean skip = skipsRefusedRecords && (recordIsRefused || dice.chance(0.6));
+        Remedy remedy = new Remedy.ResumeOutput(topic, Optional.empty(), skip, Optional.empty());
+        operator.client().remedy(remedy, dice.chance(0.8), answer -> LOG.info("{}: {}", remedy, answer));
+    }
+}

@@ -1,0 +1,127 @@
+package dev.tidewater.verify.sim.faults;
+
+import static dev.tidewater.verify.sim.world.Timeline.MILLIS;
+import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
+
+import dev.tidewater.verify.sim.cluster.Cluster;
+import dev.tidewater.verify.sim.ports.SimKafka;
+import dev.tidewater.verify.sim.ports.SimPartition;
+import dev.tidewater.verify.sim.world.Dice;
+import dev.tidewater.verify.sim.world.Situation;
+import dev.tidewater.verify.sim.world.World;
+import java.util.List;
+import java.util.function.ObjLongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What operators and brokers do to output topics, best while some nodes are away with outputs unacknowledged. */
+public final class OutputTroubles {
+    private static final Logger LOG = LoggerFactory.getLogger(OutputTroubles.class);
+
+    /** A publisher's evidence, and then a late request. The documented limit is that producer state is not lost any sooner. */
+    private static final long QUIET_NANOS = 10 * SECONDS + World.LONGEST_DELAY_NANOS + 2 * SECONDS;
+
+    /** Room for any ordinary result, or a dead letter's headers. */
+    private static final int MIN_MESSAGE_BYTES = 500;
+
+    private final World world;
+    private final Dice dice;
+    private final SimKafka kafka;
+    private final List<String> topics;
+    private final ObjLongConsumer<String> onUndetectableLoss;
+
+    /** @param onUndetectableLoss is told how many records a topic has lost that may be published again with nobody asked */
+    public OutputTroubles(World world, Cluster cluster, ObjLongConsumer<String> onUndetectableLoss) {
+        this.world = world;
+        this.dice = world.dice().fork();
+        this.kafka = cluster.kafka();
+        this.topics = cluster.job().outputTopics();
+        this.onUndetectableLoss = onUndetectableLoss;
+    }
+
+    public void lowerSizeLimits() {
+        for (String topic : topics) {
+            int bytes = (int) dice.spread(MIN_MESSAGE_BYTES, 5_000);
+            LOG.info("{} now takes batches of {} bytes", topic, bytes);
+            kafka.setMaxMessageBytes(topic, bytes);
+        }
+    }
+
+    public void raiseSizeLimits() {
+        topics.forEach(topic -> kafka.setMaxMessageBytes(topic, SimPartition.DEFAULT_MAX_MESSAGE_BYTES));
+    }
+
+    /** Lets an absence of this length pass, which began just now and after which nothing more is sent. */
+    public void during(long absenceNanos) {
+        world.timeline().runFor(dice.uniform(0, 100 * MILLIS));
+        topics.forEach(this::harmAtOnce);
+        if (absenceNanos < QUIET_NANOS) {
+            world.timeline().runFor(absenceNanos);
+            return;
+        }
+        world.timeline().runFor(QUIET_NANOS);
+        topics.forEach(this::harmWhenQuiet);
+        world.timeline().runFor(absenceNanos - QUIET_NANOS);
+        topics.forEach(this::harmWhenQuiet);
+    }
+
+    private void harmAtOnce(String topic) {
+        switch (dice.below(8)) {
+            case 0, 1 -> purge(topic);
+            case 2 -> compact(topic);
+            case 3 -> electUncleanly(topic);
+            case 4 -> {
+                // The unreplicated ones too, which the old topic's readers may yet see.
+                long records = kafka.partitions(topic).stream()
+                        .mapToLong(SimPartition::writtenEnd)
+                        .sum();
+                onUndetectableLoss.accept(topic, records);
+                recreate(topic);
+            }
+            default -> {}
+        }
+    }
+
+    private void harmWhenQuiet(String topic) {
+        switch (dice.below(8)) {
+            case 0, 1 -> purge(topic);
+            case 2, 3 -> compact(topic);
+            case 4 -> {
+                purge(topic);
+                LOG.info("{} is reassigned", topic);
+                kafka.partitions(topic).forEach(SimPartition::rebuildFromRecords);
+            }
+            case 5 -> recreate(topic);
+            default -> {}
+        }
+    }
+
+    /** Retention and DeleteRecords look the same. */
+    private void purge(String topic) {
+        world.coverage().reached(Situation.OUTPUT_PURGED);
+        for (SimPartition partition : kafka.partitions(topic)) {
+            long end = partition.extent().end();
+            partition.trim(dice.chance(0.7) ? end : end - dice.below(20));
+            LOG.info("a partition of {} is purged to {}", topic, partition.extent());
+        }
+    }
+
+    private void compact(String topic) {
+        LOG.info("{} is compacted", topic);
+        world.coverage().reached(Situation.OUTPUT_COMPACTED);
+        kafka.partitions(topic).forEach(SimPartition::compact);
+    }
+
+    private void electUncleanly(String topic) {
+        long lost = dice.pick(kafka.partitions(topic)).electUncleanly(dice.between(1, 6));
+        LOG.info("a partition of {} loses {} records in an unclean election", topic, lost);
+        world.coverage().reached(Situation.OUTPUT_LOST_ITS_TAIL);
+        onUndetectableLoss.accept(topic, lost);
+    }
+
+    private void recreate(String topic) {
+        LOG.info("{} is deleted and created again", topic);
+        world.coverage().reached(Situation.OUTPUT_RECREATED);
+        kafka.recreate(topic, kafka.partitions(topic).size());
+    }
+}
