@@ -42,6 +42,7 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [The load generator](load-generator.md), and [making the peers hard to beat](fair-peers.md)
 
 ## Operating
+- [Slow brokers and quotas](slow-brokers-and-quotas.md)
 - [Draining on SIGTERM](draining.md)
 - [Scaling by load without flapping](autoscaling.md)
 - [The console, and measuring for it](console.md)

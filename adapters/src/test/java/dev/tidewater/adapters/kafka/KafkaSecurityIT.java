@@ -15,6 +15,7 @@ import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.wire.ByteWriter;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -38,7 +40,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** One broker with no way in but TLS: with a client certificate on one port, and with SASL on the other. */
+/** One broker with no way in but TLS: with a client certificate on one port, with SASL on another, and with SASL at a distance on a third. */
 class KafkaSecurityIT {
     private static final String PLAIN = "org.apache.kafka.common.security.plain.PlainLoginModule required ";
     private static final String SCRAM = "org.apache.kafka.common.security.scram.ScramLoginModule required ";
@@ -52,6 +54,8 @@ class KafkaSecurityIT {
     private static BrokerProcess broker;
     private static Identity identity;
     private static int saslPort;
+    private static int farPort;
+    private static SlowLink link;
     private static int jobs;
 
     @BeforeAll
@@ -59,7 +63,9 @@ class KafkaSecurityIT {
         identity = new Authority(TOMORROW).issue(List.of("127.0.0.1"), TOMORROW);
         Path keys = Files.writeString(directory.resolve("keys"), Pem.of(identity.key()) + Pem.of(identity.chain()));
         Path authority = Files.writeString(directory.resolve("authority"), Pem.of(identity.authorities()));
-        List<Integer> ports = BrokerProcess.freePorts(3);
+        List<Integer> ports = BrokerProcess.freePorts(5);
+        farPort = ports.get(4);
+        link = new SlowLink(farPort, ports.get(3));
         saslPort = ports.get(2);
         String listeners =
                 "SSL://127.0.0.1:%d,CONTROLLER://127.0.0.1:%d,SASL_SSL://127.0.0.1:%d".formatted(ports.toArray());
@@ -67,9 +73,9 @@ class KafkaSecurityIT {
                 directory.resolve("broker"),
                 ports.get(0),
                 ports.get(1),
-                "listeners=" + listeners,
-                "advertised.listeners=" + listeners,
-                "listener.security.protocol.map=SSL:SSL,SASL_SSL:SASL_SSL,CONTROLLER:PLAINTEXT",
+                "listeners=" + listeners + ",FAR://127.0.0.1:" + ports.get(3),
+                "advertised.listeners=" + listeners + ",FAR://127.0.0.1:" + farPort,
+                "listener.security.protocol.map=SSL:SSL,SASL_SSL:SASL_SSL,FAR:SASL_SSL,CONTROLLER:PLAINTEXT",
                 "inter.broker.listener.name=SSL",
                 "ssl.client.auth=required",
                 "ssl.keystore.type=PEM",
@@ -80,6 +86,9 @@ class KafkaSecurityIT {
                 "listener.name.sasl_ssl.plain.sasl.jaas.config=" + PLAIN + "user_job=" + PASSWORD + ";",
                 "listener.name.sasl_ssl.scram-sha-256.sasl.jaas.config=" + SCRAM + ";",
                 "listener.name.sasl_ssl.scram-sha-512.sasl.jaas.config=" + SCRAM + ";",
+                "listener.name.far.sasl.enabled.mechanisms=SCRAM-SHA-512",
+                "listener.name.far.scram-sha-512.sasl.jaas.config=" + SCRAM + ";",
+                "listener.name.far.scram-sha-512.connections.max.reauth.ms=0",
                 "connections.max.reauth.ms=" + SESSION.toMillis(),
                 "log.flush.interval.messages=" + Long.MAX_VALUE);
         for (ScramMechanism mechanism : List.of(ScramMechanism.SCRAM_SHA_256, ScramMechanism.SCRAM_SHA_512)) {
@@ -88,7 +97,8 @@ class KafkaSecurityIT {
     }
 
     @AfterAll
-    static void stop() {
+    static void stop() throws IOException {
+        link.close();
         broker.close();
     }
 
@@ -169,6 +179,49 @@ class KafkaSecurityIT {
         }
     }
 
+    /** The handshake and the login take eight round trips, which is far longer than a socket may be silent. */
+    @Test
+    void aDistantBrokerTakesTheFirstAppend() throws Exception {
+        Partition control =
+                new Partition(createTopics(withCertificate(identity)).control(), 0);
+        link.setRoundTrip(Duration.ofMillis(600));
+        try (KafkaLog log = KafkaLog.connect(atADistance(), Runnable::run)) {
+            assertThat(slowAppend(log, control)).isEqualTo(Result.ok(0L));
+        }
+    }
+
+    @Test
+    void aSilentBrokerFailsAnAppendInSecondsAndALateOneIsThenWaitedFor() throws Exception {
+        Partition control =
+                new Partition(createTopics(withCertificate(identity)).control(), 0);
+        link.setRoundTrip(Duration.ZERO);
+        try (KafkaLog log = KafkaLog.connect(atADistance(), Runnable::run)) {
+            KafkaSecurityIT.<Long>eventually(then -> log.append(control, new byte[1], then));
+
+            link.setRoundTrip(Duration.ofHours(1));
+            assertThat(KafkaSecurityIT.<Long>call(then -> log.append(control, new byte[1], then)))
+                    .isInstanceOf(Result.Failed.class);
+            link.setRoundTrip(Duration.ofMillis(3000));
+
+            assertThat(slowAppend(log, control)).isInstanceOf(Result.Ok.class);
+        }
+    }
+
+    @Test
+    void aRequestTimeoutThatTheUserGivesIsUsedFromTheStart() throws Exception {
+        Partition control =
+                new Partition(createTopics(withCertificate(identity)).control(), 0);
+        link.setRoundTrip(Duration.ZERO);
+        Map<String, String> config = atADistance();
+        config.put("request.timeout.ms", "20000");
+        try (KafkaLog log = KafkaLog.connect(config, Runnable::run)) {
+            KafkaSecurityIT.<Long>eventually(then -> log.append(control, new byte[1], then));
+            link.setRoundTrip(Duration.ofMillis(3000));
+
+            assertThat(slowAppend(log, control)).isInstanceOf(Result.Ok.class);
+        }
+    }
+
     @Test
     void aMalformedLoginIsNotQuoted() throws Exception {
         Map<String, String> config = withPassword("PLAIN", "unquoted horse");
@@ -196,6 +249,18 @@ class KafkaSecurityIT {
             admin.createMissing(topics, List.of(topics.control() + "-output"), 1);
         }
         return topics;
+    }
+
+    private static Map<String, String> atADistance() throws Exception {
+        Map<String, String> config = withPassword("SCRAM-SHA-512", PASSWORD);
+        config.put("bootstrap.servers", "127.0.0.1:" + farPort);
+        return config;
+    }
+
+    private static Result<Long> slowAppend(KafkaLog log, Partition partition) {
+        CompletableFuture<Result<Long>> answer = new CompletableFuture<>();
+        log.append(partition, new byte[1], answer::complete);
+        return answer.orTimeout(60, TimeUnit.SECONDS).join();
     }
 
     private static byte[] oneOutput() {

@@ -273,7 +273,7 @@ public final class Committer {
         // Kafka pauses for as long as a write's excess takes at the quota's rate, and pauses all who share the quota.
         boolean tooLarge = took.compareTo(settings.failureTimeout()) > 0 && isThrottled();
         roomBytes = Math.clamp(
-                tooLarge ? roomBytes / 2 : roomBytes + Math.ceilDiv(roomBytes, 8),
+                tooLarge ? 0 : roomBytes + Math.ceilDiv(roomBytes, 8),
                 Math.ceilDiv(settings.commitBytes(), MAX_SHRINKAGE),
                 settings.commitBytes());
     }
