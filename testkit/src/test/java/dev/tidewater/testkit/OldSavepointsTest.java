@@ -3,6 +3,7 @@ package dev.tidewater.testkit;
 import static dev.tidewater.testkit.EveryKindOfState.ANSWERS;
 import static dev.tidewater.testkit.EveryKindOfState.FAR_OFF_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
@@ -14,20 +15,24 @@ import dev.tidewater.engine.memory.MemoryDisk;
 import dev.tidewater.engine.memory.MemoryLog;
 import dev.tidewater.engine.memory.MemoryStore;
 import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.savepoint.Catalog;
 import dev.tidewater.engine.savepoint.SavepointId;
 import dev.tidewater.engine.schema.JobSchema;
+import dev.tidewater.engine.wire.UnsupportedFormatException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Assertions;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -68,6 +73,19 @@ class OldSavepointsTest {
                         .mapToObj(user -> "u" + user + " timer PROCESSING_TIME " + FAR_OFF_MILLIS + " far off")
                         .toList());
         assertThat(job.state("events", "u4", EveryKindOfState.FIRST)).isNull();
+    }
+
+    @Test
+    void aJobThatTheFirstReleaseCreatedIsRefusedAndNotTakenForANewOne() {
+        byte[] claim = HexFormat.of().parseHex("0503e2b81c0e3132372e302e302e313a373430302bd256b1");
+        Cluster.Past createdByFirstRelease = (_, log) -> {
+            log.add(new Partition(new Topics("test").control(), 0), null, claim);
+            return Optional.empty();
+        };
+
+        assertThatThrownBy(() -> new JobHarness(OldSavepointsTest::job, Disruption.NONE, 1, createdByFirstRelease))
+                .isInstanceOf(UnsupportedFormatException.class)
+                .hasMessageContaining("take a savepoint with the earlier one, and start a new job from that");
     }
 
     private static Job job() {

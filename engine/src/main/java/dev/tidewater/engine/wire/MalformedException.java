@@ -1,7 +1,7 @@
 package dev.tidewater.engine.wire;
 
 /** Bytes that are not what their format says. The only exception that a decoder may throw. */
-public final class MalformedException extends RuntimeException {
+public sealed class MalformedException extends RuntimeException permits UnsupportedFormatException {
     public MalformedException(String message) {
         super(message);
     }

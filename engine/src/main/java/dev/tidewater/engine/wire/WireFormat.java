@@ -78,7 +78,7 @@ public final class WireFormat<T> {
                     ? "An earlier release of Tidewater wrote it. To move a job to this release, take a savepoint with"
                             + " the earlier one, and start a new job from that savepoint"
                     : "A later release of Tidewater wrote it, so run that release";
-            throw new MalformedException("a %s has format %d, but this build reads format %d. %s"
+            throw new UnsupportedFormatException("a %s has format %d, but this build reads format %d. %s"
                     .formatted(type.getSimpleName(), found, version, advice));
         }
         ByteWriter out = new ByteWriter(in.remaining());

@@ -15,14 +15,14 @@ import java.util.Random;
 import java.util.stream.Stream;
 
 /** Makes values of any type that has a wire format, so that a new kind of message is fuzzed without being listed. */
-final class Specimens {
+public final class Specimens {
     private static final int MOST_REFUSALS = 1000;
 
     private static final byte[] STATE = CellNames.startOf("state");
 
     private final Random random = new Random(1);
 
-    Object of(Type type) {
+    public Object of(Type type) {
         return switch (type) {
             case ParameterizedType list
             when list.getRawType() == List.class ->

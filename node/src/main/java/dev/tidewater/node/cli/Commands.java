@@ -34,6 +34,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
             "  new          Writes a Maven project for a job of your own.",
             "  test         Runs every test, or those named: 'test unit' is the quick ones.",
             "  format       Formats the sources.",
+            "  record-formats",
+            "               Adds new stored and wire fields to the golden files.",
             "  maven        Runs Maven on a JDK 25, whatever the default JDK is.",
             "  dist         Writes a copy that needs only a JDK 25.",
             "  version      Prints the version."

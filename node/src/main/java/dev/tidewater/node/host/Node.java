@@ -16,6 +16,7 @@ import dev.tidewater.engine.port.Store;
 import dev.tidewater.engine.protocol.WorkerInfo;
 import dev.tidewater.engine.savepoint.SavepointId;
 import dev.tidewater.engine.scaling.Scaling;
+import dev.tidewater.engine.wire.UnsupportedFormatException;
 import dev.tidewater.engine.worker.Worker;
 import dev.tidewater.node.console.Console;
 import dev.tidewater.node.drill.Drill;
@@ -237,12 +238,16 @@ public final class Node {
 
     /** Nothing that is committed depends on this process, so it is safer dead than in a state that nobody foresaw. */
     private static void crash(Throwable failure) {
+        boolean isRefusal = failure instanceof UnsupportedFormatException;
         try {
             LOG.error("Thread {} failed", Thread.currentThread().getName(), failure);
             Logs.flush();
-            System.err.println("tidewater: this node crashed: " + failure);
+            System.err.println(
+                    isRefusal
+                            ? "tidewater: this build cannot run the job: " + failure.getMessage()
+                            : "tidewater: this node crashed: " + failure);
         } finally {
-            Runtime.getRuntime().halt(EXIT_CRASHED);
+            Runtime.getRuntime().halt(isRefusal ? 1 : EXIT_CRASHED);
         }
     }
 }

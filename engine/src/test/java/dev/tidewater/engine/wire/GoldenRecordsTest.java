@@ -1,0 +1,158 @@
+package dev.tidewater.engine.wire;
+
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.engine.commit.JournalRecord;
+import dev.tidewater.engine.control.log.ControlRecord;
+import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.savepoint.Savepoint;
+import dev.tidewater.engine.wire.Numbering.Entry;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Holds every stored and wire record to two golden files. {@code numbers.txt} says what each number means, or meant.
+ * {@code samples.txt} has bytes of each record as it has ever been, with the value that each field must be read as.
+ * {@code ./tidewater record-formats} adds to both, and never changes what they say.
+ */
+class GoldenRecordsTest {
+    private static final Map<Class<?>, WireFormat<?>> ROOTS = Map.of(
+            Savepoint.class, Savepoint.FORMAT,
+            JournalRecord.class, JournalRecord.FORMAT,
+            ControlRecord.class, ControlRecord.FORMAT,
+            Message.class, Message.FORMAT);
+
+    /** Where to write the golden files, if they are to be added to. */
+    private static final String RECORD_TO = System.getProperty("tidewater.record-formats", "");
+
+    private final Numbering numbering = new Numbering(ROOTS.keySet());
+
+    record Before(@Field(1) long offset, @Field(2) long watermark) {}
+
+    @Test
+    void everyNumberKeepsItsMeaningAndAllOldBytesStillReadAsTheyDid() throws IOException {
+        List<Entry> recorded = linesOf("numbers.txt").stream().map(Entry::parse).toList();
+        assertThat(numbering.conflictsWith(recorded))
+                .as("A number keeps its meaning for ever, so take a new one. If you only renamed something, rename it"
+                        + " in numbers.txt and samples.txt too")
+                .isEmpty();
+
+        List<Entry> numbers = numbering.addedTo(recorded);
+        Set<String> samples = new TreeSet<>(linesOf("samples.txt"));
+        assertThat(samples.stream().flatMap(sample -> misreadings(sample, numbers).stream()))
+                .as("A field that is added to a record must be an Optional, a List, or optional = true. Only a sample"
+                        + " that no release can have written may be deleted from samples.txt")
+                .isEmpty();
+
+        List<String> newSamples = newSamples(samples);
+        if (RECORD_TO.isEmpty()) {
+            assertThat(Stream.concat(numbers.stream().filter(it -> !recorded.contains(it)), newSamples.stream()))
+                    .as("These are not in the golden files yet; run ./tidewater record-formats")
+                    .isEmpty();
+        } else {
+            samples.addAll(newSamples);
+            Files.write(
+                    Path.of(RECORD_TO, "numbers.txt"),
+                    numbers.stream().map(Entry::toString).toList());
+            Files.write(Path.of(RECORD_TO, "samples.txt"), samples);
+        }
+    }
+
+    @Test
+    void aNumberCannotBeGivenAnotherMeaningEvenOnceItIsRetired() {
+        Numbering code = new Numbering(List.of(Before.class));
+        String type = Numbering.nameOf(Before.class);
+
+        assertThat(code.conflictsWith(List.of(Entry.parse(type + " 1 offset long"))))
+                .isEmpty();
+        for (String recorded : List.of("1 watermark long", "1 offset int", "3 offset long", "1 offset long retired")) {
+            assertThat(code.conflictsWith(List.of(Entry.parse(type + " " + recorded))))
+                    .isNotEmpty();
+        }
+        assertThat(code.addedTo(List.of(Entry.parse(type + " 3 epoch long"))))
+                .contains(Entry.parse(type + " 3 epoch long retired"));
+    }
+
+    /** A sample is {@code type hex name=value...}. */
+    private List<String> misreadings(String sample, List<Entry> numbers) {
+        List<String> words = List.of(sample.split(" "));
+        Class<?> type = numbering.types().get(words.getFirst());
+        if (type == null) {
+            return List.of();
+        }
+        Map<String, String> values;
+        try {
+            Object read = formatOf(type).decode(HexFormat.of().parseHex(words.get(1)));
+            values = Samples.valuesOf(read);
+            assertThat(Samples.valuesOf(formatOf(type).decode(formatOf(type).encode(read))))
+                    .isEqualTo(values);
+        } catch (MalformedException e) {
+            return List.of(words.getFirst() + ": " + e.getMessage());
+        }
+        Set<String> retired = numbers.stream()
+                .filter(Entry::isRetired)
+                .map(entry -> entry.meaning().split(" ", 2)[0])
+                .collect(toSet());
+        List<String> wrong = new ArrayList<>();
+        for (String expected : words.subList(2, words.size())) {
+            String path = expected.split("=", 2)[0];
+            boolean isGone =
+                    !values.containsKey(path) && Stream.of(path.split("\\.")).anyMatch(retired::contains);
+            if (!isGone && !expected.equals(path + "=" + values.get(path))) {
+                wrong.add(words.getFirst() + ": " + expected + " is now read as " + values.get(path));
+            }
+        }
+        return wrong;
+    }
+
+    /** One for each record that has a field which none of its samples shows. */
+    private List<String> newSamples(Set<String> samples) {
+        List<String> added = new ArrayList<>();
+        numbering.types().forEach((name, type) -> {
+            List<String> own =
+                    samples.stream().filter(it -> it.startsWith(name + " ")).toList();
+            if (type.isRecord() && (own.isEmpty() || !showsEveryField(String.join(" ", own), type))) {
+                Object sample = Samples.of(type);
+                added.add(name + " " + HexFormat.of().formatHex(formatOf(type).encode(sample))
+                        + Samples.valuesOf(sample).entrySet().stream()
+                                .map(value -> " " + value)
+                                .collect(joining()));
+            }
+        });
+        return added;
+    }
+
+    private static boolean showsEveryField(String samples, Class<?> record) {
+        return Stream.of(record.getRecordComponents())
+                .allMatch(
+                        it -> samples.contains(" " + it.getName() + "=") || samples.contains(" " + it.getName() + "."));
+    }
+
+    @SuppressWarnings("unchecked") // It is only given what it decoded, or a sample of the type.
+    private static WireFormat<Object> formatOf(Class<?> type) {
+        return (WireFormat<Object>) ROOTS.entrySet().stream()
+                .filter(root -> root.getKey().isAssignableFrom(type))
+                .<WireFormat<?>>map(Map.Entry::getValue)
+                .findFirst()
+                .orElseGet(() -> new WireFormat<>(type, 0));
+    }
+
+    private static List<String> linesOf(String name) throws IOException {
+        try (InputStream in = GoldenRecordsTest.class.getResourceAsStream("/formats/" + name)) {
+            return new String(in.readAllBytes(), StandardCharsets.UTF_8).lines().toList();
+        }
+    }
+}
