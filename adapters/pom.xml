@@ -10,7 +10,6 @@
   <description>The engine's ports on real things: Kafka, sockets, disks and snapshot stores.</description>
 
   <properties>
-    <netty.version>4.2.21.Final</netty.version>
     <aws.version>2.59.7</aws.version>
     <argLine>--enable-native-access=ALL-UNNAMED</argLine>
   </properties>

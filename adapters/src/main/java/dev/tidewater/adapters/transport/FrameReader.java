@@ -8,7 +8,7 @@ import java.io.IOException;
 import java.net.ProtocolException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -17,7 +17,6 @@ import org.slf4j.LoggerFactory;
 /** The accepting end of a connection. It trusts nothing that it reads. */
 final class FrameReader extends ByteToMessageDecoder {
     private static final Logger LOG = LoggerFactory.getLogger(FrameReader.class);
-    private static final long GREETING_SECONDS = 30;
 
     /** A longer message's array grows as its bytes arrive, so a length alone cannot claim much memory. */
     private static final int FIRST_ALLOCATION_BYTES = 256 << 10;
@@ -35,19 +34,15 @@ final class FrameReader extends ByteToMessageDecoder {
     }
 
     @Override
-    public void handlerAdded(ChannelHandlerContext context) {
-        var deadline =
-                context.executor().schedule(() -> closeUnlessGreeted(context), GREETING_SECONDS, TimeUnit.SECONDS);
-        var _ = context.channel().closeFuture().addListener(_ -> deadline.cancel(false));
-    }
-
-    @Override
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
         try {
             if (inbox != null) {
                 readMessage(context, in, inbox);
             } else if (in.readableBytes() >= Frames.GREETING_BYTES) {
                 inbox = inboxes.apply(Frames.readGreeting(in));
+                // Under TLS, no byte comes this far until the peer has proved its membership.
+                Optional.ofNullable(context.pipeline().get(UnauthenticatedLimit.Account.class))
+                        .ifPresent(context.pipeline()::remove);
             }
         } catch (ProtocolException e) {
             refusals.note(context.channel().remoteAddress(), String.valueOf(e.getMessage()));
@@ -92,12 +87,6 @@ final class FrameReader extends ByteToMessageDecoder {
         if (filled == length) {
             inbox.receive(message, context.channel());
             message = null;
-        }
-    }
-
-    private void closeUnlessGreeted(ChannelHandlerContext context) {
-        if (inbox == null) {
-            var _ = context.close();
         }
     }
 }

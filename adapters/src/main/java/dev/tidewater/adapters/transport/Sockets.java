@@ -31,6 +31,7 @@ import java.net.InetSocketAddress;
 import java.net.SocketException;
 import java.net.UnknownHostException;
 import java.nio.channels.ClosedChannelException;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -56,6 +57,12 @@ final class Sockets implements AutoCloseable {
 
     /** Often enough that a network which forgets idle paths after half a minute keeps this one. */
     private static final int KEEPALIVE_IDLE_SECONDS = 15;
+
+    /** For an accepted connection's handshake and greeting together. */
+    private static final Duration GREETING_DEADLINE = Duration.ofSeconds(30);
+
+    /** With a controller's usual heap, that leaves room for the handshakes of 1,000 workers at once. */
+    private static final int HEAP_SHARES = 8;
 
     private final EventLoopGroup io = new MultiThreadIoEventLoopGroup(
             1,
@@ -85,11 +92,19 @@ final class Sockets implements AutoCloseable {
 
     /** Blocks until bound, and returns the port. */
     int listen(InetSocketAddress address, Supplier<ChannelHandler> handlers) throws IOException {
+        UnauthenticatedLimit limit =
+                new UnauthenticatedLimit(Runtime.getRuntime().maxMemory() / HEAP_SHARES, GREETING_DEADLINE);
+        ChannelHandler rest = pipeline(MutualTls::accepting, handlers);
         ChannelFuture bound = new ServerBootstrap()
                 .group(io)
                 .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
-                .childHandler(pipeline(MutualTls::accepting, handlers))
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        channel.pipeline().addLast(limit.newAccount(), rest);
+                    }
+                })
                 .bind(address)
                 .awaitUninterruptibly();
         if (!bound.isSuccess()) {

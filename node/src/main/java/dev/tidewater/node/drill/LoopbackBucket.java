@@ -25,6 +25,11 @@ final class LoopbackBucket implements AutoCloseable {
     private static final String EMPTY_LISTING = "<ListBucketResult/>";
     private static final int NO_BODY = -1;
 
+    static {
+        // The server takes this only as a system property. Without it, each answer waits 40 ms for an ACK.
+        System.setProperty("sun.net.httpserver.nodelay", "true");
+    }
+
     /** Nothing checks signatures, so the name is what keeps other users of the machine out. */
     private final String bucket = UUID.randomUUID().toString();
 

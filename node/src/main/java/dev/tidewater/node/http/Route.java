@@ -6,7 +6,8 @@ import java.util.function.Function;
  * One row of the API's table.
  *
  * @param path as OpenAPI writes it; it may end in one {@code {parameter}}, which stands for all the rest of a path
- * @param handler runs on a thread of its own and may block; an {@link IllegalArgumentException} becomes a 400
+ * @param handler runs on a thread of its own and may block, except that an {@code OPEN} one runs on the I/O thread and must
+ *     neither block nor stream. An {@link IllegalArgumentException} becomes a 400.
  */
 public record Route(String method, String path, Access access, Function<Request, Response> handler) {
     /** What a caller must be allowed to do. */

@@ -12,7 +12,7 @@ import javax.net.ssl.SSLSessionContext;
 import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManager;
 
-/** The JDK's HTTPS server takes one context for life, so it is given one that stands for the newest. */
+/** The API's server takes one context for life, so it is given one that stands for the newest. */
 final class RenewableContext extends SSLContextSpi {
     private volatile SSLContext newest;
 

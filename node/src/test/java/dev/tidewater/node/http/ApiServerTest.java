@@ -24,6 +24,7 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -175,6 +176,76 @@ class ApiServerTest {
 
         new RemoteJob(List.of(dropsRequests, server.url())).rescale(2);
         assertThat(asked).containsExactly(new Command.Rescale(2));
+    }
+
+    @Test
+    void keepsAConnectionForRequestsInTurnButAnswersOnlyTheFirstOfThoseSentAhead() throws IOException {
+        String read = "GET /v1/keys/m1 HTTP/1.1\r\n\r\n";
+        try (Socket socket = connect()) {
+            for (int i = 0; i < 3; i++) {
+                socket.getOutputStream().write(read.getBytes(UTF_8));
+                for (int next = 0; next != '}'; next = socket.getInputStream().read()) {
+                    assertThat(next).isNotNegative();
+                }
+            }
+            socket.getOutputStream().write(read.repeat(5).getBytes(UTF_8));
+
+            assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                    .containsOnlyOnce("200 OK");
+        }
+        assertThat(asked).hasSize(4);
+    }
+
+    @Test
+    void takesAChunkedBodyAfterSayingContinueAndRefusesALongOne() throws Exception {
+        assertThat(sendRaw("POST /v1/rescale HTTP/1.1\r\nConnection: close\r\nExpect: 100-continue\r\n"
+                        + "Transfer-Encoding: chunked\r\n\r\n5\r\n{\"wor\r\n8\r\nkers\":2}\r\n0\r\n\r\n"))
+                .containsSubsequence("100 Continue", "200 OK");
+        assertThat(send("POST", "/v1/rescale", " ".repeat(100_000)).statusCode())
+                .isEqualTo(413);
+        assertThat(asked).containsExactly(new Command.Rescale(2));
+    }
+
+    @Test
+    void refusesWhatIsNotARequestOrHasTooManyHeaders() throws IOException {
+        for (String request : List.of(
+                "hello\r\n\r\n",
+                "GET a:b HTTP/1.1\r\n\r\n",
+                "GET /%zz HTTP/1.1\r\n\r\n",
+                "GET /v1/keys/m1 HTTP/1.1\r\n" + "a:b\r\n".repeat(101) + "\r\n")) {
+            assertThat(sendRaw(request)).startsWith("HTTP/1.1 400");
+        }
+        assertThat(asked).isEmpty();
+    }
+
+    @Test
+    void streamsAnAnswerOfUnknownLengthAndSendsNoBodyForHead() throws Exception {
+        String line = "0123456789".repeat(10) + "\n";
+        server.add(List.of(Route.get(
+                "/long",
+                Route.Access.READ,
+                _ -> Response.streamed("text/plain", out -> {
+                    for (int i = 0; i < 50_000; i++) {
+                        out.write(line.getBytes(UTF_8));
+                    }
+                }))));
+
+        assertThat(send("GET", "/long", "").body()).isEqualTo(line.repeat(50_000));
+        assertThat(sendRaw("HEAD /long HTTP/1.1\r\nConnection: close\r\n\r\n")).endsWith("\r\n\r\n");
+    }
+
+    private Socket connect() throws IOException {
+        Socket socket = new Socket(
+                InetAddress.getLoopbackAddress(), URI.create(server.url()).getPort());
+        socket.setSoTimeout(30_000);
+        return socket;
+    }
+
+    private String sendRaw(String request) throws IOException {
+        try (Socket socket = connect()) {
+            socket.getOutputStream().write(request.getBytes(UTF_8));
+            return new String(socket.getInputStream().readAllBytes(), UTF_8);
+        }
     }
 
     private static void hangUpOnOneCaller(ServerSocket socket) {
