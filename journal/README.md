@@ -39,6 +39,8 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [What an event costs](cost-of-an-event.md)
 - [Our own Kafka client](own-kafka-client.md), [the transport](transport.md), [start-up](node-start-up.md), [metering's JSON](metering-json.md)
 - [TLS between nodes, and who counts as one](tls.md)
+- [Floods from callers with no token](floods.md)
+- [Numbered fields, and reading old savepoints](numbered-fields.md)
 - [The load generator](load-generator.md), and [making the peers hard to beat](fair-peers.md)
 
 ## Operating

@@ -18,6 +18,8 @@ before any of our code runs: a JVM on one core that does the one thing and halts
 and a stream of events beside them. The price is a hundred lines that map records to snake_case, and that the server
 sends header names as `Tidewater-epoch`, which HTTP treats as the same name. Picocli stays: its help and errors are worth it.
 
+The API later moved to Netty, because the JDK's server could not be defended against [floods](floods.md).
+
 **A wrong guess:** that a class-data archive would halve a command's time. `rescale` against a stand-in server took
 0.41-0.54 s through the launcher; its JVM alone took 0.37 s, and 0.29-0.31 s with an archive, which leaves out picocli's
 classes because their format is too old. That does not pay for a training run after every build.
