@@ -48,6 +48,7 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [Draining on SIGTERM](draining.md)
 - [Scaling by load without flapping](autoscaling.md)
 - [The console, and measuring for it](console.md)
+- [Finding stalls without being told](truthful-health.md), and [skipping one record](remedies.md)
 
 ## Evidence, and the bugs that it found
 - [An engine that can be simulated](a-simulated-engine.md)

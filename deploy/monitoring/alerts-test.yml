@@ -32,20 +32,48 @@ tests:
               summary: "metering is 1m 30s behind its input."
               runbook: docs/monitoring.md#tidewaterlagging
 
-  - name: "TidewaterRangeHeld: it names the range and the worker"
+  - name: "TidewaterRangeBlocked: it names the range and the worker"
     interval: 1m
     input_series:
-      - { series: 'tidewater_range_held{job="metering", instance="w1", range="p7"}', values: 0 1 0 0 1x5 }
-      - { series: 'tidewater_range_held{job="metering", instance="w1", range="p8"}', values: 0x9 }
+      - { series: 'tidewater_range_blocked{job="metering", instance="w1", range="p7"}', values: 0 1 0 0 1x5 }
+      - { series: 'tidewater_range_blocked{job="metering", instance="w1", range="p8"}', values: 0x9 }
     alert_rule_test:
-      - { alertname: TidewaterRangeHeld, eval_time: 3m }
-      - alertname: TidewaterRangeHeld
+      - { alertname: TidewaterRangeBlocked, eval_time: 3m }
+      - alertname: TidewaterRangeBlocked
         eval_time: 7m
         exp_alerts:
           - exp_labels: { job: metering, instance: w1, range: p7, severity: page }
             exp_annotations:
-              summary: "Range p7 of metering is held on w1."
-              runbook: docs/monitoring.md#tidewaterrangeheld
+              summary: "Range p7 of metering is blocked on w1."
+              runbook: docs/monitoring.md#tidewaterrangeblocked
+
+  - name: "TidewaterLagging: with every worker dead, the controller still knows"
+    interval: 1m
+    input_series:
+      - { series: 'tidewater_job_behind_seconds{job="metering", instance="c1"}', values: 0 0 90x5 }
+    alert_rule_test:
+      - alertname: TidewaterLagging
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { job: metering, severity: page }
+            exp_annotations:
+              summary: "metering is 1m 30s behind its input."
+              runbook: docs/monitoring.md#tidewaterlagging
+
+  - name: "TidewaterRangesStalled: it says what they wait for"
+    interval: 1m
+    input_series:
+      - { series: 'tidewater_job_stalled_ranges{job="metering", instance="c1", waits_for="store"}', values: 0 4 0 0 4x5 }
+      - { series: 'tidewater_job_stalled_ranges{job="metering", instance="c1", waits_for="commit"}', values: 0x9 }
+    alert_rule_test:
+      - { alertname: TidewaterRangesStalled, eval_time: 3m }
+      - alertname: TidewaterRangesStalled
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: { job: metering, waits_for: store, severity: page }
+            exp_annotations:
+              summary: "4 ranges of metering make no progress. They wait for: store."
+              runbook: docs/monitoring.md#tidewaterrangesstalled
 
   - name: "TidewaterCommitsStalled: a change of partition leader is too short to count"
     interval: 1m
@@ -168,15 +196,15 @@ tests:
   - name: "TidewaterProblem: it catches what no other alert names"
     interval: 1m
     input_series:
-      - { series: 'tidewater_job_problems{job="metering", instance="c1"}', values: 0 1x20 }
+      - { series: 'tidewater_job_healthy{job="metering", instance="c1"}', values: 1 0x20 }
     alert_rule_test:
-      - { alertname: TidewaterProblem, eval_time: 10m }
+      - { alertname: TidewaterProblem, eval_time: 4m }
       - alertname: TidewaterProblem
         eval_time: 18m
         exp_alerts:
           - exp_labels: { job: metering, severity: warning }
             exp_annotations:
-              summary: "The status of metering has listed a problem for 15 minutes."
+              summary: "The status of metering has not been healthy for 5 minutes."
               runbook: docs/monitoring.md#tidewaterproblem
 
   - name: "TidewaterWatermarkStuck: only where events come and time does not move, or has never begun"

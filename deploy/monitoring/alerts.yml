@@ -11,20 +11,28 @@ groups:
           runbook: docs/monitoring.md#tidewaternotrunning
 
       - alert: TidewaterLagging
-        expr: max by (job) (tidewater_behind_seconds) > 60
+        expr: max by (job) (tidewater_behind_seconds or tidewater_job_behind_seconds) > 60
         for: 2m
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.job }} is {{ $value | humanizeDuration }} behind its input."
           runbook: docs/monitoring.md#tidewaterlagging
 
-      - alert: TidewaterRangeHeld
-        expr: tidewater_range_held == 1
+      - alert: TidewaterRangeBlocked
+        expr: tidewater_range_blocked == 1
         for: 2m
         labels: { severity: page }
         annotations:
-          summary: "Range {{ $labels.range }} of {{ $labels.job }} is held on {{ $labels.instance }}."
-          runbook: docs/monitoring.md#tidewaterrangeheld
+          summary: "Range {{ $labels.range }} of {{ $labels.job }} is blocked on {{ $labels.instance }}."
+          runbook: docs/monitoring.md#tidewaterrangeblocked
+
+      - alert: TidewaterRangesStalled
+        expr: max by (job, waits_for) (tidewater_job_stalled_ranges) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} ranges of {{ $labels.job }} make no progress. They wait for: {{ $labels.waits_for }}."
+          runbook: docs/monitoring.md#tidewaterrangesstalled
 
       - alert: TidewaterCommitsStalled
         expr: max by (job) (tidewater_commit_stalled_seconds) > 10
@@ -100,9 +108,9 @@ groups:
           runbook: docs/monitoring.md#tidewaterwatermarkstuck
 
       - alert: TidewaterProblem
-        expr: max by (job) (tidewater_job_problems) > 0
-        for: 15m
+        expr: max by (job) (tidewater_job_healthy) == 0
+        for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "The status of {{ $labels.job }} has listed a problem for 15 minutes."
+          summary: "The status of {{ $labels.job }} has not been healthy for 5 minutes."
           runbook: docs/monitoring.md#tidewaterproblem

@@ -6,7 +6,6 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidewater.adapters.transport.FreePorts;
-import dev.tidewater.api.JobProvider;
 import dev.tidewater.codecs.JsonCodec;
 import dev.tidewater.node.document.Status;
 import java.io.IOException;
@@ -19,8 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.jar.JarEntry;
-import java.util.jar.JarOutputStream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -266,18 +263,7 @@ class ForeignInputsIT {
     }
 
     private Object[] upArguments() throws IOException {
-        Path jar = directory.resolve("echo.jar");
-        try (JarOutputStream out = new JarOutputStream(Files.newOutputStream(jar))) {
-            out.putNextEntry(new JarEntry("META-INF/services/" + JobProvider.class.getName()));
-            out.write(Echo.class.getName().getBytes(UTF_8));
-            for (Class<?> type : Echo.class.getNestMembers()) {
-                String name = type.getName().replace('.', '/') + ".class";
-                out.putNextEntry(new JarEntry(name));
-                try (var in = type.getResourceAsStream("/" + name)) {
-                    in.transferTo(out);
-                }
-            }
-        }
+        Path jar = JobJar.write(directory.resolve("echo.jar"), Echo.class);
         Stream<String> libraries = Stream.of(Files.readString(Run.HOME.resolve("codecs/target/classpath.txt"))
                         .split(":"))
                 .filter(library -> library.contains("/jackson-"));

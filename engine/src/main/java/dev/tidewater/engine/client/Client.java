@@ -30,7 +30,7 @@ import java.util.stream.Stream;
 
 /** Finds the leading controller or a key's owner, and tries again while either is changing. Used on the loop. */
 public final class Client {
-    /** How a standby's answer ends. */
+    /** How a standby's answer ends, unless it goes on to say what keeps it from leading. */
     public static final String NOT_LEADING = " is not leading";
 
     /** Is in the answer of a controller that will not take up the job until an operator acts. */
@@ -208,13 +208,14 @@ public final class Client {
         persist(attempt, deadlineNanos, Optional.empty(), then);
     }
 
-    /** A leader's failure says more than a standby's, and a refusal to start explains every other. */
+    /** A refusal to start explains every other failure. After it come a leader's, a standby's trouble, and silence. */
     private static int worth(Result<?> result) {
         return switch (result) {
-            case Result.Ok<?> _ -> 4;
-            case Result.Failed<?> failed when failed.detail().contains(REFUSES) -> 3;
+            case Result.Ok<?> _ -> 5;
+            case Result.Failed<?> failed when failed.detail().contains(REFUSES) -> 4;
             case Result.Failed<?> failed when failed.detail().endsWith(NOT_LEADING) -> 0;
-            case Result.Failed<?> failed -> failed.detail().contains(NOT_LEADING) ? 1 : 2;
+            case Result.Failed<?> failed when failed.fault() != Result.Fault.REFUSED -> 1;
+            case Result.Failed<?> failed -> failed.detail().contains(NOT_LEADING) ? 2 : 3;
         };
     }
 

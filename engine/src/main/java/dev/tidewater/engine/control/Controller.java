@@ -5,6 +5,7 @@ import dev.tidewater.engine.client.Client;
 import dev.tidewater.engine.control.log.ControlState;
 import dev.tidewater.engine.control.log.Decisions;
 import dev.tidewater.engine.control.log.LeaderContext;
+import dev.tidewater.engine.control.log.Obstacle;
 import dev.tidewater.engine.control.log.Standby;
 import dev.tidewater.engine.control.savepoints.Origin;
 import dev.tidewater.engine.control.savepoints.Restoration;
@@ -42,6 +43,7 @@ public final class Controller {
     private final Site site;
     private final Exchange exchange;
     private final Client client;
+    private final Obstacle obstacle;
     private @Nullable Leader leader;
 
     /** Why it does not serve the job, as a predicate of a sentence. */
@@ -64,6 +66,7 @@ public final class Controller {
         this.job = job.requireWhole();
         this.scaling = scaling;
         this.exchange = new Exchange(ports.loop(), ports.network(), ports.random());
+        this.obstacle = new Obstacle(ports.loop());
         this.client = new Client(ports.loop(), exchange, ports.random(), settings, controllers);
     }
 
@@ -101,13 +104,18 @@ public final class Controller {
         exchange.handleWith(new Exchange.Handler() {
             @Override
             public void onRequest(Request request, Consumer<Response> reply) {
-                reply.accept(new Response.Declined("the controller at " + exchange.address() + waiting));
+                String why = obstacle.current()
+                        .filter(_ -> !waiting.contains(Client.REFUSES))
+                        .map(failure -> Client.NOT_LEADING + ", and " + failure)
+                        .orElse(waiting);
+                reply.accept(new Response.Declined("the controller at " + exchange.address() + why));
             }
         });
         Standby.start(
                 ports,
                 settings,
                 new Partition(topics.control(), 0),
+                obstacle,
                 this::lead,
                 trouble -> trouble.ifPresentOrElse(this::waitBecause, () -> waiting = Client.NOT_LEADING));
     }
@@ -124,13 +132,15 @@ public final class Controller {
         if (state.isCreated()) {
             ports.witness().saw(Rare.CONTROLLER_TOOK_OVER);
         }
+        obstacle.clear();
         Lifetime lifetime = new Lifetime(ports);
         Decisions decisions = new Decisions(lifetime.ports(), settings, log, state, generation, () -> {
             LOG.warn("Another controller has claimed the job; standing by");
             lifetime.end();
             standBy();
         });
-        LeaderContext context = new LeaderContext(lifetime.ports(), settings, topics, job, exchange, state, decisions);
+        LeaderContext context =
+                new LeaderContext(lifetime.ports(), settings, topics, job, exchange, state, decisions, obstacle);
         EarlierJobs.ruleOut(context, site, origin.map(Origin::savepoint), this::waitBecause, () -> {
             waitBecause("is waiting for Kafka to describe the job's topics"
                     + (origin.isEmpty()

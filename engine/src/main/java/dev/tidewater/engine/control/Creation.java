@@ -91,11 +91,13 @@ final class Creation {
         TreeMap<Integer, T> answers = new TreeMap<>();
         IntStream.range(0, count)
                 .forEach(i -> new Backoff(context.ports().loop())
-                        .<T>persist(answer -> question.accept(i, answer), answer -> {
-                            answers.put(i, answer);
-                            if (answers.size() == count) {
-                                then.accept(List.copyOf(answers.values()));
-                            }
-                        }));
+                        .<T>persist(
+                                answer -> question.accept(i, context.obstacle().watching("create the job", answer)),
+                                answer -> {
+                                    answers.put(i, answer);
+                                    if (answers.size() == count) {
+                                        then.accept(List.copyOf(answers.values()));
+                                    }
+                                }));
     }
 }

@@ -13,6 +13,7 @@ import dev.tidewater.engine.control.membership.Assignments;
 import dev.tidewater.engine.control.membership.ClosingTerms;
 import dev.tidewater.engine.control.membership.FailureDetector;
 import dev.tidewater.engine.control.membership.Roster;
+import dev.tidewater.engine.control.membership.StuckWorkers;
 import dev.tidewater.engine.control.planning.Planning;
 import dev.tidewater.engine.control.remedies.JournalReplacer;
 import dev.tidewater.engine.control.remedies.Remedies;
@@ -54,6 +55,7 @@ final class Leader implements Exchange.Handler {
     private final Assignments assignments;
     private final FailureDetector detector;
     private final ClosingTerms closingTerms;
+    private final StuckWorkers stuck;
     private final Planning planning;
     private final Collector collector;
     private final Markers markers;
@@ -78,12 +80,14 @@ final class Leader implements Exchange.Handler {
         this.assignments = new Assignments(context, roster);
         this.detector = new FailureDetector(context, roster, admissions, this::fence);
         this.closingTerms = new ClosingTerms(context);
+        this.stuck = new StuckWorkers(context);
         this.planning = new Planning(context, roster, admissions, scaling, this::fence);
         this.savepoints = new SavepointTaker(context, roster, guard);
         this.journal = new JournalWatch(context, roster);
         this.journalReplacer = new JournalReplacer(context, journal, this::endWithoutFence);
-        this.remedies = new Remedies(context, roster, closingTerms, new StoreAcceptor(guard, markers), journalReplacer);
-        this.overview = new Overview(context, roster, admissions, closingTerms, planning);
+        this.remedies =
+                new Remedies(context, roster, closingTerms, stuck, new StoreAcceptor(guard, markers), journalReplacer);
+        this.overview = new Overview(context, roster, admissions, closingTerms, stuck, planning);
         this.replies = new DurableReplies(context, overview);
         overview.alsoReport(journalReplacer::problems);
         overview.alsoReport(audit::problems);
@@ -119,6 +123,7 @@ final class Leader implements Exchange.Handler {
             case Message.Join _ when !hasJournal() -> {}
             case Message.Join join -> admissions.consider(join).ifPresent(assignments::resend);
             case Message.Heartbeat heartbeat -> onHeartbeat(heartbeat);
+            case Message.Stuck report -> stuck.onReport(report);
             case Message.Assignment _,
                     Message.Unchanged _,
                     Message.Evicted _,

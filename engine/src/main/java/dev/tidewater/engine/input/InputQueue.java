@@ -3,6 +3,7 @@ package dev.tidewater.engine.input;
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.time.WatermarkRule;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -51,6 +52,9 @@ public final class InputQueue {
     private long idleWatermark = WatermarkRule.NONE;
     private long endOffset = UNSEEN;
     private long queuedBytes;
+
+    /** Whether the last read gave nothing although the partition goes on, as it does at an open transaction. */
+    private boolean heldBack;
 
     String problem = "";
 
@@ -142,6 +146,14 @@ public final class InputQueue {
         return Math.max(lag(), watchedEnd - position());
     }
 
+    /** What it waits for once it has been emptied, unless it is at the end of its partition. */
+    public Optional<Wait> waitsFor() {
+        if (!problem.isEmpty() || endOffset == UNSEEN) {
+            return Optional.of(Wait.INPUT);
+        }
+        return reportedLag() == 0 ? Optional.empty() : Optional.of(heldBack ? Wait.TRANSACTION : Wait.INPUT);
+    }
+
     public Optional<String> problem() {
         return Optional.of(problem.isEmpty() ? idleProblem : problem).filter(text -> !text.isEmpty());
     }
@@ -193,6 +205,7 @@ public final class InputQueue {
             return;
         }
         problem = "";
+        heldBack = batch.fromOffset() == records.nextOffset() && readOffset < records.endOffset();
         if (readOffset < records.nextOffset()) {
             Share share = rule == null || start == null ? shareOf(batch) : timedShareOf(batch, rule, start);
             readOffset = records.nextOffset();

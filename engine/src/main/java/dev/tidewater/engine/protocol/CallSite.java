@@ -1,5 +1,6 @@
 package dev.tidewater.engine.protocol;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.wire.Field;
 import java.util.HexFormat;
@@ -9,7 +10,7 @@ import java.util.HexFormat;
  *
  * @param partition as Kafka knows it
  * @param offset of the record; -1 for a timer
- * @param timer the name of the timer's cell in hexadecimal, which holds its time, key and tag; empty for a record
+ * @param timer a hash of the timer's time, key and tag, so that no key gets into a log; empty for a record
  */
 public record CallSite(
         @Field(1) String stage,
@@ -21,7 +22,11 @@ public record CallSite(
     }
 
     public static CallSite ofTimer(String stage, Partition partition, byte[] name) {
-        return new CallSite(stage, partition, -1, HexFormat.of().formatHex(name));
+        return new CallSite(
+                stage,
+                partition,
+                -1,
+                HexFormat.of().toHexDigits(Hashing.xxh3_64().hashBytesToLong(name)));
     }
 
     public boolean isTimer() {

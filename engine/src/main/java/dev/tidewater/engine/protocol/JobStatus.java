@@ -7,6 +7,7 @@ import dev.tidewater.engine.wire.Case;
 import dev.tidewater.engine.wire.Field;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The job as its controller sees it. Figures are as old as each worker's last heartbeat.
@@ -14,6 +15,7 @@ import java.util.Optional;
  * @param running whether every range has an owner that has taken it up
  * @param problems what an operator should know, one line each
  * @param history the last plans that are over, oldest first
+ * @param unowned the ranges that no worker has now
  */
 public record JobStatus(
         @Field(1) String job,
@@ -25,7 +27,14 @@ public record JobStatus(
         @Field(7) Plan plan,
         @Field(8) List<Worker> workers,
         @Field(9) List<String> problems,
-        @Field(10) List<PastPlan> history) {
+        @Field(10) List<PastPlan> history,
+        @Field(11) List<RangeStatus> unowned) {
+
+    /** All of the job's, with or without an owner. */
+    public List<RangeStatus> ranges() {
+        return Stream.concat(workers.stream().flatMap(worker -> worker.ranges().stream()), unowned.stream())
+                .toList();
+    }
 
     /** Of all stages together. */
     public int partitions() {

@@ -82,6 +82,18 @@ public sealed interface Message {
             @Field(6) Report report)
             implements Notice {}
 
+    /**
+     * Worker to every controller, from another thread, while its engine's thread does not come back.
+     *
+     * @param site empty unless it is in one call of the job's code
+     */
+    @Case(11)
+    record Stuck(
+            @Field(1) String job,
+            @Field(2) String worker,
+            @Field(3) Optional<CallSite> site,
+            @Field(4) String frame) implements Notice {}
+
     /** Controller to worker: all that it is to hold. A higher version replaces a lower. */
     @Case(7)
     record Assignment(

@@ -40,7 +40,8 @@ public record Observation(
     /**
      * The whole job at one time. A percentile is -1 if no event was finished.
      *
-     * @param lag the records from each partition's slowest range to the partition's end, as far as that has been read
+     * @param lag the records from each partition's slowest range to the partition's end, or -1 if that is not known
+     * @param behindMillis the age of the oldest record that is not processed, at the least; -1 if the lag is not known
      */
     public record Sample(
             @Field(1) long wallMillis,

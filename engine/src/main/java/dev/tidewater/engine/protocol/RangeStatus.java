@@ -4,19 +4,24 @@ import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.wire.Case;
 import dev.tidewater.engine.wire.Field;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
- * A range as its owner last reported it.
+ * A range as its owner last reported it. In a status, the controller has corrected the figures of one that does not move.
  *
  * @param offset the next input offset after its last commit
- * @param lag how far its partition goes on beyond that
+ * @param lag how far its partition goes on beyond that, or {@link #UNKNOWN}
  * @param watermark the event time through which it has finished, timers included; empty until it has one
  * @param load see {@link dev.tidewater.engine.placement.Holding#load}
  * @param bytesLeft state that has yet to land
  * @param problem why it makes no progress, if it does not
  * @param blockedOn the record or timer that it cannot get past, if skipping that would help
+ * @param waitsFor empty if it has committed all the input that there is
+ * @param stalledMillis how long it has made no progress, once the controller counts that as a stall; otherwise 0
  */
 public record RangeStatus(
         @Field(1) Range range,
@@ -29,9 +34,14 @@ public record RangeStatus(
         @Field(8) long bytes,
         @Field(9) long bytesLeft,
         @Field(10) Optional<String> problem,
-        @Field(11) Optional<CallSite> blockedOn) {
+        @Field(11) Optional<CallSite> blockedOn,
+        @Field(12) Optional<Wait> waitsFor,
+        @Field(13) long stalledMillis) {
 
-    /** A range that is not blocked on a record or a timer. */
+    /** For an offset or a lag. */
+    public static final long UNKNOWN = -1;
+
+    /** A range that waits for nothing. */
     public RangeStatus(
             Range range,
             Epoch epoch,
@@ -43,7 +53,20 @@ public record RangeStatus(
             long bytes,
             long bytesLeft,
             Optional<String> problem) {
-        this(range, epoch, phase, offset, lag, watermark, load, bytes, bytesLeft, problem, Optional.empty());
+        this(
+                range,
+                epoch,
+                phase,
+                offset,
+                lag,
+                watermark,
+                load,
+                bytes,
+                bytesLeft,
+                problem,
+                Optional.empty(),
+                Optional.empty(),
+                0);
     }
 
     /** How far a range is through a move. */
@@ -60,6 +83,56 @@ public record RangeStatus(
 
     public static RangeStatus waiting(Range range, Epoch epoch) {
         return new RangeStatus(range, epoch, Phase.WAITING, -1, 0, Optional.empty(), List.of(), 0, 0, Optional.empty());
+    }
+
+    /**
+     * The records from each partition's slowest range to its end. While some ranges' lag is not known this is the least that
+     * it can be, unless that would be 0.
+     */
+    public static long lagOf(Collection<RangeStatus> ranges) {
+        Map<Integer, Long> byPartition = new HashMap<>();
+        ranges.forEach(range -> byPartition.merge(range.range().partition(), Math.max(0, range.lag()), Math::max));
+        long known = byPartition.values().stream().mapToLong(Long::longValue).sum();
+        return known == 0 && ranges.stream().anyMatch(range -> range.lag() == UNKNOWN) ? UNKNOWN : known;
+    }
+
+    public RangeStatus waitingFor(Optional<Wait> wait) {
+        return new RangeStatus(
+                range,
+                epoch,
+                phase,
+                offset,
+                lag,
+                watermark,
+                load,
+                bytes,
+                bytesLeft,
+                problem,
+                blockedOn,
+                wait,
+                stalledMillis);
+    }
+
+    /** This range when it is known not to be moving, so with no rate. */
+    public RangeStatus atRest(long trueOffset, long trueLag, Wait wait, long stallMillis) {
+        return new RangeStatus(
+                range,
+                epoch,
+                phase,
+                trueOffset,
+                trueLag,
+                watermark,
+                List.of(),
+                bytes,
+                bytesLeft,
+                problem,
+                blockedOn,
+                Optional.of(wait),
+                stallMillis);
+    }
+
+    public boolean isStalled() {
+        return stalledMillis > 0;
     }
 
     public long eventsPerSecond() {

@@ -2,12 +2,14 @@ package dev.tidewater.engine.worker;
 
 import dev.tidewater.engine.migration.Facilities;
 import dev.tidewater.engine.migration.RangeState;
+import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.run.Family;
 import dev.tidewater.engine.worker.processing.HeldRange;
 import dev.tidewater.engine.worker.processing.Processor;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Staggers a term's snapshots, and holds processing back when they cannot keep up with it. */
@@ -74,6 +76,12 @@ final class Snapshots {
                 .filter(state -> state.upkeep().isFarBehind()
                         || (pressure() > 2 && state.lineage().recentBytes() > 0))
                 .isEmpty();
+    }
+
+    Optional<Wait> waitOf(HeldRange range) {
+        return hasRoomFor(range)
+                ? Optional.empty()
+                : Optional.of(facilities.memory().pressure() > 2 ? Wait.MEMORY : Wait.STORE);
     }
 
     private double pressure() {

@@ -9,6 +9,7 @@ import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.Lifetime;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.Exchange;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Settings;
@@ -42,7 +43,7 @@ public final class Worker {
     private final Runnable onDismissed;
     private final Exchange exchange;
     private final Client client;
-    private @Nullable WorkerTerm current;
+    private volatile @Nullable WorkerTerm current;
     private boolean everAdmitted;
     private Runnable onGranted = () -> {};
     private Consumer<String> onRefused = _ -> {};
@@ -101,6 +102,17 @@ public final class Worker {
     /** Empty between terms. */
     public Optional<TermFigures> figures() {
         return Optional.ofNullable(current).map(WorkerTerm::figures);
+    }
+
+    /** The record or timer that the job's code is running for. Any thread may ask; see {@link RunningCall}. */
+    public Optional<CallSite> runningCall() {
+        return Optional.ofNullable(current).flatMap(term -> term.runningCall().site());
+    }
+
+    /** Tells the controllers that the loop does not come back. It runs on another thread, so the network must allow that. */
+    public void reportStuck(Optional<CallSite> site, String frame) {
+        Message.Stuck report = new Message.Stuck(topics.job(), info.id(), site, frame);
+        controllers.forEach(controller -> exchange.send(controller, report));
     }
 
     /** The action runs whenever the worker is told of ranges that it is to hold, so first when it stops being a spare. */

@@ -13,6 +13,7 @@ import dev.tidewater.engine.protocol.Exchange;
 import dev.tidewater.engine.protocol.Grant;
 import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
@@ -22,8 +23,10 @@ import dev.tidewater.engine.protocol.StoreMarker;
 import dev.tidewater.engine.protocol.TermFigures;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.protocol.Vitals;
+import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.run.Run;
 import dev.tidewater.engine.store.StoreGuard;
+import dev.tidewater.engine.worker.call.RunningCall;
 import dev.tidewater.engine.worker.call.Stages;
 import dev.tidewater.engine.worker.committing.Cadence;
 import dev.tidewater.engine.worker.committing.CommitDraft;
@@ -113,15 +116,17 @@ final class WorkerTerm implements Exchange.Handler {
                 new Committer(facilities, pulse, topics, draft, ranges.values(), this::wake, () -> end(Ending.FENCED));
         Inputs inputs = new Inputs(
                 ports, settings, topics, layout, committer::roundNanos, committer::earliestMillis, this::wake);
+        Stages stages = new Stages(job, layout, ports.loop(), draft::maxRecordBytes);
         this.workshop = new Workshop(
                 facilities,
-                new Stages(job, layout, ports.loop(), draft::maxRecordBytes),
+                stages,
                 new MissHabits(),
                 pulse,
                 inputs,
                 draft,
                 committer,
                 new Skips(),
+                new RunningCall(stages),
                 this::wake,
                 link::reportSoon);
         this.snapshots = new Snapshots(facilities, ranges.values());
@@ -192,6 +197,7 @@ final class WorkerTerm implements Exchange.Handler {
                     Message.Evicted _,
                     Message.Join _,
                     Message.Heartbeat _,
+                    Message.Stuck _,
                     Message.Trial _,
                     Message.Unfit _ -> {}
         }
@@ -218,6 +224,10 @@ final class WorkerTerm implements Exchange.Handler {
                 behindMillis(),
                 sampler.latency(),
                 sampler.commitLatency());
+    }
+
+    RunningCall runningCall() {
+        return workshop.running();
     }
 
     boolean holdsRanges() {
@@ -338,7 +348,7 @@ final class WorkerTerm implements Exchange.Handler {
                         .flatMap(range -> range.unloggedClosing().stream())
                         .toList(),
                 ranges.values().stream()
-                        .flatMap(range -> range.status().stream())
+                        .flatMap(range -> range.status().map(status -> withWait(range, status)).stream())
                         .toList(),
                 Duration.ofNanos(committer.stalledNanos()).toMillis(),
                 facilities.tally().toCounters(facilities.memory().usedBytes()),
@@ -349,6 +359,15 @@ final class WorkerTerm implements Exchange.Handler {
                 committer.isThrottled(),
                 committer.timeoutMillis(),
                 committer.doubts());
+    }
+
+    /** What keeps a range from its turn in {@link #step} says more than what it would do next. */
+    private RangeStatus withWait(HeldRange range, RangeStatus status) {
+        return status.waitingFor(status.waitsFor()
+                .map(own -> workshop.committer()
+                        .waitsFor()
+                        .or(() -> snapshots.waitOf(range))
+                        .orElse(cuts.isPaused(range) ? Wait.SAVEPOINT : own)));
     }
 
     private void end(Ending ending) {

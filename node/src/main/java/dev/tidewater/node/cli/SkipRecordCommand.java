@@ -28,7 +28,7 @@ final class SkipRecordCommand implements Callable<Integer> {
     @Option(names = "--offset", paramLabel = "N", description = "The record's offset.")
     private @Nullable Long offset;
 
-    @Option(names = "--timer", paramLabel = "HEX", description = "A timer, in place of an offset.")
+    @Option(names = "--timer", paramLabel = "ID", description = "A timer, in place of an offset.")
     private @Nullable String timer;
 
     @Option(

@@ -9,7 +9,9 @@ import dev.tidewater.node.document.StageProgress;
 import dev.tidewater.node.document.Status;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** A job's status for people: the verdict first, then the reasons, then the figures. */
 final class StatusReport {
@@ -76,10 +78,23 @@ final class StatusReport {
                     ranges.size(),
                     ranges.stream().filter(range -> !range.is(Phase.SETTLED)).count(),
                     ranges.stream().mapToLong(Status.Range::eventsPerSecond).sum(),
-                    ranges.stream().mapToLong(Status.Range::lag).sum(),
+                    lagOf(ranges),
                     Words.bytes(ranges.stream().mapToLong(Status.Range::bytes).sum()));
         }
+        if (!status.unowned().isEmpty()) {
+            table.add("(no owner)", "-", "-", "-", status.unowned().size(), "-", 0, lagOf(status.unowned()), "-");
+        }
         return table;
+    }
+
+    private static String lagOf(List<Status.Range> ranges) {
+        long known =
+                ranges.stream().mapToLong(range -> Math.max(0, range.lag())).sum();
+        return figure(known == 0 && ranges.stream().anyMatch(range -> range.lag() < 0) ? -1 : known);
+    }
+
+    private static String figure(long value) {
+        return value < 0 ? "unknown" : Long.toString(value);
     }
 
     private static boolean hasStagesToShow(Status status) {
@@ -107,7 +122,7 @@ final class StatusReport {
                             .orElse("-"),
                     stage.lateEvents(),
                     stage.eventsPerSecond(),
-                    stage.lag());
+                    figure(stage.lag()));
         }
         return table;
     }
@@ -124,16 +139,19 @@ final class StatusReport {
             headings.addAll(List.of("STAGE", "PARTITION", "WATERMARK"));
         }
         Table table = new Table(3, headings.toArray());
-        for (Status.Worker worker : status.workers()) {
-            for (Status.Range range : worker.ranges()) {
+        Map<String, List<Status.Range>> byOwner = new LinkedHashMap<>();
+        status.workers().forEach(worker -> byOwner.put(worker.id(), worker.ranges()));
+        byOwner.put("(no owner)", status.unowned());
+        for (Map.Entry<String, List<Status.Range>> owner : byOwner.entrySet()) {
+            for (Status.Range range : owner.getValue()) {
                 List<Object> cells = new ArrayList<>(List.of(
                         range.range(),
-                        worker.id(),
+                        owner.getKey(),
                         range.phase(),
                         range.epoch(),
-                        range.offset(),
+                        figure(range.offset()),
                         range.eventsPerSecond(),
-                        range.lag(),
+                        figure(range.lag()),
                         Words.bytes(range.bytes()),
                         Words.bytes(range.bytesLeft())));
                 if (withStages) {

@@ -10,6 +10,7 @@ import dev.tidewater.engine.protocol.Observation;
 import dev.tidewater.engine.protocol.PastPlan;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Vitals;
+import dev.tidewater.node.document.Health;
 import dev.tidewater.node.document.KeyPath;
 import dev.tidewater.node.document.StageProgress;
 import java.util.List;
@@ -20,6 +21,7 @@ import java.util.Optional;
 /**
  * The answer to {@code GET /v1/scene}: all that the console shows of one moment. {@link Observation} explains the figures.
  *
+ * @param problems the reasons why the status says that the job is not healthy
  * @param seconds only the last few; {@link Trends} has the rest
  */
 public record Scene(
@@ -34,6 +36,7 @@ public record Scene(
         List<PastPlan> history,
         List<StageProgress> stages,
         List<Worker> workers,
+        List<Range> unowned,
         List<HotKey> hotKeys,
         List<Reject> rejects,
         List<Observation.Sample> seconds) {
@@ -50,7 +53,10 @@ public record Scene(
             long p99Millis,
             List<Range> ranges) {}
 
-    /** @param move present if the latest plan moved it */
+    /**
+     * @param problem why it is blocked or stalled
+     * @param move present if the latest plan moved it
+     */
     public record Range(
             String range,
             long epoch,
@@ -89,12 +95,15 @@ public record Scene(
                 status.running(),
                 status.wantedWorkers(),
                 status.capacity(),
-                status.problems(),
+                Health.of(status).reasons(),
                 status.plan(),
                 status.history(),
                 StageProgress.of(status, seen.wallMillis()),
                 status.workers().stream()
                         .map(worker -> workerOf(worker, paces, moves))
+                        .toList(),
+                status.unowned().stream()
+                        .map(range -> rangeOf(range, Optional.empty()))
                         .toList(),
                 seen.hotKeys().stream()
                         .map(hot -> new HotKey(Key.of(hot.key()), hot.range().toString(), hot.eventsPerSecond()))
@@ -104,7 +113,7 @@ public record Scene(
     }
 
     private static Worker workerOf(JobStatus.Worker worker, Map<Term, Observation.Pace> paces, Map<Epoch, Move> moves) {
-        Observation.Pace pace = paces.getOrDefault(worker.term(), new Observation.Pace(worker.term(), 0, 0, -1));
+        Observation.Pace pace = paces.getOrDefault(worker.term(), new Observation.Pace(worker.term(), 0, -1, -1));
         return new Worker(
                 worker.info().id(),
                 worker.role().name().toLowerCase(Locale.ROOT),
@@ -125,7 +134,10 @@ public record Scene(
                 status.eventsPerSecond(),
                 status.lag(),
                 Math.max(status.bytes(), move.map(Move::bytes).orElse(0L)),
-                status.problem(),
+                status.problem()
+                        .or(() -> status.waitsFor()
+                                .filter(_ -> status.isStalled())
+                                .map(wait -> "stalled, waiting for " + wait.words())),
                 move);
     }
 

@@ -3,8 +3,10 @@ package dev.tidewater.node.document;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.RangeStatus;
+import dev.tidewater.engine.protocol.Wait;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -13,12 +15,11 @@ public record Health(boolean healthy, List<String> reasons) {
     private static final int MOST_SECONDS_OF_LAG = 30;
     private static final Pattern CONTROL_CHARACTER = Pattern.compile("\\p{Cc}");
 
-    static Health of(JobStatus status) {
+    /** The one verdict, which the status, the metrics and the console all show. */
+    public static Health of(JobStatus status) {
         List<String> reasons = new ArrayList<>(problemsOf(status));
         if (reasons.isEmpty() && status.wantedWorkers() == 0) {
             reasons.add("the job has not been started; 'tidewater rescale N' starts it on N workers");
-        } else if (reasons.isEmpty() && !status.running()) {
-            reasons.add("some ranges are waiting for an owner to take them up");
         }
         List<JobStatus.Worker> behind = status.workers().stream()
                 .filter(worker -> secondsOfLag(worker) > MOST_SECONDS_OF_LAG)
@@ -47,9 +48,11 @@ public record Health(boolean healthy, List<String> reasons) {
                 Stream.concat(reasons.stream(), more.stream()).toList());
     }
 
-    /** A range's lag counts its whole partition. A range that processes nothing has a problem of its own to report. */
+    /** A range's lag counts its whole partition. The controller reports a range that processes nothing as stalled, and gives it no rate. */
     private static long secondsOfLag(JobStatus.Worker worker) {
         double waiting = worker.ranges().stream()
+                .filter(range ->
+                        range.eventsPerSecond() > 0 && !range.waitsFor().equals(Optional.of(Wait.TRANSACTION)))
                 .mapToDouble(
                         range -> (double) range.lag() * range.range().slice().width() / Keys.HASH_LIMIT)
                 .sum();

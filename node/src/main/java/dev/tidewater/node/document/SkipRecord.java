@@ -30,10 +30,8 @@ public record SkipRecord(
         if (offset.orElse(0L) < 0) {
             throw new IllegalArgumentException("an offset cannot be negative");
         }
-        if (timer.filter(name -> name.matches("[0-9a-f]+") && name.length() % 2 == 0)
-                        .isEmpty()
-                && timer.isPresent()) {
-            throw new IllegalArgumentException("name the timer in hexadecimal, as the status does");
+        if (timer.isPresent() && !timer.get().matches("[0-9a-f]{16}")) {
+            throw new IllegalArgumentException("name the timer by its 16 hexadecimal digits, as the status does");
         }
         CallSite site = new CallSite(stage, new Partition(topic, partition), offset.orElse(-1L), timer.orElse(""));
         return new Remedy.SkipRecord(site, deadLetter.orElse(false), force.orElse(false));

@@ -8,13 +8,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Collectors;
 
 /**
  * How far one stage has come, worked out from its ranges.
  *
  * @param firstPartition the number that the job's ranges give to partition 0 of the topic
- * @param lag the records from each partition's slowest range to its end
+ * @param lag the records from each partition's slowest range to its end, or -1 if that is not known
  * @param watermark the lowest of its ranges'; empty without event time, and until every range has one
  * @param watermarkLagMillis how far that is behind the time of day; negative if it is in the future
  * @param lateEvents those that the job's workers have sent to its topic for late events, in their present terms
@@ -45,8 +44,7 @@ public record StageProgress(
     public static List<StageProgress> of(JobStatus status, long nowMillis) {
         Map<String, StageProgress> stages = new LinkedHashMap<>();
         for (JobStatus.Stage stage : status.stages()) {
-            List<RangeStatus> ranges = status.workers().stream()
-                    .flatMap(worker -> worker.ranges().stream())
+            List<RangeStatus> ranges = status.ranges().stream()
                     .filter(range -> stage.has(range.range()))
                     .toList();
             List<StageProgress> senders = stage.senders().stream()
@@ -65,8 +63,6 @@ public record StageProgress(
             JobStatus.Stage stage, List<RangeStatus> ranges, List<StageProgress> senders, long late, long nowMillis) {
         Optional<RangeStatus> earliest =
                 ranges.stream().filter(_ -> stage.eventTime()).min(EARLIEST_FIRST);
-        Map<Integer, Long> lags = ranges.stream()
-                .collect(Collectors.toMap(range -> range.range().partition(), RangeStatus::lag, Math::max));
         Optional<Long> watermark = earliest.flatMap(RangeStatus::watermark);
         return new StageProgress(
                 stage.name(),
@@ -74,7 +70,7 @@ public record StageProgress(
                 stage.firstPartition(),
                 stage.partitions(),
                 ranges.stream().mapToLong(RangeStatus::eventsPerSecond).sum(),
-                lags.values().stream().mapToLong(Long::longValue).sum(),
+                RangeStatus.lagOf(ranges),
                 watermark,
                 watermark.map(millis -> nowMillis - millis),
                 late,

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
  * @param http the base URL of the node that answered
  * @param controller the address of the controller that leads
  * @param workers all that are not spares
+ * @param unowned the ranges that no worker has now
  */
 public record Status(
         String job,
@@ -33,7 +34,8 @@ public record Status(
         JobStatus.Plan plan,
         List<PastPlan> history,
         List<Worker> workers,
-        List<Worker> spares) {
+        List<Worker> spares,
+        List<Range> unowned) {
 
     private static final Comparator<Worker> W2_BEFORE_W10 =
             Comparator.comparingInt((Worker worker) -> worker.id().length()).thenComparing(Worker::id);
@@ -58,7 +60,10 @@ public record Status(
                 status.plan(),
                 status.history(),
                 all.stream().filter(worker -> !worker.is(JobStatus.Role.SPARE)).toList(),
-                all.stream().filter(worker -> worker.is(JobStatus.Role.SPARE)).toList());
+                all.stream().filter(worker -> worker.is(JobStatus.Role.SPARE)).toList(),
+                status.unowned().stream()
+                        .map(range -> Range.of(range, status.stages()))
+                        .toList());
     }
 
     public List<Worker> workersAndSpares() {
@@ -88,7 +93,8 @@ public record Status(
                 plan,
                 history,
                 workers,
-                spares);
+                spares,
+                unowned);
     }
 
     private static String lowerCase(Enum<?> value) {
@@ -139,6 +145,7 @@ public record Status(
      *
      * @param partition as the job numbers those of all its stages
      * @param topicPartition as Kafka numbers it, in the stage's topic
+     * @param lag -1 if it is not known
      */
     public record Range(
             String range,
@@ -155,7 +162,9 @@ public record Status(
             long eventsPerSecond,
             long bytes,
             long bytesLeft,
-            Optional<String> problem) {
+            Optional<String> problem,
+            Optional<String> waitsFor,
+            long stalledMillis) {
 
         static Range of(RangeStatus status, List<JobStatus.Stage> stages) {
             JobStatus.Stage stage = stages.stream()
@@ -177,7 +186,9 @@ public record Status(
                     status.eventsPerSecond(),
                     status.bytes(),
                     status.bytesLeft(),
-                    status.problem());
+                    status.problem(),
+                    status.waitsFor().map(Status::lowerCase),
+                    status.stalledMillis());
         }
 
         public boolean is(RangeStatus.Phase wanted) {

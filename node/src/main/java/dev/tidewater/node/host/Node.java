@@ -103,9 +103,9 @@ public final class Node {
 
     private void work(String id, Path directory, Disk disk, Optional<Drill> drill, Duration drainTimeout) {
         TcpNetwork network = bindNetwork();
-        Services.awaitKafka(config);
-        Services.awaitController(config);
-        Services.prepareTopics(config, Optional.empty());
+        Services.awaitKafka(config, api::waitsFor);
+        Services.awaitController(config, api::waitsFor);
+        Services.prepareTopics(config, Optional.empty(), api::waitsFor);
         Ports ports = ports(network, disk);
         WorkerInfo info = new WorkerInfo(
                 id, network.address(), api.url(), ProcessHandle.current().pid(), directory.toString());
@@ -128,6 +128,7 @@ public final class Node {
                     () -> dismissed.complete(true));
             worker.introduce(config.loaded().code(), why -> refuse("the job has refused this code: " + why));
             monitor.watchWorker(config.stagesWithLateTopics(), worker::figures);
+            new Watchdog(Thread.currentThread(), monitor::stall, worker::runningCall, worker::reportStuck).start();
             worker.warmWhen(warm);
             shutdown.drainFirst(loop, worker, drainTimeout);
             worker.whenGranted(() -> granted.complete(true));
@@ -148,10 +149,10 @@ public final class Node {
 
     private void control(Optional<Integer> partitionsOfNewTopics, Scaling scaling) {
         Thread.ofPlatform().name("planner-drill").daemon().start(PlannerDrill::run);
-        Services.awaitKafka(config);
-        Services.prepareTopics(config, partitionsOfNewTopics);
+        Services.awaitKafka(config, api::waitsFor);
+        Services.prepareTopics(config, partitionsOfNewTopics, api::waitsFor);
         Site site = new Site(
-                Services.kafkaClusterId(config),
+                Services.kafkaClusterId(config, api::waitsFor),
                 config.loaded().choice().inheritance().abandonedJobs());
         TcpNetwork network = bindNetwork();
         Ports ports = ports(network, new NoDisk());
@@ -167,6 +168,7 @@ public final class Node {
                     origin(),
                     scaling,
                     site);
+            new Watchdog(Thread.currentThread(), monitor::stall, Optional::empty, (_, _) -> {}).start();
             monitor.watchController(controller::observe);
             return controller.client();
         });

@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
@@ -75,8 +76,8 @@ public final class Services {
         }
     }
 
-    static void awaitKafka(NodeConfig config) {
-        await(() -> unreachable(config.bootstrap()));
+    static void awaitKafka(NodeConfig config, Consumer<Optional<String>> waitsFor) {
+        await(waitsFor, () -> unreachable(config.bootstrap()));
     }
 
     static KafkaLog openLog(NodeConfig config, Executor loop) {
@@ -84,27 +85,31 @@ public final class Services {
     }
 
     /** A controller listens only once the topics exist, so after this a missing topic is not a matter of time. */
-    static void awaitController(NodeConfig config) {
-        await(() -> anyListens(config.controllers())
-                ? Optional.empty()
-                : Optional.of("no controller listens at " + Endpoint.join(config.controllers())));
+    static void awaitController(NodeConfig config, Consumer<Optional<String>> waitsFor) {
+        await(
+                waitsFor,
+                () -> anyListens(config.controllers())
+                        ? Optional.empty()
+                        : Optional.of("no controller listens at " + Endpoint.join(config.controllers())));
     }
 
     /** Throws if a topic is missing, unless there is a number of partitions to create it with. */
-    static void prepareTopics(NodeConfig config, Optional<Integer> partitions) {
+    static void prepareTopics(NodeConfig config, Optional<Integer> partitions, Consumer<Optional<String>> waitsFor) {
         // The first attempt is short, so that the log soon says what is wrong.
         AtomicBoolean tried = new AtomicBoolean();
-        await(() -> tryTopics(
-                tried.getAndSet(true) ? KafkaTopics::connectPatiently : KafkaTopics::connect,
-                config.kafka(),
-                config.jobName(),
-                config.job(),
-                partitions));
+        await(
+                waitsFor,
+                () -> tryTopics(
+                        tried.getAndSet(true) ? KafkaTopics::connectPatiently : KafkaTopics::connect,
+                        config.kafka(),
+                        config.jobName(),
+                        config.job(),
+                        partitions));
     }
 
-    static String kafkaClusterId(NodeConfig config) {
+    static String kafkaClusterId(NodeConfig config, Consumer<Optional<String>> waitsFor) {
         AtomicReference<String> id = new AtomicReference<>();
-        await(() -> {
+        await(waitsFor, () -> {
             try (KafkaTopics kafka = KafkaTopics.connectPatiently(config.kafka().clientConfig())) {
                 id.set(kafka.clusterId());
                 return Optional.empty();
@@ -145,15 +150,17 @@ public final class Services {
                         "cannot reach Kafka at " + Endpoint.join(bootstrap) + "; start it, or correct --bootstrap");
     }
 
-    private static void await(Supplier<Optional<String>> obstacle) {
+    private static void await(Consumer<Optional<String>> waitsFor, Supplier<Optional<String>> obstacle) {
         Optional<String> found = obstacle.get();
         while (found.isPresent()) {
             LOG.info("Waiting: {}", found.get());
+            waitsFor.accept(found);
             Poll untilReminder = new Poll(REMINDER_INTERVAL);
             while (found.isPresent() && untilReminder.again()) {
                 found = obstacle.get();
             }
         }
+        waitsFor.accept(found);
     }
 
     private static boolean anyListens(List<Endpoint> endpoints) {

@@ -29,6 +29,7 @@ public final class ApiServer implements AutoCloseable {
     private final HttpListener listener;
     private final String url;
     private volatile boolean serving;
+    private volatile Optional<String> obstacle = Optional.empty();
 
     private ApiServer(InetSocketAddress address, String advertisedHost, Optional<SSLContext> tls, Guard guard)
             throws IOException {
@@ -46,6 +47,11 @@ public final class ApiServer implements AutoCloseable {
 
     public String url() {
         return url;
+    }
+
+    /** Sets what keeps this node from starting, for whoever asks meanwhile. */
+    public void waitsFor(Optional<String> latest) {
+        obstacle = latest;
     }
 
     /** Adds the routes that need a running engine. */
@@ -101,9 +107,12 @@ public final class ApiServer implements AutoCloseable {
                 : route.handler().apply(request);
     }
 
-    private static Response noRoute(Request request, List<Route> atPath, boolean complete) {
+    private Response noRoute(Request request, List<Route> atPath, boolean complete) {
         if (!complete) {
-            return Response.error(HTTP_UNAVAILABLE, "this node is starting; its log says what it waits for");
+            return Response.error(
+                    HTTP_UNAVAILABLE,
+                    "this node is starting"
+                            + obstacle.map(why -> ", and waits: " + why).orElse(""));
         }
         if (atPath.isEmpty()) {
             return Response.error(HTTP_NOT_FOUND, "there is nothing at " + request.rawPath() + "; try /v1/status");

@@ -4,6 +4,8 @@ import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Observation;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Vitals;
+import dev.tidewater.engine.protocol.Wait;
+import dev.tidewater.node.document.Health;
 import dev.tidewater.node.document.StageProgress;
 import io.prometheus.metrics.model.snapshots.Labels;
 import java.util.List;
@@ -26,14 +28,14 @@ final class ControllerMetrics {
     }
 
     private static void writeShape(JobStatus status, Sheet sheet) {
-        List<RangeStatus> ranges = status.workers().stream()
-                .flatMap(worker -> worker.ranges().stream())
-                .toList();
+        List<RangeStatus> ranges = status.ranges();
+        Health health = Health.of(status);
+        sheet.flag("job_healthy", "Whether the status says that the job is healthy.", health.healthy());
         sheet.flag("job_running", "Whether every range has an owner that has taken it up.", status.running());
         sheet.gauge(
                 "job_problems",
-                "The number of problems in the status.",
-                status.problems().size());
+                "How many reasons the status gives for ill health.",
+                health.reasons().size());
         sheet.gauge("job_wanted_workers", "How many workers the job should have.", status.wantedWorkers());
         sheet.gauge(
                 "job_wanted_machines",
@@ -54,9 +56,17 @@ final class ControllerMetrics {
                 phase -> labelled("phase", phase),
                 phase -> ranges.stream().filter(it -> it.phase() == phase).count());
         sheet.gauge(
-                "job_held_ranges",
-                "Ranges that have a problem.",
+                "job_blocked_ranges",
+                "Ranges that report a problem of their own.",
                 ranges.stream().filter(it -> it.problem().isPresent()).count());
+        sheet.gauges(
+                "job_stalled_ranges",
+                "Ranges that have made no progress for too long, by what they wait for.",
+                List.of(Wait.values()),
+                wait -> labelled("waits_for", wait),
+                wait -> ranges.stream()
+                        .filter(it -> it.isStalled() && it.waitsFor().equals(Optional.of(wait)))
+                        .count());
         sheet.gauge(
                 "job_state_bytes",
                 "The size of all state.",
@@ -87,8 +97,12 @@ final class ControllerMetrics {
         if (!seen.seconds().isEmpty()) {
             Observation.Sample last = seen.seconds().getLast();
             sheet.gauge("job_events_per_second", "Records processed in the last second.", last.eventsPerSecond());
-            sheet.gauge("job_lag_records", "Records from each partition's slowest range to its end.", last.lag());
-            sheet.seconds("job_behind", "The age of the oldest record that is not processed.", last.behindMillis());
+            sheet.gaugeUnlessUnknown(
+                    "job_lag_records", "Records from each partition's slowest range to its end.", (double) last.lag());
+            sheet.gaugeUnlessUnknown(
+                    "job_behind_seconds",
+                    "The age of the oldest record that is not processed.",
+                    last.behindMillis() / 1000.0);
         }
     }
 
@@ -101,7 +115,7 @@ final class ControllerMetrics {
                 "Records from the slowest range of each of a stage's partitions to its end.",
                 stages,
                 labels,
-                StageProgress::lag);
+                stage -> Sheet.unlessUnknown((double) stage.lag()));
         sheet.gauges(
                 "stage_watermark_seconds",
                 "The event time that all of a stage has come to, since 1970; -Inf until it has one.",

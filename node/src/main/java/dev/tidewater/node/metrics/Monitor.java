@@ -62,6 +62,11 @@ public final class Monitor {
         role = sheet -> WorkerMetrics.write(watch.ask(figures), stagesWithLateTopics, sheet);
     }
 
+    /** How long the engine has left a probe unanswered. If it has not, this sends another. */
+    public Duration stall() {
+        return watch.stall();
+    }
+
     /** Whether this is a worker that has a term now. It blocks for a moment. */
     public boolean hasJoined() {
         return watch.ask(worker).isPresent();
@@ -80,7 +85,7 @@ public final class Monitor {
                 : Response.error(
                         HTTP_UNAVAILABLE,
                         "the engine's thread has been stuck for " + stall.toSeconds()
-                                + " s; take a thread dump with jstack, and restart this node");
+                                + " s; its log has the stack. Restart this node");
     }
 
     private Response scrape() {

@@ -45,6 +45,15 @@ final class Sheet {
         single(name, help, (double) value);
     }
 
+    /** What is not known is NaN, which no alert or graph takes for 0. */
+    static double unlessUnknown(double figure) {
+        return figure < 0 ? Double.NaN : figure;
+    }
+
+    void gaugeUnlessUnknown(String name, String help, double value) {
+        single(name, help, unlessUnknown(value));
+    }
+
     void flag(String name, String help, boolean value) {
         gauge(name, help, value ? 1 : 0);
     }

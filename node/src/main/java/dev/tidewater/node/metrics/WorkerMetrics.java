@@ -79,7 +79,7 @@ final class WorkerMetrics {
         each(
                 ranges,
                 sheet,
-                "range_held",
+                "range_blocked",
                 "Whether it has a problem.",
                 it -> it.problem().isPresent() ? 1 : 0);
     }

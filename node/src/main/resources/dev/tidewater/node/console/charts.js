@@ -10,7 +10,7 @@ const SECONDS_KEPT = 900;
 const SHORTEST_PERIOD_SECONDS = 60;
 const REFETCH_MILLIS = 60_000;
 
-const known = (millis) => (millis < 0 ? null : millis);
+const known = (figure) => (figure < 0 ? null : figure);
 
 const FIGURES = [
   {
@@ -30,7 +30,7 @@ const FIGURES = [
   {
     id: 'lag',
     stroke: '#79b8ff',
-    lines: [(sample) => sample.lag],
+    lines: [(sample) => known(sample.lag)],
     format: count,
     remark: (sample) => (sample.behind_millis > 0 ? `records, the oldest ${duration(sample.behind_millis)} old` : 'records'),
   },

@@ -6,7 +6,7 @@ function scaled(value, units, base = 1000) {
   return Number(value.toPrecision(3)) + units[step];
 }
 
-export const count = (value) => scaled(value, ['', 'k', 'M', 'B']);
+export const count = (value) => (value === null || value < 0 ? 'unknown' : scaled(value, ['', 'k', 'M', 'B']));
 export const bytes = (value) => scaled(Math.round(value), [' B', ' KiB', ' MiB', ' GiB', ' TiB'], 1024);
 export const percent = (share) => `${Math.floor(share * 100)}%`;
 export const plural = (number, noun) => `${number.toLocaleString('en')} ${noun}${number === 1 ? '' : 's'}`;

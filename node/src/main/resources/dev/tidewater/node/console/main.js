@@ -32,7 +32,7 @@ async function poll() {
 }
 
 function showHeader(scene) {
-  const ranges = scene.workers.flatMap((worker) => worker.ranges);
+  const ranges = [...scene.workers.flatMap((worker) => worker.ranges), ...scene.unowned];
   const inRole = (role) => scene.workers.filter((worker) => worker.role === role).length;
   document.title = `${scene.job} · Tidewater`;
   setText(byId('job'), scene.job);
@@ -51,7 +51,7 @@ function showHeader(scene) {
 
 function healthOf({ plan, running, problems }) {
   if (plan.number === 0) return ['Not started', 'warm'];
-  if (problems.length > 0) return [plural(problems.length, 'problem'), 'bad'];
+  if (problems.length > 0) return [`Not healthy: ${plural(problems.length, 'problem')}`, 'bad'];
   if (!running) return ['Changing owners', 'warm'];
   return [plan.moving_ranges > 0 ? 'Running, state on the move' : 'Running', 'good'];
 }

@@ -34,7 +34,7 @@ export function modelOf(scene, measure, preview) {
       name: range.range,
       kind: 'owned',
       range,
-      heat: heatOf(range[measure], mean),
+      heat: heatOf(Math.max(0, range[measure]), mean),
       level: landedShare(range),
     })),
   }));

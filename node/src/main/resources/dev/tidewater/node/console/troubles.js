@@ -1,4 +1,4 @@
-// Hot keys, held ranges and rejects.
+// Hot keys, blocked and stalled ranges, and rejects.
 
 import { byId, fillTable } from './dom.js';
 import { count, moment, plural } from './format.js';
@@ -6,9 +6,6 @@ import { lookUp } from './lookup.js';
 import { findWorker } from './workers.js';
 
 const MOST_ROWS = 50;
-
-/** A handover takes milliseconds, and a failover a second or two. */
-const LONG_WAIT_MILLIS = 5000;
 
 const KEY_COLUMN = {
   title: 'Key',
@@ -20,8 +17,7 @@ const KEY_COLUMN = {
 export function showTroubles(scene) {
   const ranges = scene.workers.flatMap((worker) => worker.ranges.map((range) => ({ owner: worker.id, ...range })));
   showHotKeys(scene.hot_keys, new Map(ranges.map((range) => [range.range, range.owner])));
-  const overdue = scene.now_millis - scene.plan.started_millis > LONG_WAIT_MILLIS;
-  showHeld(ranges.filter((range) => range.problem || (overdue && range.phase === 'waiting')));
+  showBlocked([...ranges, ...scene.unowned].filter((range) => range.problem));
   showRejects(scene.rejects, scene.now_millis);
 }
 
@@ -38,13 +34,14 @@ function showHotKeys(keys, owners) {
   ], keys, keys.length > 0 ? '' : 'No key stands out from the rest of its worker\'s.');
 }
 
-function showHeld(held) {
-  const note = held.length > MOST_ROWS ? `${MOST_ROWS} of ${plural(held.length, 'range')}.` : '';
-  fillTable(byId('held'), [
+function showBlocked(ranges) {
+  const note = ranges.length > MOST_ROWS ? `${MOST_ROWS} of ${plural(ranges.length, 'range')}.` : '';
+  fillTable(byId('blocked'), [
     { title: 'Range', kind: 'prose', text: (range) => `${range.range} e${range.epoch}`, tone: () => 'bad' },
-    { title: 'Worker', text: (range) => range.owner, action: (range) => () => findWorker(range.owner) },
-    { title: 'Reason', kind: 'prose', text: (range) => range.problem ?? `waiting for ${range.move?.from || 'its last owner'} to let go` },
-  ], held.slice(0, MOST_ROWS), held.length > 0 ? note : 'None. No range reports a problem.');
+    { title: 'Worker', text: (range) => range.owner ?? 'none', action: (range) => range.owner && (() => findWorker(range.owner)) },
+    { title: 'Lag', kind: 'number', text: (range) => count(range.lag) },
+    { title: 'Reason', kind: 'prose', text: (range) => range.problem },
+  ], ranges.slice(0, MOST_ROWS), ranges.length > 0 ? note : 'None.');
 }
 
 function showRejects(rejects, now) {

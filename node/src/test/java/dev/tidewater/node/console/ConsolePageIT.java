@@ -96,7 +96,7 @@ class ConsolePageIT {
         job = Optional.of(new ImaginedJob(8, 5, 0.5, Optional.of(MARKUP)));
         browser.open(server.url());
 
-        List.of("#problems", "#hot-keys", "#held", "#rejects").forEach(panel -> browser.awaitText(panel, MARKUP));
+        List.of("#problems", "#hot-keys", "#blocked", "#rejects").forEach(panel -> browser.awaitText(panel, MARKUP));
         browser.takeScreenshot("troubles");
         assertThat(browser.run("return document.querySelectorAll('main img').length"))
                 .isEqualTo(0L);

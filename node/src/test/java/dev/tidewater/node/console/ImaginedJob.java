@@ -24,7 +24,7 @@ import java.util.stream.LongStream;
  * What a leader might observe in the middle of a grow by 60%, for sizes and troubles that a test cannot run.
  *
  * @param landed about how much of each moving range has landed
- * @param trouble if there is any, it is a hot key, a rejected key, the reason for that, and why the first range is held;
+ * @param trouble if there is any, it is a hot key, a rejected key, the reason for that, and why the first range is blocked;
  *     and the job has event time, with one late event on each worker
  */
 record ImaginedJob(int workers, int rangesEach, double landed, Optional<String> trouble) {
@@ -115,6 +115,7 @@ record ImaginedJob(int workers, int rangesEach, double landed, Optional<String> 
                 plan,
                 all,
                 trouble.stream().toList(),
+                List.of(),
                 List.of());
     }
 

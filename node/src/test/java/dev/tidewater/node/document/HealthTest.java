@@ -62,6 +62,7 @@ class HealthTest {
                 new JobStatus.Plan(1, "", 0, false, 1, 0, 1, 0),
                 List.of(worker),
                 List.of(problems),
+                List.of(),
                 List.of()));
     }
 }

@@ -84,6 +84,7 @@ class StageProgressTest {
                                 new JobStatus.Plan(1, "", 0, true, 0, 0, 0, 0),
                                 List.of(worker),
                                 List.of(),
+                                List.of(),
                                 List.of()),
                         NOW)
                 .getLast();

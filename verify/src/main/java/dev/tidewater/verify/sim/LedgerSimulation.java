@@ -7,6 +7,7 @@ import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.verify.sim.check.Audit;
 import dev.tidewater.verify.sim.check.ExactlyOnceChecker;
 import dev.tidewater.verify.sim.check.FenceChecker;
+import dev.tidewater.verify.sim.check.HealthChecker;
 import dev.tidewater.verify.sim.check.OrderChecker;
 import dev.tidewater.verify.sim.check.OwnershipChecker;
 import dev.tidewater.verify.sim.check.ProgressChecker;
@@ -49,6 +50,7 @@ final class LedgerSimulation extends Simulation {
     private final OwnershipChecker ownership;
     private final FenceChecker fences;
     private final ProgressChecker progress;
+    private final HealthChecker health;
     private final TwinChecker twins;
     private final Losses losses;
 
@@ -64,6 +66,7 @@ final class LedgerSimulation extends Simulation {
         fences = new FenceChecker(world.coverage(), ownership);
         reads = new ReadChecker(oracle, ownership::committedOffset);
         progress = new ProgressChecker(world, scenario, cluster, operator::status);
+        health = new HealthChecker(world, scenario, cluster, ownership, operator::status);
         twins = new TwinChecker(world.timeline(), cluster, ownership);
         readers = new Readers(world, cluster, senders, reads);
         losses = new Losses(world, scenario, cluster, progress, operator);
@@ -117,6 +120,7 @@ final class LedgerSimulation extends Simulation {
         readers.start();
         nemesis.start();
         twins.start();
+        health.start(scenario.faults().isEmpty());
         timeline().runFor(scenario.stormNanos());
     }
 
@@ -134,6 +138,7 @@ final class LedgerSimulation extends Simulation {
         settleAndAudit();
         if (scenario.faults().isEmpty()) {
             ownership.requireNoFailover("there were no faults");
+            health.expectTrouble();
             sickenABroker();
             slowKafkaDown();
         }

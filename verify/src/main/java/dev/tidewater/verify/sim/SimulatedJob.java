@@ -9,6 +9,8 @@ enum SimulatedJob {
     LEDGER(LedgerSimulation::new),
     /** Four stages, with timers, windows and re-keying. */
     ALARMS(AlarmSimulation::new),
+    /** Records and timers that always throw are skipped, and the status must own up to a long stall. */
+    POISON(PoisonSimulation::new),
     /** The ledger is saved, upgraded and read by name, and a second job starts from a savepoint. */
     SAVED_LEDGER(SavedLedgerSimulation::new),
     /** The four stages are saved, and a second job starts from a savepoint. */

@@ -24,6 +24,7 @@ final class Hunt {
     static SimulatedJob jobFor(String checker) {
         return switch (checker) {
             case "AlarmChecker" -> SimulatedJob.ALARMS;
+            case "SkipChecker", "Skipper", "HealthChecker" -> SimulatedJob.POISON;
             case "SavedAlarmsSimulation" -> SimulatedJob.SAVED_ALARMS;
             case "SavepointChecker", "Upgrader", "StateReaders", "Patience" -> SimulatedJob.SAVED_LEDGER;
             default -> SimulatedJob.LEDGER;

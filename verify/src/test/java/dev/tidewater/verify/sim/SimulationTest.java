@@ -43,6 +43,15 @@ class SimulationTest {
     }
 
     @Test
+    void skipsCountOnceAndTheStatusOwnsUpToEveryStall() {
+        Campaign campaign = Campaign.run(SimulatedJob.POISON, 1, 200, CORES, _ -> {});
+
+        assertThat(campaign.failures())
+                .extracting(failed -> "seed " + failed.seed() + ": " + failed.failure())
+                .isEmpty();
+    }
+
+    @Test
     void savepointsHoldExactlyTheirInputAndOutliveTheirJobs() {
         for (SimulatedJob job : List.of(SimulatedJob.SAVED_LEDGER, SimulatedJob.SAVED_ALARMS)) {
             Campaign campaign = Campaign.run(job, 1, 16, CORES, _ -> {});

@@ -13,7 +13,10 @@ import dev.tidewater.engine.protocol.Topics;
 import java.time.Duration;
 import java.util.function.Consumer;
 
-/** What the parts of one leader share. Its ports stop calling back once that leader has been fenced. */
+/** What the parts of one leader share. Its ports stop calling back once that leader has been fenced.
+ *
+ * @param obstacle what keeps it from beginning to lead, which is then all that the status can say
+ */
 public record LeaderContext(
         Ports ports,
         Settings settings,
@@ -21,9 +24,10 @@ public record LeaderContext(
         Job job,
         Exchange exchange,
         ControlState state,
-        Decisions decisions) {
+        Decisions decisions,
+        Obstacle obstacle) {
     public LeaderContext withPorts(Ports other) {
-        return new LeaderContext(other, settings, topics, job, exchange, state, decisions);
+        return new LeaderContext(other, settings, topics, job, exchange, state, decisions, obstacle);
     }
 
     public long nanos() {

@@ -1,6 +1,8 @@
 package dev.tidewater.engine.control.log;
 
 import dev.tidewater.engine.protocol.AppliedRemedy;
+import dev.tidewater.engine.protocol.CallSite;
+import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.wire.Field;
 import java.util.List;
 import java.util.Optional;
@@ -19,9 +21,16 @@ public record LoggedRemedies(
     private static final int MAX_SPENT = 100;
 
     public Optional<AppliedRemedy> find(long nonce) {
-        return Stream.concat(standing.stream(), spent.stream())
-                .filter(applied -> applied.nonce() == nonce)
-                .findFirst();
+        return all().filter(applied -> applied.nonce() == nonce).findFirst();
+    }
+
+    public boolean hasSkipped(CallSite site) {
+        return all().anyMatch(applied -> applied.remedy() instanceof Remedy.SkipRecord skip
+                && skip.site().equals(site));
+    }
+
+    private Stream<AppliedRemedy> all() {
+        return Stream.concat(standing.stream(), spent.stream());
     }
 
     LoggedRemedies with(AppliedRemedy applied) {

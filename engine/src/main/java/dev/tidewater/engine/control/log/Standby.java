@@ -34,6 +34,7 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
     private final Settings settings;
     private final Partition log;
     private final boolean trimmed;
+    private final Obstacle obstacle;
     private final Heir heir;
     private final Consumer<Optional<String>> onTrouble;
     private final ControlState state = new ControlState();
@@ -55,6 +56,7 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
             Settings settings,
             Partition log,
             boolean trimmed,
+            Obstacle obstacle,
             Heir heir,
             Consumer<Optional<String>> onTrouble) {
         this.onTrouble = onTrouble;
@@ -62,18 +64,25 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
         this.settings = settings;
         this.log = log;
         this.trimmed = trimmed;
+        this.obstacle = obstacle;
         this.heir = heir;
         long timeoutNanos = settings.failureTimeout().toNanos();
         this.patienceNanos = 3 * timeoutNanos / 2 + ports.random().nextLong(timeoutNanos);
         this.quietSinceNanos = ports.loop().nanos();
     }
 
-    /** @param onTrouble is told why it cannot follow the log, or that it can */
+    /** @param onTrouble is told why it refuses the log, or that it follows it */
     public static void start(
-            Ports ports, Settings settings, Partition name, Heir heir, Consumer<Optional<String>> onTrouble) {
+            Ports ports,
+            Settings settings,
+            Partition name,
+            Obstacle obstacle,
+            Heir heir,
+            Consumer<Optional<String>> onTrouble) {
         Consumer<String> again = detail -> {
-            onTrouble.accept(unreadable(name, detail));
-            ports.loop().schedule(settings.tickInterval(), () -> start(ports, settings, name, heir, onTrouble));
+            obstacle.note("cannot read the control log " + name.topic() + ": " + detail);
+            ports.loop()
+                    .schedule(settings.tickInterval(), () -> start(ports, settings, name, obstacle, heir, onTrouble));
         };
         ports.log().describeTopic(name.topic(), either(again, topic -> {
             Partition log = new Partition(name.topic(), name.index(), topic.id());
@@ -87,7 +96,14 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
                                             log,
                                             ControlRecord.FORMAT,
                                             extent.start(),
-                                            new Standby(ports, settings, log, extent.start() > 0, heir, onTrouble))));
+                                            new Standby(
+                                                    ports,
+                                                    settings,
+                                                    log,
+                                                    extent.start() > 0,
+                                                    obstacle,
+                                                    heir,
+                                                    onTrouble))));
         }));
     }
 
@@ -148,7 +164,7 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
     @Override
     public void onTrouble(String detail) {
         waitAfresh();
-        onTrouble.accept(unreadable(log, detail));
+        obstacle.note("cannot read the control log " + log.topic() + ": " + detail);
     }
 
     /** What it has read is of a log that is gone. */
@@ -162,7 +178,7 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
     public void onTrimmed() {
         waitAfresh();
 
-        start(ports, settings, log, heir, onTrouble);
+        start(ports, settings, log, obstacle, heir, onTrouble);
     }
 
     /** Returns whether to go on. */
@@ -180,6 +196,7 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
         }
         if (batch.generation() == generation && batch.number() == nextNumber) {
             nextNumber++;
+            obstacle.clear();
             waitAfresh();
             batch.events().forEach(state::apply);
         }
@@ -195,6 +212,7 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
         probing = true;
         long sinceNanos = quietSinceNanos;
         ports.log().append(log, ControlRecord.FORMAT.encode(new ControlRecord.Probe()), result -> {
+            obstacle.noteIfFailed("write to the control log " + log.topic(), result);
             if (result instanceof Result.Ok<Long>(Long offset) && sinceNanos == quietSinceNanos) {
                 probesSinceQuiet++;
                 lastProbeOffset = offset;
@@ -213,6 +231,7 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
         byte[] claim = ControlRecord.FORMAT.encode(
                 new ControlRecord.Claim(ports.network().address()));
         ports.log().append(log, claim, result -> {
+            obstacle.noteIfFailed("write to the control log " + log.topic(), result);
             switch (result) {
                 case Result.Ok<Long>(Long offset) -> claimOffset = offset;
                 case Result.Failed<Long> _ ->
@@ -228,10 +247,5 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
                 Optional.of(Client.REFUSES + ": the control log " + log.topic() + " " + damage + ". " + WAY_OUT));
         ports.loop().schedule(settings.failureTimeout(), this::onTrimmed);
         return false;
-    }
-
-    private static Optional<String> unreadable(Partition log, String detail) {
-        return Optional.of(
-                Client.NOT_LEADING.strip() + ", and cannot read the control log " + log.topic() + ": " + detail);
     }
 }

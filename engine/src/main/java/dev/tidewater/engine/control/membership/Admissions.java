@@ -4,6 +4,7 @@ import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.control.log.ControlEvent;
 import dev.tidewater.engine.control.log.LeaderContext;
 import dev.tidewater.engine.control.log.Member;
+import dev.tidewater.engine.control.log.Obstacle;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
@@ -37,6 +38,7 @@ public final class Admissions {
     private final Log log;
     private final Vetting vetting;
     private final StoreVetting storeVetting;
+    private final Obstacle obstacle;
 
     /** The journal partition that is set aside for each worker that is being admitted, by its id. */
     private final Map<String, Integer> underWay = new HashMap<>();
@@ -51,6 +53,7 @@ public final class Admissions {
     /** @param roots gives the checkpoints that new code is tried on, unless it cannot tell just now */
     public Admissions(LeaderContext context, Supplier<Optional<List<Checkpoint>>> roots) {
         this.vetting = new Vetting(context, roots);
+        this.obstacle = new Obstacle(context.ports().loop());
         this.storeVetting = new StoreVetting(context);
         this.context = context;
         this.log = context.ports().log();
@@ -93,6 +96,11 @@ public final class Admissions {
                 .toList();
     }
 
+    /** Why Kafka does not give workers what they need to join, if it does not. */
+    public Optional<String> obstacle() {
+        return obstacle.current();
+    }
+
     /** Whether workers have stopped arriving, so that one plan can take them all. */
     public boolean isQuiet() {
         return context.nanos() - lastAdmissionNanos > context.failureTimeoutNanos() / 2;
@@ -117,6 +125,7 @@ public final class Admissions {
                 partition,
                 extent -> log.newProducerId(producer -> {
                     underWay.remove(id);
+                    Stream.of(extent, producer).forEach(answer -> obstacle.noteIfFailed("admit workers", answer));
                     if (extent instanceof Result.Failed) {
                         // The topic may have been replaced by a smaller one.
                         journals = 0;
@@ -138,6 +147,7 @@ public final class Admissions {
                                 partition.topicId());
                         LOG.info("Admitted {} at {} as term {}", id, join.info().address(), admission.term());
                         lastAdmissionNanos = context.nanos();
+                        obstacle.clear();
                         context.decisions().decide(new ControlEvent.Admitted(admission, join.code()));
                         context.ports().network().connect(join.info().address());
                     }
@@ -151,9 +161,9 @@ public final class Admissions {
         }
         growing = true;
         String topic = context.topics().journal();
-        log.countPartitions(topic, counted -> {
+        log.countPartitions(topic, obstacle.watching("admit workers", counted -> {
             if (counted instanceof Result.Ok<Integer>(Integer count) && count <= journal) {
-                log.growTopic(topic, 2 * journal, grown -> growing = false);
+                log.growTopic(topic, 2 * journal, obstacle.watching("admit workers", grown -> growing = false));
                 return;
             }
             growing = false;
@@ -161,6 +171,6 @@ public final class Admissions {
                 journals = count;
                 then.run();
             }
-        });
+        }));
     }
 }

@@ -72,12 +72,6 @@ public final class ClosingTerms {
                 .toList();
     }
 
-    /** Whether a term with this worker id is stuck, which is then the reason why no other worker can have the id. */
-    public boolean isStuck(String workerId) {
-        return closers.keySet().stream()
-                .anyMatch(term -> idOf(term).equals(workerId) && problemOf(term).isPresent());
-    }
-
     private Optional<String> problemOf(Term term) {
         return Optional.ofNullable(closers.get(term))
                 .flatMap(TermCloser::problem)

@@ -5,6 +5,7 @@ import dev.tidewater.engine.control.log.ControlState;
 import dev.tidewater.engine.control.log.LeaderContext;
 import dev.tidewater.engine.control.log.Tenure;
 import dev.tidewater.engine.control.membership.Roster;
+import dev.tidewater.engine.control.membership.StuckWorkers;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.Layout;
@@ -24,11 +25,13 @@ final class RecordSkipper {
     private final LeaderContext context;
     private final ControlState state;
     private final Roster roster;
+    private final StuckWorkers stuck;
 
-    RecordSkipper(LeaderContext context, Roster roster) {
+    RecordSkipper(LeaderContext context, Roster roster, StuckWorkers stuck) {
         this.context = context;
         this.state = context.state();
         this.roster = roster;
+        this.stuck = stuck;
     }
 
     Assessment assess(Remedy.SkipRecord skip) {
@@ -60,7 +63,7 @@ final class RecordSkipper {
         List<CallSite> blockers = tenuresAt(site)
                 .flatMap(tenure -> roster.statusOf(tenure).flatMap(RangeStatus::blockedOn).stream())
                 .toList();
-        if (skip.force() || blockers.contains(site)) {
+        if (skip.force() || blockers.contains(site) || stuck.sites().anyMatch(site::equals)) {
             return Optional.empty();
         }
         return Optional.of("no range is blocked on " + site

@@ -5,6 +5,7 @@ import dev.tidewater.engine.control.log.ControlState;
 import dev.tidewater.engine.control.log.LeaderContext;
 import dev.tidewater.engine.control.membership.ClosingTerms;
 import dev.tidewater.engine.control.membership.Roster;
+import dev.tidewater.engine.control.membership.StuckWorkers;
 import dev.tidewater.engine.protocol.AppliedRemedy;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.RemedyAnswer;
@@ -32,13 +33,14 @@ public final class Remedies {
             LeaderContext context,
             Roster roster,
             ClosingTerms closingTerms,
+            StuckWorkers stuck,
             StoreAcceptor storeAcceptor,
             JournalReplacer journalReplacer) {
         this.journalReplacer = journalReplacer;
         this.storeAcceptor = storeAcceptor;
         this.context = context;
         this.state = context.state();
-        this.skipper = new RecordSkipper(context, roster);
+        this.skipper = new RecordSkipper(context, roster, stuck);
         this.resumer = new OutputResumer(context, roster, closingTerms);
     }
 

@@ -67,7 +67,7 @@ public final class Restoration {
                                 .submit(
                                         Tasks.Kind.UPKEEP,
                                         () -> new Catalog(ports.store()).find(origin.savepoint()),
-                                        answer),
+                                        context.obstacle().watching("read the savepoint to start from", answer)),
                         entry -> {
                             if (entry.filter(it -> it.condition() == Catalog.Condition.COMPLETE)
                                     .isEmpty()) {
@@ -159,7 +159,12 @@ public final class Restoration {
         context.decisions()
                 .whenDurable(() -> new Backoff(ports.loop())
                         .<Optional<String>>persist(
-                                answer -> ports.tasks().submit(Tasks.Kind.UPKEEP, task, answer),
+                                answer -> ports.tasks()
+                                        .submit(
+                                                Tasks.Kind.UPKEEP,
+                                                task,
+                                                context.obstacle()
+                                                        .watching("claim the savepoint to start from", answer)),
                                 obstacle -> obstacle.map(why -> "the job cannot start: " + why
                                                 + ". Mend the savepoint, or start another job under a new name")
                                         .ifPresentOrElse(

@@ -11,6 +11,7 @@ import dev.tidewater.engine.control.log.Tenure;
 import dev.tidewater.engine.control.membership.Admissions;
 import dev.tidewater.engine.control.membership.ClosingTerms;
 import dev.tidewater.engine.control.membership.Roster;
+import dev.tidewater.engine.control.membership.StuckWorkers;
 import dev.tidewater.engine.control.planning.Planning;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Range;
@@ -34,15 +35,21 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** What the leader tells operators and readers. */
 public final class Overview {
+    /** So many failures with no progress in between point at a record rather than at the machines. */
+    private static final int OWNERS_LOST_TO_A_RECORD = 3;
+
     private final LeaderContext context;
     private final ControlState state;
     private final Roster roster;
     private final Admissions admissions;
     private final ClosingTerms closingTerms;
+    private final StuckWorkers stuck;
     private final Planning planning;
+    private final RangeProgress ranges;
     private final PlanProgress progress;
     private final Trends trends;
     private final SettingsWatch topicSettings;
@@ -52,16 +59,23 @@ public final class Overview {
     private final Map<String, String> grownInputs = new TreeMap<>();
 
     public Overview(
-            LeaderContext context, Roster roster, Admissions admissions, ClosingTerms closingTerms, Planning planning) {
+            LeaderContext context,
+            Roster roster,
+            Admissions admissions,
+            ClosingTerms closingTerms,
+            StuckWorkers stuck,
+            Planning planning) {
         this.context = context;
         this.state = context.state();
         this.roster = roster;
         this.admissions = admissions;
         this.closingTerms = closingTerms;
+        this.stuck = stuck;
         this.planning = planning;
         this.topicSettings = new SettingsWatch(context.ports(), context.topics());
         this.progress = new PlanProgress(context, roster);
-        this.trends = new Trends(context, roster);
+        this.ranges = new RangeProgress(context, roster, stuck);
+        this.trends = new Trends(context, roster, ranges);
     }
 
     /** Adds problems that explain others, and so come first. */
@@ -79,6 +93,7 @@ public final class Overview {
     /** Sees an event before it is applied. */
     public void onEvent(ControlEvent event) {
         progress.onEvent(event);
+        ranges.onEvent(event);
     }
 
     public void onVitals(Term term, Vitals vitals) {
@@ -131,6 +146,11 @@ public final class Overview {
                 .toList();
         List<Tenure> current =
                 state.tenures().stream().filter(Tenure::isCurrent).toList();
+        List<RangeStatus> unowned = current.stream()
+                .filter(tenure -> state.findMember(tenure.owner()).isEmpty())
+                .map(ranges::statusOf)
+                .sorted(Comparator.comparing(RangeStatus::range))
+                .toList();
         boolean running = current.stream().allMatch(tenure -> tenure.adopted() && roster.isResponsive(tenure.owner()));
         int moving = (int)
                 current.stream().filter(tenure -> !roster.hasLanded(tenure)).count();
@@ -164,8 +184,9 @@ public final class Overview {
                         Math.max(moving, moves.size()),
                         bytesLanded),
                 workers,
-                problems(workers, active),
-                List.copyOf(state.history()));
+                problems(workers, unowned),
+                List.copyOf(state.history()),
+                unowned);
     }
 
     private JobStatus.Stage stageOf(int number) {
@@ -201,10 +222,9 @@ public final class Overview {
     }
 
     private JobStatus.Worker workerOf(Member member) {
-        List<RangeStatus> ranges = state.tenuresOf(member.term())
+        List<RangeStatus> owned = state.tenuresOf(member.term())
                 .filter(Tenure::isCurrent)
-                .map(tenure ->
-                        roster.statusOf(tenure).orElseGet(() -> RangeStatus.waiting(tenure.range(), tenure.epoch())))
+                .map(ranges::statusOf)
                 .sorted(Comparator.comparing(RangeStatus::range))
                 .toList();
         return new JobStatus.Worker(
@@ -212,41 +232,85 @@ public final class Overview {
                 member.term(),
                 roster.isAlive(member.term()) ? member.role() : Role.FAILED,
                 roster.stanceOf(member.term()),
-                ranges,
+                owned,
                 roster.reportOf(member.term()).map(Report::counters).orElse(Counters.ZERO));
     }
 
-    private List<String> problems(List<JobStatus.Worker> workers, long active) {
+    /** Causes come first, and then what follows from them. */
+    private List<String> problems(List<JobStatus.Worker> workers, List<RangeStatus> unowned) {
         List<String> problems = new ArrayList<>(grownInputs.values());
         causes.forEach(source -> problems.addAll(source.get()));
-        List<String> blockedFailovers = closingTerms.problems();
-        problems.addAll(blockedFailovers);
-        // More workers would only wait for the same failover.
-        if (active < state.plan().wantedWorkers() && blockedFailovers.isEmpty()) {
-            problems.add(state.plan().wantedWorkers() + " workers are wanted and " + active + " are at work; "
-                    + (active + count(workers, Role.SPARE) < state.plan().wantedWorkers()
-                            ? "start more"
-                            : "the rest are warming up"));
+        context.decisions().problem().ifPresent(why -> problems.add("the controller " + why));
+        List<String> obstacles = obstaclesToNewWorkers(workers, unowned);
+        problems.addAll(obstacles);
+        if (obstacles.isEmpty()) {
+            shortage(workers).ifPresent(problems::add);
         }
-        context.decisions().problem().ifPresent(problems::add);
         problems.addAll(admissions.problems());
         problems.addAll(topicSettings.problems());
-        admissions.waitingIds().stream()
-                .filter(id -> !closingTerms.isStuck(id))
-                .forEach(id -> problems.add("a worker called " + id + " cannot join while another has that id"));
+        Stalls stalls = new Stalls();
         for (JobStatus.Worker worker : workers) {
-            String id = worker.info().id();
-            if (worker.role() != Role.LEAVING && roster.isAlive(worker.term()) && roster.isOverdue(worker.term())) {
-                problems.add(id + " has gone silent");
-            }
-            roster.reportOf(worker.term())
-                    .ifPresent(report -> report.problems().forEach(problem -> problems.add(id + " " + problem)));
+            addProblemsOf(worker, problems);
             worker.ranges()
-                    .forEach(range -> range.problem()
-                            .ifPresent(problem -> problems.add(
-                                    range.range() + " on " + id + placeOf(range.range()) + ": " + problem)));
+                    .forEach(
+                            range -> stalls.add(range, Optional.of(worker.info().id())));
         }
+        unowned.forEach(range -> stalls.add(range, Optional.empty()));
+        problems.addAll(stalls.problems());
         return problems;
+    }
+
+    /** While there is any, more workers would only wait, or meet the same fate. */
+    private List<String> obstaclesToNewWorkers(List<JobStatus.Worker> workers, List<RangeStatus> unowned) {
+        List<String> obstacles = new ArrayList<>(closingTerms.problems());
+        obstacles.addAll(stuck.problems());
+        admissions.obstacle().ifPresent(why -> obstacles.add("the controller " + why));
+        if (obstacles.isEmpty()) {
+            Stream.concat(workers.stream().flatMap(worker -> worker.ranges().stream()), unowned.stream())
+                    .filter(range -> range.lag() > 0 && ranges.ownersLost(range) >= OWNERS_LOST_TO_A_RECORD)
+                    .forEach(range -> obstacles.add(range.range() + placeOf(range.range())
+                            + " has lost one owner after another at offset " + range.offset()
+                            + ". If their logs show that a record from there on kills them, mend the job or use"
+                            + " 'tidewater skip-record --force'"));
+        }
+        return obstacles;
+    }
+
+    private Optional<String> shortage(List<JobStatus.Worker> workers) {
+        int wanted = state.plan().wantedWorkers();
+        long active = count(workers, Role.ACTIVE);
+        if (active >= wanted) {
+            return Optional.empty();
+        }
+        long returning = workers.stream()
+                .filter(worker -> worker.role() == Role.FAILED
+                        && admissions.waitingIds().contains(worker.info().id()))
+                .count();
+        String advice;
+        if (active + count(workers, Role.SPARE) + returning < wanted) {
+            advice = "start more";
+        } else {
+            advice = returning > 0 ? "the rest join again when their failover has ended" : "the rest are warming up";
+        }
+        return Optional.of(wanted + " workers are wanted and " + active + " are at work; " + advice);
+    }
+
+    private void addProblemsOf(JobStatus.Worker worker, List<String> problems) {
+        String id = worker.info().id();
+        Term term = worker.term();
+        if (roster.isResponsive(term) && admissions.waitingIds().contains(id)) {
+            problems.add("a worker called " + id + " cannot join while another has that id");
+        }
+        if (worker.role() != Role.LEAVING && roster.isAlive(term) && roster.isOverdue(term) && !stuck.isStuck(id)) {
+            problems.add(id + " has gone silent");
+        }
+        roster.reportOf(term)
+                .ifPresent(report -> report.problems().forEach(problem -> problems.add(id + " " + problem)));
+        for (RangeStatus range : worker.ranges()) {
+            range.problem()
+                    .ifPresent(problem ->
+                            problems.add(range.range() + " on " + id + placeOf(range.range()) + ": " + problem));
+        }
     }
 
     private static long count(List<JobStatus.Worker> workers, Role role) {

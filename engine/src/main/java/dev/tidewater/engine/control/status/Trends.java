@@ -8,7 +8,6 @@ import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Observation;
 import dev.tidewater.engine.protocol.Observation.Sample;
 import dev.tidewater.engine.protocol.RangeStatus;
-import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.Vitals;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -16,7 +15,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +38,7 @@ final class Trends {
 
     private final LeaderContext context;
     private final Roster roster;
+    private final RangeProgress ranges;
     private final Map<Term, Heard> latest = new TreeMap<>();
     private final Histogram latency = new Histogram();
     private final Deque<Vitals.Reject> rejects = new ArrayDeque<>();
@@ -47,9 +46,10 @@ final class Trends {
     private final Deque<Sample> minutes = new ArrayDeque<>();
     private final List<Sample> thisMinute = new ArrayList<>();
 
-    Trends(LeaderContext context, Roster roster) {
+    Trends(LeaderContext context, Roster roster, RangeProgress ranges) {
         this.context = context;
         this.roster = roster;
+        this.ranges = ranges;
     }
 
     void start() {
@@ -103,6 +103,8 @@ final class Trends {
             all.forEach(vitals -> latency.add(vitals.latency()));
         }
         Histogram.Counts waits = latency.drain();
+        RangeProgress.Backlog backlog = ranges.sample();
+        long behindMillis = Math.max(most(all, Vitals::behindMillis), backlog.waitedMillis());
         Sample sample = new Sample(
                 context.ports().loop().wallMillis(),
                 (int) context.state().members().stream()
@@ -110,8 +112,8 @@ final class Trends {
                         .count(),
                 all.stream().mapToLong(Vitals::eventsPerSecond).sum(),
                 all.stream().mapToLong(Vitals::movedBytesPerSecond).sum(),
-                lag(),
-                most(all, Vitals::behindMillis),
+                backlog.lag(),
+                behindMillis == 0 && backlog.lag() == RangeStatus.UNKNOWN ? RangeStatus.UNKNOWN : behindMillis,
                 waits.percentileMillis(50),
                 waits.percentileMillis(99));
         keep(seconds, sample, SECONDS_KEPT);
@@ -120,17 +122,6 @@ final class Trends {
             keep(minutes, summary(thisMinute), MINUTES_KEPT);
             thisMinute.clear();
         }
-    }
-
-    /** The ranges of one partition are all behind by the same records, so only the slowest counts. */
-    private long lag() {
-        Map<Integer, Long> byPartition = new HashMap<>();
-        for (Term term : latest.keySet()) {
-            for (RangeStatus range : roster.reportOf(term).map(Report::ranges).orElse(List.of())) {
-                byPartition.merge(range.range().partition(), range.lag(), Math::max);
-            }
-        }
-        return byPartition.values().stream().mapToLong(Long::longValue).sum();
     }
 
     private static Observation.Pace paceOf(Term term, Vitals vitals) {

@@ -20,6 +20,7 @@ import dev.tidewater.engine.protocol.Admission;
 import dev.tidewater.engine.protocol.OutputDoubt;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Topics;
+import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.worker.vitals.Pulse;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -116,6 +117,16 @@ public final class Committer {
     /** The journal is lost, so from now on a commit counts as soon as it is sealed, and nothing more is processed. */
     public void waiveJournal() {
         journal.waive();
+    }
+
+    /** Why there is no room, or why what has been processed does not count yet. */
+    public Optional<Wait> waitsFor() {
+        if (publisher.backlogBytes() >= (long) MOST_UNPUBLISHED_COMMITS * settings.commitBytes()) {
+            return Optional.of(Wait.OUTPUTS);
+        }
+        return journal.stalledNanos() > settings.heartbeatInterval().toNanos()
+                ? Optional.of(Wait.COMMIT)
+                : Optional.empty();
     }
 
     public void commitSoon() {

@@ -81,7 +81,8 @@ final class LookAhead {
             cache.whenLoaded(key, () -> rehearse(batch, index, missesSoFar));
             return;
         }
-        if (!(call.rehearse(key, batch.records(), index, input.watermark())
+        workshop.running().enter(input.range().partition(), offset);
+        if (!(workshop.running().leave(call.rehearse(key, batch.records(), index, input.watermark()))
                 instanceof Outcome.Missed(PageQuery miss))) {
             if (!missesSoFar.isEmpty()) {
                 workshop.habits().learn(missesSoFar);

@@ -17,6 +17,7 @@ import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.Tally;
+import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.state.CachedKey;
 import dev.tidewater.engine.state.RangeCache;
 import dev.tidewater.engine.time.KeyedTimer;
@@ -185,7 +186,20 @@ public final class Processor {
                 state.lineage().bytes(),
                 state.bytesLeft(),
                 (hold.isEmpty() ? input.problem() : Optional.of(hold)).or(state::problem),
-                hold.isEmpty() ? Optional.empty() : blockedOn);
+                hold.isEmpty() ? Optional.empty() : blockedOn,
+                waitsFor(),
+                0);
+    }
+
+    private Optional<Wait> waitsFor() {
+        if (!hold.isEmpty() || stall.isWaiting()) {
+            return Optional.of(hold.isEmpty() ? Wait.STATE : Wait.CALL);
+        }
+        if (!input.isEmpty()) {
+            boolean timersFirst = timers != null && timers.mayBeDue(input.watermark(), loop.wallMillis());
+            return Optional.of(timersFirst ? Wait.TIMERS : Wait.TURN);
+        }
+        return position() == counted.offset() ? input.waitsFor() : Optional.of(Wait.COMMIT);
     }
 
     private long position() {
@@ -258,8 +272,9 @@ public final class Processor {
         } else {
             key = LookAhead.keyOf(cache, batch, index);
         }
-        return switch (call.run(
-                key, records, index, input.watermark(), workshop.draft().mayPutOffEncoding(key))) {
+        boolean hot = workshop.draft().mayPutOffEncoding(key);
+        workshop.running().enter(sealed.range().partition(), records.offsets()[index]);
+        return switch (workshop.running().leave(call.run(key, records, index, input.watermark(), hot))) {
             case Outcome.Done _ -> accept(key);
             case Outcome.Missed(PageQuery query) -> {
                 stall.onEventMissed(key, query);
@@ -295,7 +310,9 @@ public final class Processor {
             workshop.skips().onTimerSkipped(siteOf(due.get()), workshop.committer());
             return true;
         }
-        switch (call.fire(key, timer, Math.max(input.watermark(), sealed.watermarkOf(key.hash())))) {
+        long watermark = Math.max(input.watermark(), sealed.watermarkOf(key.hash()));
+        workshop.running().enter(sealed.range().partition(), due.get());
+        switch (workshop.running().leave(call.fire(key, timer, watermark))) {
             case Outcome.Done _, Outcome.Late _ -> {
                 // First, since the call may have set the same timer again.
                 own.write(key, timer, false);
@@ -352,7 +369,7 @@ public final class Processor {
 
     private boolean hold(CallSite site, String why, @Nullable Throwable error) {
         String message =
-                "held at offset " + input.position() + ": " + why + ". To go on without it: " + site.skipCommand();
+                "blocked at offset " + input.position() + ": " + why + ". To go on without it: " + site.skipCommand();
         blockedOn = Optional.of(site);
         if (hold.isEmpty()) {
             LOG.error("{} {} is {}", sealed.range(), sealed.epoch(), message, error);

@@ -104,7 +104,10 @@ final class TimerLookAhead {
                 : input.watermark();
         if (key.isLoading()) {
             cache.whenLoaded(key, () -> rehearse(its, due));
-        } else if (call.rehearse(key, timer, watermark) instanceof Outcome.Missed(PageQuery miss)) {
+            return;
+        }
+        workshop.running().enter(input.range().partition(), due);
+        if (workshop.running().leave(call.rehearse(key, timer, watermark)) instanceof Outcome.Missed(PageQuery miss)) {
             tally.misses++;
             cache.load(key, miss, () -> rehearse(its, due));
         } else {

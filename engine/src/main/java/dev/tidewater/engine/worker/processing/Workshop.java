@@ -2,6 +2,7 @@ package dev.tidewater.engine.worker.processing;
 
 import dev.tidewater.engine.input.Inputs;
 import dev.tidewater.engine.migration.Facilities;
+import dev.tidewater.engine.worker.call.RunningCall;
 import dev.tidewater.engine.worker.call.Stages;
 import dev.tidewater.engine.worker.committing.CommitDraft;
 import dev.tidewater.engine.worker.committing.Committer;
@@ -22,5 +23,6 @@ public record Workshop(
         CommitDraft draft,
         Committer committer,
         Skips skips,
+        RunningCall running,
         Runnable wake,
         Runnable reportSoon) {}

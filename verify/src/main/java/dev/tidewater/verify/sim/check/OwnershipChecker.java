@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -220,16 +221,31 @@ public final class OwnershipChecker {
         return offset;
     }
 
+    /** All of a partition's records before this offset are in commits that count. */
+    long committedOffset(int partition) {
+        return latestTenures().stream()
+                .filter(tenure -> tenure.range.partition() == partition)
+                .mapToLong(tenure -> tenure.offset)
+                .min()
+                .orElse(0);
+    }
+
     /** The checkpoints that the job would go on from if every node were lost now. */
     List<Checkpoint> latestCheckpoints() {
-        List<Checkpoint> latest = new ArrayList<>();
+        return latestTenures().stream()
+                .map(tenure -> Objects.requireNonNull(tenure.checkpoint))
+                .toList();
+    }
+
+    private List<Tenure> latestTenures() {
+        List<Tenure> latest = new ArrayList<>();
         Set<Tenure> needed = new HashSet<>();
         for (Tenure tenure : tenures.descendingMap().values()) {
             if (tenure.current || needed.contains(tenure)) {
                 if (tenure.checkpoint == null) {
                     needed.addAll(tenure.predecessors);
                 } else {
-                    latest.add(tenure.checkpoint);
+                    latest.add(tenure);
                 }
             }
         }

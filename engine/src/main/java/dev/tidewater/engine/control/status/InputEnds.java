@@ -1,0 +1,66 @@
+package dev.tidewater.engine.control.status;
+
+import dev.tidewater.engine.control.log.LeaderContext;
+import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.Result;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.Set;
+
+/**
+ * Where input partitions end, as the controller has asked Kafka itself. It asks only about those that no worker speaks for, so
+ * a job that is well costs nothing, and never so fast that a job with no worker left would crowd out its own failovers.
+ */
+final class InputEnds {
+    private static final int MAX_IN_FLIGHT = 8;
+    private static final int MAX_PER_ROUND = 1024;
+
+    /** An end, and when it was asked for. */
+    record End(long offset, long askedNanos) {}
+
+    private final LeaderContext context;
+    private final Map<Integer, End> ends = new HashMap<>();
+
+    /** Whoever has waited longest goes first. */
+    private final SequencedSet<Integer> wanted = new LinkedHashSet<>();
+
+    private int inFlight;
+    private int leftThisRound;
+
+    InputEnds(LeaderContext context) {
+        this.context = context;
+    }
+
+    /** Empty if Kafka did not answer the latest question. */
+    Optional<End> of(int partition) {
+        return Optional.ofNullable(ends.get(partition));
+    }
+
+    void beginRound(Set<Integer> partitions) {
+        wanted.retainAll(partitions);
+        wanted.addAll(partitions);
+        leftThisRound = MAX_PER_ROUND;
+        askNext();
+    }
+
+    private void askNext() {
+        while (inFlight < MAX_IN_FLIGHT && leftThisRound > 0 && !wanted.isEmpty()) {
+            int partition = wanted.removeFirst();
+            long askedNanos = context.nanos();
+            inFlight++;
+            leftThisRound--;
+            context.ports().log().estimateExtent(context.state().layout().locate(partition), result -> {
+                inFlight--;
+                switch (result) {
+                    case Result.Ok<Log.Extent>(Log.Extent extent) ->
+                        ends.put(partition, new End(extent.end(), askedNanos));
+                    case Result.Failed<Log.Extent> _ -> ends.remove(partition);
+                }
+                askNext();
+            });
+        }
+    }
+}

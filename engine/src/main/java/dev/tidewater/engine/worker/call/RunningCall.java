@@ -1,0 +1,52 @@
+package dev.tidewater.engine.worker.call;
+
+import dev.tidewater.engine.protocol.CallSite;
+import dev.tidewater.engine.time.KeyedTimer;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which record or timer the job's code is running for. The loop writes it around every call, and another thread reads it when
+ * the loop has not come back. The writes have no fence, so they cost next to nothing; a reader may believe only what it has
+ * seen stay the same for a while.
+ */
+public final class RunningCall {
+    private static final long NONE = -1;
+    private static final long TIMER = -2;
+
+    private final AtomicLong offset = new AtomicLong(NONE);
+    private final Stages stages;
+    private int partition;
+    private @Nullable KeyedTimer timer;
+
+    public RunningCall(Stages stages) {
+        this.stages = stages;
+    }
+
+    /** @param jobPartition as the job numbers them */
+    public void enter(int jobPartition, long recordOffset) {
+        partition = jobPartition;
+        offset.setRelease(recordOffset);
+    }
+
+    public void enter(int jobPartition, KeyedTimer due) {
+        timer = due;
+        enter(jobPartition, TIMER);
+    }
+
+    /** Passes the call's outcome on. */
+    public Outcome leave(Outcome outcome) {
+        offset.setRelease(NONE);
+        return outcome;
+    }
+
+    /** May be called on any thread. */
+    public Optional<CallSite> site() {
+        long at = offset.getAcquire();
+        if (at == TIMER) {
+            return Optional.ofNullable(timer).map(due -> stages.siteOf(partition, due));
+        }
+        return at == NONE ? Optional.empty() : Optional.of(stages.siteOf(partition, at));
+    }
+}

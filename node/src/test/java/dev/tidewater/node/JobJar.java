@@ -1,0 +1,30 @@
+package dev.tidewater.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tidewater.api.JobProvider;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
+
+/** Packs a job that is among the tests' classes as a user would. */
+final class JobJar {
+    private JobJar() {}
+
+    static Path write(Path jar, Class<? extends JobProvider> job) throws IOException {
+        try (JarOutputStream out = new JarOutputStream(Files.newOutputStream(jar))) {
+            out.putNextEntry(new JarEntry("META-INF/services/" + JobProvider.class.getName()));
+            out.write(job.getName().getBytes(UTF_8));
+            for (Class<?> type : job.getNestMembers()) {
+                String name = type.getName().replace('.', '/') + ".class";
+                out.putNextEntry(new JarEntry(name));
+                try (var in = type.getResourceAsStream("/" + name)) {
+                    in.transferTo(out);
+                }
+            }
+        }
+        return jar;
+    }
+}
