@@ -1,5 +1,6 @@
 package dev.tidewater.verify.sim;
 
+import dev.tidewater.verify.sim.check.InFlightChecker;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.savepoint.Savepoint;
@@ -85,6 +86,10 @@ final class SavedAlarmsSimulation extends Simulation implements SaveObserver {
                 results.add(new Result(partition, entry));
             }
         });
+        InFlightChecker inFlight = new InFlightChecker(cluster);
+        saveAndRestore.onDecision(event -> inFlight.objectionTo(event).ifPresent(why -> {
+            throw new Violation("P10", why);
+        }));
         senders.start();
         saveAndRestore.firstStorm();
         senders.stop();

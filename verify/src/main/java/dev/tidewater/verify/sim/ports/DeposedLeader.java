@@ -20,7 +20,9 @@ final class DeposedLeader {
 
     DeposedLeader(World world, List<SimPartition> led) {
         this.world = world;
-        led.forEach(partition -> frozen.put(partition, partition.frozenCopy()));
+        // Writers find out first, since they fail. It is when they have moved on and readers have not that an end misleads most.
+        boolean misleadsWriters = world.dice().chance(0.5);
+        led.forEach(partition -> frozen.put(partition, partition.frozenCopy(misleadsWriters)));
     }
 
     /** The copy of a partition that this client's request reaches. */
@@ -28,7 +30,7 @@ final class DeposedLeader {
         long now = world.timeline().now();
         long until = misledUntilNanos.computeIfAbsent(
                 client,
-                _ -> world.dice().chance(0.4)
+                _ -> world.dice().chance(0.25)
                         ? now
                         : now + world.dice().spread(Timeline.SECONDS / 2, MAX_MISLED_NANOS));
         return now < until ? frozen.getOrDefault(current, current) : current;

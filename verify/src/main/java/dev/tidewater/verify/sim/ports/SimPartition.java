@@ -1,5 +1,6 @@
 package dev.tidewater.verify.sim.ports;
 
+import org.jspecify.annotations.Nullable;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
@@ -74,6 +75,7 @@ public final class SimPartition {
     private int leadership;
     private boolean stalled;
     private boolean frozen;
+    private @Nullable SimPartition successor;
 
     SimPartition(World world, Partition name, Observer observer) {
         this.world = world;
@@ -108,6 +110,10 @@ public final class SimPartition {
     }
 
     void write(long producerId, int firstSequence, List<Entry> entries, long millis, Consumer<Result<Long>> then) {
+        if (successor != null) {
+            successor.write(producerId, firstSequence, entries, millis, then);
+            return;
+        }
         long stamp = ownClockLagMillis.isPresent() ? nowMillis() : millis;
         if (stamp > nowMillis() + MOST_STAMP_LEAD_MILLIS) {
             then.accept(Result.failed(Result.Fault.REFUSED, name + " takes no record from so far in the future"));
@@ -216,8 +222,12 @@ public final class SimPartition {
         replicateSoon();
     }
 
-    /** What a leader that is deposed now, and does not hear of it, goes on serving. */
-    SimPartition frozenCopy() {
+    /**
+     * What a leader that is deposed now, and does not hear of it, goes on serving.
+     *
+     * @param misleadsWriters if not, what is written to the copy goes to this partition
+     */
+    SimPartition frozenCopy(boolean misleadsWriters) {
         SimPartition copy = new SimPartition(world, name, (_, _, _) -> {});
         copy.batches.addAll(batches);
         copy.forgottenBefore.putAll(forgottenBefore);
@@ -227,6 +237,7 @@ public final class SimPartition {
         copy.start = start;
         copy.stalled = true;
         copy.frozen = true;
+        copy.successor = misleadsWriters ? null : this;
         return copy;
     }
 
