@@ -38,3 +38,6 @@ Reads are unchanged, so a job that never goes idle pays nothing for each record.
 broker. Now each question goes to the next broker, and one is asked every second. In a large job that is the short list of members, which a deposed broker drops out of.
 
 **Evidence.** `DeposedLeaderIT` deposes a real broker. The simulator's `DEPOSE_BROKER` keeps a client with the frozen log for up to 30 s, and both old bugs are planted bugs now.
+Left to chance, the idle watermark took 634 seeds to catch, and the savepoint had not been caught when we gave up. So the fault is now also aimed at idle partitions and at cuts,
+and in half of the cases writers find the new leader at once, as they did in the real run. A seed restores only one of its savepoints, so `InFlightChecker` looks at every cut.
+Both bugs were then caught within about a hundred seeds.

@@ -141,7 +141,7 @@ public final class EarlierJobs {
             }
         };
         ports.log()
-                .estimateExtent(
+                .extent(
                         journal,
                         result -> ifAnswered(result, extent -> {
                             if (extent.end() == 0) {

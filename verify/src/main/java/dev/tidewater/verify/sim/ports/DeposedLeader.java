@@ -20,7 +20,8 @@ final class DeposedLeader {
 
     DeposedLeader(World world, List<SimPartition> led) {
         this.world = world;
-        // Writers find out first, since they fail. It is when they have moved on and readers have not that an end misleads most.
+        // Writers find out first, since they fail. It is when they have moved on and readers have not that an end
+        // misleads most.
         boolean misleadsWriters = world.dice().chance(0.5);
         led.forEach(partition -> frozen.put(partition, partition.frozenCopy(misleadsWriters)));
     }

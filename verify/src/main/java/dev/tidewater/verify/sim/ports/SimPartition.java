@@ -1,6 +1,5 @@
 package dev.tidewater.verify.sim.ports;
 
-import org.jspecify.annotations.Nullable;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
@@ -23,6 +22,7 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A Kafka partition as its leader holds it: replicated batches, then a tail that a new leader may lack. What it knows of
