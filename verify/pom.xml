@@ -9,6 +9,11 @@
   <artifactId>tidewater-verify</artifactId>
   <description>The model, the simulator and the black-box checker.</description>
 
+  <properties>
+    <!-- The simulator parks calls as a worker does. -->
+    <argLine>--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED</argLine>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.tidewater</groupId>

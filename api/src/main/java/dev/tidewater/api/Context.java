@@ -13,4 +13,15 @@ public interface Context extends KeyState {
     long timestampMillis();
 
     Timers timers();
+
+    /**
+     * Asks another system, and returns its answer. The function waits here, while the events of other keys go on. The key's
+     * next call starts only when this one has taken effect.
+     *
+     * <p>What the function does with the answer counts exactly once. The request itself is made again if the worker fails or
+     * the key moves before the call is committed, or if the function throws and is tried again. So it should be safe to repeat.
+     *
+     * @throws ServiceException if the service's handler throws, or does not return within the service's timeout
+     */
+    <Q, A> A call(Service<Q, A> service, Q request);
 }

@@ -166,6 +166,11 @@ final class Expiry {
         }
 
         @Override
+        public <Q, A> A call(Service<Q, A> service, Q request) {
+            return plain.call(service, request);
+        }
+
+        @Override
         public Timers timers() {
             return plain.timers();
         }

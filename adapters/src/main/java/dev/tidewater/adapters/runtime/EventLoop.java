@@ -1,5 +1,6 @@
 package dev.tidewater.adapters.runtime;
 
+import dev.tidewater.engine.port.Coroutine;
 import dev.tidewater.engine.port.Loop;
 import java.time.Duration;
 import java.util.PriorityQueue;
@@ -54,6 +55,11 @@ public final class EventLoop implements Loop, Executor, AutoCloseable {
     @Override
     public long nanos() {
         return System.nanoTime() - originNanos;
+    }
+
+    @Override
+    public Coroutine coroutine(Runnable code) {
+        return Continuations.of(code);
     }
 
     @Override

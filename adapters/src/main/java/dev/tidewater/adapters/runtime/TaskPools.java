@@ -1,13 +1,18 @@
 package dev.tidewater.adapters.runtime;
 
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.ServiceReply;
 import dev.tidewater.engine.port.Tasks;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 
 /**
@@ -52,6 +57,23 @@ public final class TaskPools implements Tasks, AutoCloseable {
                 loop.execute(answer);
             }
         });
+    }
+
+    /** Each request has a virtual thread, which inherits the job's class loader from the loop. */
+    @Override
+    public void callService(Callable<?> request, Duration timeout, Consumer<ServiceReply> then) {
+        CompletableFuture<ServiceReply> reply = new CompletableFuture<>();
+        Thread thread = Thread.ofVirtual().name("service").start(() -> reply.complete(ServiceReply.of(request)));
+        var _ = reply.orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
+                .exceptionally(_ -> {
+                    thread.interrupt();
+                    return ServiceReply.failed(new TimeoutException("no answer in " + timeout.toMillis() + " ms"));
+                })
+                .thenAccept(ending -> {
+                    if (!closed) {
+                        loop.execute(() -> then.accept(ending));
+                    }
+                });
     }
 
     @Override

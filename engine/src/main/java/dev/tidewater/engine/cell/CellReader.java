@@ -73,7 +73,7 @@ public final class CellReader {
     }
 
     /** Where the cells that the last {@link #seek} passed over end in {@link #array}. */
-    int passedUntil() {
+    public int passedUntil() {
         return passedUntil;
     }
 

@@ -5,9 +5,25 @@ import dev.tidewater.engine.wire.Field;
 /**
  * Asks for a key's cells between two names of one state. The answer is a page that contains {@code from}. It may end
  * before {@code until} once it holds {@code wantedBytes}, and may reach further either way where that costs nothing.
+ *
+ * @param aheadBytes the page should go on past {@code until} until it holds this much, as far as that needs no further read
  */
 public record PageQuery(
         @Field(1) byte[] key,
         @Field(2) byte[] from,
         @Field(3) byte[] until,
-        @Field(4) int wantedBytes) {}
+        @Field(4) int wantedBytes,
+        @Field(value = 5, optional = true) int aheadBytes) {
+    public PageQuery(byte[] key, byte[] from, byte[] until, int wantedBytes) {
+        this(key, from, until, wantedBytes, 0);
+    }
+
+    public PageQuery withAheadBytes(int bytes) {
+        return new PageQuery(key, from, until, wantedBytes, bytes);
+    }
+
+    /** Whether an answer that holds so many bytes should take one more cell. */
+    public boolean wants(boolean isBeforeUntil, int bytes) {
+        return bytes < (isBeforeUntil ? Math.max(wantedBytes, 1) : aheadBytes);
+    }
+}

@@ -6,6 +6,7 @@ import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.time.WatermarkRule;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class InputQueue {
     /** Is shown a record that is not yet at the head. Returns whether to go on. */
     public interface Lookout {
-        boolean see(InputBatch batch, int index);
+        boolean see(InputBatch batch, int index, long watermark);
     }
 
     /** A watermark that holds if the partition has no record at this offset. */
@@ -158,19 +159,28 @@ public final class InputQueue {
         return Optional.of(problem.isEmpty() ? idleProblem : problem).filter(text -> !text.isEmpty());
     }
 
-    /** Shows each record once, in order, as far as a given distance from the head. */
-    public void lookAhead(int distance, Lookout lookout) {
-        int before = 0;
+    /** Shows each record once, in order, with the watermark that it will have at the head. */
+    public void lookAhead(Lookout lookout) {
         for (Share share : shares) {
             share.seen = Math.max(share.seen, share.taken);
             while (share.seen < share.count) {
-                if (before + share.seen - share.taken >= distance
-                        || !lookout.see(share.batch, share.indices[share.seen++])) {
+                long watermark = share.watermarks == null ? readWatermark : share.watermarks[share.seen];
+                if (!lookout.see(share.batch, share.indices[share.seen++], watermark)) {
                     return;
                 }
             }
-            before += share.count - share.taken;
         }
+    }
+
+    /** The first watermark at or past a time that the head will have. The time must not be past {@link #readWatermark}. */
+    public long watermarkReaching(long millis) {
+        for (Share share : shares) {
+            if (share.watermarks != null && share.watermarks[share.count - 1] >= millis) {
+                int found = Arrays.binarySearch(share.watermarks, share.taken, share.count, millis);
+                return share.watermarks[found >= 0 ? found : -1 - found];
+            }
+        }
+        return readWatermark;
     }
 
     int partition() {

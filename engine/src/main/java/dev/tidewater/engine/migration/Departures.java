@@ -2,6 +2,7 @@ package dev.tidewater.engine.migration;
 
 import dev.tidewater.engine.cell.Groups;
 import dev.tidewater.engine.cell.KeyPages;
+import dev.tidewater.engine.cell.Page;
 import dev.tidewater.engine.cell.PageQuery;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.lineage.Lineage;
@@ -11,11 +12,13 @@ import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.state.CachedKey;
+import dev.tidewater.engine.state.LoadedPages;
 import dev.tidewater.engine.state.RangeCache;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -23,6 +26,12 @@ import java.util.function.Function;
 public final class Departures {
     /** With the page that was asked for goes this much else of its key: all of a small one. */
     private static final int EXTRA_BYTES_PER_KEY = 1024;
+
+    /** The working set is not waited for, so it can take more of what each key has read ahead. */
+    private static final int WORKING_SET_BYTES_PER_KEY = 3072;
+
+    /** An answer takes no more pages once it has this much. The new owner asks again for those that it left out. */
+    private static final int MAX_ANSWER_BYTES = 4 << 20;
 
     private static final int LARGEST_PIECE_BYTES = 16 << 20;
 
@@ -66,9 +75,13 @@ public final class Departures {
 
     private static void fetch(RangeCache cache, List<Request.Touch> touches, Consumer<Response> reply) {
         TreeMap<Integer, KeyPages> answers = new TreeMap<>();
+        long[] bytes = {0};
         for (int i = 0; i < touches.size(); i++) {
             int index = i;
-            answer(cache, touches.get(i), pages -> {
+            answer(cache, touches.get(i), LoadedPages.NONE, () -> bytes[0] < MAX_ANSWER_BYTES, pages -> {
+                for (Page page : pages.pages()) {
+                    bytes[0] += page.cells().length;
+                }
                 answers.put(index, pages);
                 if (answers.size() == touches.size()) {
                     reply.accept(new Response.Pages(List.copyOf(answers.values())));
@@ -77,13 +90,20 @@ public final class Departures {
         }
     }
 
-    private static void answer(RangeCache cache, Request.Touch touch, Consumer<KeyPages> then) {
+    private static void answer(
+            RangeCache cache,
+            Request.Touch touch,
+            LoadedPages loaded,
+            BooleanSupplier hasRoom,
+            Consumer<KeyPages> then) {
         PageQuery query = touch.query();
         CachedKey key = cache.key(query.key());
-        if (cache.knows(key, query)) {
-            then.accept(cache.answer(key, query, touch.first() ? EXTRA_BYTES_PER_KEY : 0));
+        if (!hasRoom.getAsBoolean()) {
+            then.accept(new KeyPages(query.key(), List.of()));
+        } else if (cache.knows(key, loaded, query)) {
+            then.accept(cache.answer(key, loaded, query, touch.first() ? EXTRA_BYTES_PER_KEY : 0));
         } else {
-            cache.load(key, query, () -> answer(cache, touch, then));
+            cache.load(key, query, false, pages -> answer(cache, touch, pages, hasRoom, then));
         }
     }
 
@@ -109,7 +129,7 @@ public final class Departures {
                         read.slice(),
                         Math.max(0, read.position()),
                         facilities.settings().transferChunkBytes(),
-                        EXTRA_BYTES_PER_KEY,
+                        WORKING_SET_BYTES_PER_KEY,
                         keys);
         return new Response.WorkingSet(keys, next);
     }

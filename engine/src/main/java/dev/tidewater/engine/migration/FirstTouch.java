@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 /** Pulls the pages that events are waiting for from the old owner. The misses of one turn of the loop go together. */
 final class FirstTouch {
     private static final int MOST_QUERIES = 128;
-    private static final int MOST_WANTED_BYTES = 4 << 20;
+    private static final int MOST_WANTED_BYTES = 8 << 20;
 
     private record Want(Request.Touch touch, Consumer<List<Page>> then, Runnable orElse) {}
 
@@ -41,7 +41,7 @@ final class FirstTouch {
             facilities.ports().loop().schedule(0, () -> send(source));
         }
         batch.wants.add(new Want(touch, then, orElse));
-        batch.wantedBytes += touch.query().wantedBytes();
+        batch.wantedBytes += Math.max(touch.query().wantedBytes(), touch.query().aheadBytes());
         if (batch.wants.size() == MOST_QUERIES || batch.wantedBytes >= MOST_WANTED_BYTES) {
             send(source);
         }
@@ -58,7 +58,13 @@ final class FirstTouch {
         sources.askUrgently(source, request, Response.Pages.class, answer -> {
             if (answer.isPresent() && answer.get().keys().size() == wants.size()) {
                 for (int i = 0; i < wants.size(); i++) {
-                    wants.get(i).then().accept(answer.get().keys().get(i).pages());
+                    List<Page> pages = answer.get().keys().get(i).pages();
+                    if (pages.isEmpty()) {
+                        // The answer was full.
+                        wants.get(i).orElse().run();
+                    } else {
+                        wants.get(i).then().accept(pages);
+                    }
                 }
             } else {
                 facilities.ports().witness().saw(Rare.FETCH_FELL_BACK_TO_TWIN);

@@ -1,8 +1,10 @@
 package dev.tidewater.engine.port;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 
 /**
@@ -55,6 +57,11 @@ public final class Lifetime {
         }
 
         @Override
+        public Coroutine coroutine(Runnable code) {
+            return outer.loop().coroutine(code);
+        }
+
+        @Override
         public long wallMillis() {
             return outer.loop().wallMillis();
         }
@@ -70,6 +77,11 @@ public final class Lifetime {
     }
 
     private final class ScopedTasks implements Tasks {
+        @Override
+        public void callService(Callable<?> request, Duration timeout, Consumer<ServiceReply> then) {
+            outer.tasks().callService(request, timeout, whileAlive(then));
+        }
+
         @Override
         public void pause(long nanos) throws IOException {
             outer.tasks().pause(nanos);

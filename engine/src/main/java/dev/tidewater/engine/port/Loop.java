@@ -24,4 +24,9 @@ public interface Loop {
     default void schedule(Duration delay, Runnable action) {
         schedule(delay.toNanos(), action);
     }
+
+    /** Prepares code to be run on this thread in several turns. */
+    default Coroutine coroutine(Runnable code) {
+        return Coroutine.plain(code);
+    }
 }

@@ -1,6 +1,8 @@
 package dev.tidewater.engine.port;
 
 import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 
 /** Runs blocking or heavy work away from the loop. Tasks run in any order, and side by side. */
@@ -32,4 +34,20 @@ public interface Tasks {
 
     /** An {@link IOException} becomes a failed result. Any other exception is a bug, and ends the node. */
     <T> void submit(Kind kind, Task<T> task, Consumer<Result<T>> then);
+
+    /**
+     * Makes a job's request to another system, with no limit on how many run together. At the timeout the request is
+     * interrupted and the reply is a failure. Where time is not real, there need be no timeout.
+     */
+    default void callService(Callable<?> request, Duration timeout, Consumer<ServiceReply> then) {
+        submit(
+                Kind.REMOTE_READ,
+                () -> ServiceReply.of(request),
+                result -> then.accept(
+                        switch (result) {
+                            case Result.Ok<ServiceReply>(ServiceReply reply) -> reply;
+                            case Result.Failed<ServiceReply> failed ->
+                                ServiceReply.failed(new IOException(failed.detail()));
+                        }));
+    }
 }

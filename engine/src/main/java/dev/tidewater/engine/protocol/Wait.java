@@ -29,7 +29,9 @@ public enum Wait {
     @Case(12)
     SAVEPOINT("a savepoint to be cut; 'tidewater savepoint delete' gives up on it"),
     @Case(13)
-    TURN("its turn on a busy worker; rebalance or rescale the job");
+    TURN("its turn on a busy worker; rebalance or rescale the job"),
+    @Case(14)
+    SERVICE("a service that the job calls to answer; check that system, and the service's timeout and limit");
 
     private final String words;
 

@@ -47,7 +47,7 @@ record Lookup(PageQuery query, Key key, long keyMark, long stateMark, byte[] lim
 
     /** Passes over the layers that have no cell before a horizon, and reads again with them if the page does reach one. */
     private Page readFrom(List<LayerReader> newestFirst, byte[] horizon) throws IOException {
-        boolean oneCell = Arrays.equals(query.until(), CellNames.after(query.from()));
+        boolean oneCell = query.aheadBytes() == 0 && Arrays.equals(query.until(), CellNames.after(query.from()));
         List<KeyScan> scans = new ArrayList<>(newestFirst.size());
         CellMerge merge = new CellMerge();
         byte[] reach = limit;
@@ -104,23 +104,36 @@ record Lookup(PageQuery query, Key key, long keyMark, long stateMark, byte[] lim
     private Page pageOf(CellMerge merge, List<KeyScan> scans, byte[] reach) throws IOException {
         CellWriter cells = new CellWriter();
         int deletions = 0;
-        byte[] end = CellNames.earlier(query.until(), reach);
+        byte[] end = reach;
+        boolean beforeUntil = true;
         CellReader cell = merge.next();
-        for (; cell != null && cell.compareTo(end) < 0; cell = merge.next()) {
-            if (cell.isDeletion()) {
+        for (; cell != null; cell = merge.next()) {
+            if (beforeUntil && cell.compareTo(query.until()) >= 0) {
+                // Every scan is now in its last block, so its frontier is final.
+                beforeUntil = false;
+                end = earliestFrontier(scans, reach);
+            }
+            if (cell.compareTo(end) >= 0) {
+                break;
+            } else if (cell.isDeletion() && (beforeUntil || query.aheadBytes() > 0)) {
                 if (++deletions > MOST_DELETIONS) {
                     break;
                 }
-            } else if (cells.size() > 0 && cells.size() >= query.wantedBytes()) {
-                break;
-            } else {
+            } else if (query.wants(beforeUntil, cells.size())) {
                 cells.add(cell);
+            } else {
+                break;
             }
         }
         byte[] until = cell == null ? reach : CellNames.earlier(reach, cell.copyName());
+        return new Page(query.from(), earliestFrontier(scans, until), cells.toArray());
+    }
+
+    private static byte[] earliestFrontier(List<KeyScan> scans, byte[] bound) {
+        byte[] earliest = bound;
         for (KeyScan scan : scans) {
-            until = CellNames.earlier(until, scan.frontier());
+            earliest = CellNames.earlier(earliest, scan.frontier());
         }
-        return new Page(query.from(), until, cells.toArray());
+        return earliest;
     }
 }

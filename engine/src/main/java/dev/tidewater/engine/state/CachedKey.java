@@ -1,25 +1,20 @@
 package dev.tidewater.engine.state;
 
-import dev.tidewater.engine.cell.CellNames;
-import java.util.Arrays;
 import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** What memory holds of one key: pages that are sorted and do not overlap. */
-public final class CachedKey {
+/** What memory holds of one key. */
+public final class CachedKey extends SortedPages {
     private static final int OVERHEAD_BYTES = 144;
 
     final byte[] key;
     final int hash;
-    private CachedPage[] pages = new CachedPage[1];
-    private int pageCount;
 
-    /** Who waits for the load in flight. While there is one nothing is evicted, or its answer could be out of date. */
+    /** The loads in flight, oldest first. Null if there is none. */
     @Nullable
-    List<Runnable> waiters;
+    List<PageLoad> loads;
 
-    int queriesInFlight;
+    private boolean retained;
 
     /** The commit in which the two positions below are valid. They let a hot key overwrite its own records. */
     private long markedIn;
@@ -35,8 +30,7 @@ public final class CachedKey {
     int valueLength;
 
     /**
-     * A value that is newer than the pages, and not in the commit yet. Only a key that has written in the open commit
-     * holds one, so the key stays in memory for as long as it does.
+     * A value that is newer than the pages, and not in the commit yet.
      */
     @Nullable
     Unencoded<?> held;
@@ -63,8 +57,13 @@ public final class CachedKey {
         return held != null;
     }
 
-    public boolean isLoading() {
-        return waiters != null;
+    /** While calls wait to run on this key, the object must stay in its cache even if all its pages go. */
+    public void setRetained(boolean isRetained) {
+        retained = isRetained;
+    }
+
+    boolean isUnused() {
+        return pageCount() == 0 && loads == null && held == null && !retained;
     }
 
     /** Where this key's last group is in a commit, or -1. */
@@ -87,14 +86,10 @@ public final class CachedKey {
         return OVERHEAD_BYTES + key.length;
     }
 
-    int pageCount() {
-        return pageCount;
-    }
-
     /** The page that the next event is most likely to need. */
     @Nullable
     CachedPage likelyPage() {
-        return valuePage != null ? valuePage : pages[0];
+        return valuePage != null ? valuePage : first();
     }
 
     /** The page that holds a value, if its place is known. A state's name is always the same array. */
@@ -117,65 +112,9 @@ public final class CachedKey {
         }
     }
 
-    CachedPage page(int index) {
-        return pages[index];
-    }
-
-    /** The index of the page that covers a name; or else {@code -1 - i}, where {@code i} is that of the page after it. */
-    int find(byte[] name) {
-        int low = 0;
-        int high = pageCount - 1;
-        while (low <= high) {
-            int middle = (low + high) >>> 1;
-            CachedPage page = pages[middle];
-            if (CellNames.compare(name, page.from) < 0) {
-                high = middle - 1;
-            } else if (CellNames.compare(name, page.until) >= 0) {
-                low = middle + 1;
-            } else {
-                return middle;
-            }
-        }
-        return -1 - low;
-    }
-
-    /** Puts pages in the place of {@code removed} others, and returns how many bytes that adds. */
-    int splice(int index, int removed, List<CachedPage> added) {
-        int growth = 0;
-        for (int i = index; i < index + removed; i++) {
-            growth -= pages[i].footprint();
-            forgetValueIn(pages[i]);
-        }
-        int newCount = pageCount - removed + added.size();
-        if (newCount > pages.length) {
-            pages = Arrays.copyOf(pages, newCount + newCount / 2);
-        }
-        System.arraycopy(pages, index + removed, pages, index + added.size(), pageCount - index - removed);
-        for (int i = 0; i < added.size(); i++) {
-            pages[index + i] = added.get(i);
-            growth += added.get(i).footprint();
-        }
-        pageCount = newCount;
-        return growth;
-    }
-
-    /** Removes some pages, and returns how many bytes that frees. */
-    int removeIf(Predicate<CachedPage> unwanted) {
-        int freed = 0;
-        int kept = 0;
-        for (int i = 0; i < pageCount; i++) {
-            if (unwanted.test(pages[i])) {
-                freed += pages[i].footprint();
-                forgetValueIn(pages[i]);
-            } else {
-                pages[kept++] = pages[i];
-            }
-        }
-        if (kept < pageCount) {
-            pages = Arrays.copyOf(pages, kept + 1);
-            Arrays.fill(pages, kept, kept + 1, null);
-            pageCount = kept;
-        }
-        return freed;
+    @Override
+    int remove(CachedPage page) {
+        forgetValueIn(page);
+        return super.remove(page);
     }
 }

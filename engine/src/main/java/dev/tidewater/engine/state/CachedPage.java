@@ -14,24 +14,23 @@ final class CachedPage {
     /** The commit that holds its latest write, or 0 if it is as it was loaded. */
     long writtenIn;
 
-    /** The input offset of the last event that is known to need it. It stays until that event has run. */
-    long neededAt = RangeCache.NO_EVENT;
+    /** How many {@link PinnedPages} hold it. */
+    int pins;
 
+    /** Cleared by the clock that evicts. */
     boolean usedLately = true;
 
-    /** Whether it is among its range's {@link KeptPages}. */
-    boolean kept;
+    /** The number of the last call that looked up a name here, or 0. Numbers wrap. */
+    int lastCall;
+
+    /** About where in {@link #cells} that call looked, or the last write went. A key that walks on needs what follows. */
+    int cursor;
 
     CachedPage(byte[] from, byte[] until, byte[] cells, long writtenIn) {
         this.from = from;
         this.until = until;
         this.cells = cells;
         this.writtenIn = writtenIn;
-    }
-
-    void use(long eventOffset) {
-        usedLately = true;
-        neededAt = Math.max(neededAt, eventOffset);
     }
 
     int footprint() {

@@ -25,16 +25,17 @@ public final class CellRange {
      * Returns what memory lacks, or else hands over the cells. If it stops early, the next cell's name follows them as a
      * deletion.
      */
-    public static Optional<PageQuery> read(CachedKey key, byte[] from, byte[] until, int limit, Consumer<byte[]> then) {
+    public static Optional<PageQuery> read(
+            CachedKey key, byte[] from, byte[] until, int limit, PinnedPages pins, Consumer<byte[]> then) {
         CellRange range = new CellRange(limit);
-        Optional<PageQuery> missed = range.collect(key, from, until);
+        Optional<PageQuery> missed = range.collect(key, from, until, pins);
         if (missed.isEmpty()) {
             then.accept(range.out.toArray());
         }
         return missed;
     }
 
-    private Optional<PageQuery> collect(CachedKey key, byte[] from, byte[] until) {
+    private Optional<PageQuery> collect(CachedKey key, byte[] from, byte[] until, PinnedPages pins) {
         byte[] next = from;
         // Only a value can be held, and its name is the first of its state.
         if (key.held != null && Arrays.equals(key.held.name(), from)) {
@@ -45,13 +46,13 @@ public final class CellRange {
         }
         CellReader cell = new CellReader();
         while (CellNames.compare(next, until) < 0) {
-            int index = key.find(next);
-            if (index < 0) {
+            CachedPage page = key.covering(next);
+            if (page == null) {
                 int wantedBytes = LOAD_BYTES_PER_CELL * (limit - count + 1) + 4 * out.size();
                 return Optional.of(new PageQuery(key.key, next, until, Math.min(wantedBytes, MOST_BYTES)));
             }
-            CachedPage page = key.page(index);
-            page.use(RangeCache.NO_EVENT);
+            page.usedLately = true;
+            pins.add(page);
             for (boolean more = cell.reset(page.cells).seek(next);
                     more && cell.compareTo(until) < 0;
                     more = cell.next()) {

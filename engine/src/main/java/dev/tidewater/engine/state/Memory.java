@@ -9,21 +9,23 @@ public final class Memory {
     private static final int STEPS_PER_SWEEP = 16384;
 
     private static final int STEPS_PER_VISIT = 128;
-    private static final int LEAST_KEEPERS = 4;
 
     private final long budgetBytes;
     private final Deque<RangeCache> caches = new ArrayDeque<>();
     private long usedBytes;
 
-    /** How many ranges have {@link KeptPages}. */
-    int keepers;
-
-    long keptBytes;
+    private final RunAheadBudget runAhead;
 
     final PageEditor editor = new PageEditor();
+    final PageExport export = new PageExport();
 
     public Memory(long budgetBytes) {
         this.budgetBytes = budgetBytes;
+        this.runAhead = new RunAheadBudget(budgetBytes / 2);
+    }
+
+    public RunAheadBudget runAhead() {
+        return runAhead;
     }
 
     public long usedBytes() {
@@ -42,21 +44,6 @@ public final class Memory {
                 caches.addLast(caches.removeFirst());
             }
         }
-    }
-
-    /** A quarter of the budget, in equal parts so that a range that is stuck cannot take it all. */
-    long lookAheadShare() {
-        return budgetBytes / 4 / Math.max(1, caches.size());
-    }
-
-    /** Another quarter, among the ranges that use it. Few do at once, and none can take more than a part. */
-    long keepingShare(boolean isKeeper) {
-        return budgetBytes / 4 / Math.max(LEAST_KEEPERS, keepers + (isKeeper ? 0 : 1));
-    }
-
-    /** Ranges that got stuck one after another would each hold a share that was fair at the time. */
-    boolean mayKeepMore() {
-        return keptBytes < budgetBytes / 2;
     }
 
     void register(RangeCache cache) {

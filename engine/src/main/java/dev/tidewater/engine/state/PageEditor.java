@@ -4,7 +4,6 @@ import dev.tidewater.engine.cell.CellNames;
 import dev.tidewater.engine.cell.CellReader;
 import dev.tidewater.engine.cell.CellWriter;
 import dev.tidewater.engine.cell.Page;
-import dev.tidewater.engine.cell.PageQuery;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,6 +16,9 @@ final class PageEditor {
 
     private static final int CUT_PAGE_BYTES = 512;
 
+    /** A piece that only one call reads is never rewritten, and is seldom searched. */
+    private static final int UNCACHED_PAGE_BYTES = 4096;
+
     private final CellReader reader = new CellReader();
     private final CellWriter writer = new CellWriter();
     private final SharedNames names = new SharedNames();
@@ -24,43 +26,32 @@ final class PageEditor {
     /** Whether the reader stands on a cell that {@link #cut} has yet to take or pass over. */
     private boolean hasUncut;
 
-    /** Takes from a loaded page only what lies in the gaps between the pages that the key has. */
-    int fillGaps(CachedKey key, Page loaded, long neededAt) {
-        int growth = 0;
+    /**
+     * Takes from a loaded page only what lies in the gaps between the pages that the key has.
+     *
+     * @param keep whether the key gets those pieces too
+     * @param pieces is given them, in order
+     */
+    int fillGaps(CachedKey key, Page loaded, boolean keep, List<CachedPage> pieces) {
+        int firstNew = pieces.size();
         byte[] from = loaded.from();
         beginCutting(loaded.cells());
         while (CellNames.compare(from, loaded.until()) < 0) {
-            int index = key.find(from);
-            if (index >= 0) {
-                key.page(index).use(neededAt);
-                from = key.page(index).until;
+            CachedPage known = key.covering(from);
+            if (known != null) {
+                from = known.until;
                 continue;
             }
-            int next = -1 - index;
-            boolean reachesNext = next < key.pageCount() && CellNames.compare(key.page(next).from, loaded.until()) < 0;
-            byte[] until = reachesNext ? key.page(next).from : loaded.until();
-            growth += key.splice(next, 0, cut(from, until, 0, neededAt));
+            CachedPage next = key.ceiling(from);
+            byte[] until = next == null ? loaded.until() : CellNames.earlier(next.from, loaded.until());
+            cut(from, until, 0, keep ? CUT_PAGE_BYTES : UNCACHED_PAGE_BYTES, pieces);
             from = until;
         }
-        return growth;
-    }
-
-    /** The part of a page that a query wants, up to the cell that follows it. */
-    Page excerpt(CachedPage page, PageQuery query, int wantedBytes) {
-        byte[] from = CellNames.compare(page.from, query.from()) < 0 ? query.from() : page.from;
-        writer.clear();
-        for (boolean more = reader.reset(page.cells).seek(from); more; more = reader.next()) {
-            if (reader.compareTo(query.until()) >= 0 || (writer.size() > 0 && writer.size() >= wantedBytes)) {
-                return new Page(from, reader.copyName(), writer.toArray());
-            }
-            writer.add(reader);
+        int growth = 0;
+        for (int i = firstNew; keep && i < pieces.size(); i++) {
+            growth += key.add(pieces.get(i));
         }
-        return new Page(from, page.until, writer.toArray());
-    }
-
-    /** Whether a page's first cell is a whole state, as a value is, rather than one entry of a map. */
-    boolean startsWithValue(CachedPage page) {
-        return reader.reset(page.cells).next() && reader.isWholeState();
+        return growth;
     }
 
     int apply(CachedKey key, WriteSet writes, long commit) {
@@ -75,19 +66,19 @@ final class PageEditor {
         int first = 0;
         while (first < writes.size()) {
             byte[] name = writes.name(first);
-            int index = key.find(name);
-            if (index < 0) {
+            CachedPage page = key.covering(name);
+            if (page == null) {
                 // A write needs no read: it makes its own cell known, and nothing around it.
-                index = -1 - index;
-                growth += key.splice(index, 0, List.of(newPage(name, CellNames.after(name), CellNames.FIRST, commit)));
+                page = newPage(name, CellNames.after(name), CellNames.FIRST, commit);
+                growth += key.add(page);
             }
-            CachedPage page = key.page(index);
             int end = first + 1 == writes.size() ? writes.size() : writes.ceiling(page.until);
             page.writtenIn = commit;
             page.usedLately = true;
             boolean found = reader.reset(page.cells).seek(name);
+            page.cursor = reader.passedUntil();
             if (end > first + 1 || !found || !overwrite(page, name, writes.value(first))) {
-                growth += rewrite(key, index, writes, first, end, found);
+                growth += rewrite(key, page, writes, first, end, found);
             }
             first = end;
         }
@@ -111,8 +102,7 @@ final class PageEditor {
      *
      * @param found what the reader said when it sought the first
      */
-    private int rewrite(CachedKey key, int index, WriteSet writes, int first, int end, boolean found) {
-        CachedPage page = key.page(index);
+    private int rewrite(CachedKey key, CachedPage page, WriteSet writes, int first, int end, boolean found) {
         key.forgetValueIn(page);
         writer.beginWithPassed(reader, writes.name(first));
         boolean more = found;
@@ -132,27 +122,33 @@ final class PageEditor {
         }
         byte[] cells = writer.toArray();
         if (cells.length > LARGEST_PAGE_BYTES) {
-            beginCutting(cells);
-            return key.splice(index, 1, cut(page.from, page.until, page.writtenIn, page.neededAt));
+            return split(key, page, cells);
         }
         int growth = cells.length - page.cells.length;
         page.cells = cells;
-        return cells.length == 0 ? growth + joinEmpty(key, index) : growth;
+        return cells.length == 0 ? growth + joinEmpty(key, page) : growth;
+    }
+
+    private int split(CachedKey key, CachedPage page, byte[] cells) {
+        List<CachedPage> pieces = new ArrayList<>(2);
+        beginCutting(cells);
+        cut(page.from, page.until, page.writtenIn, CUT_PAGE_BYTES, pieces);
+        int growth = -key.remove(page);
+        for (CachedPage piece : pieces) {
+            growth += key.add(piece);
+        }
+        pieces.getLast().lastCall = page.lastCall;
+        return growth;
     }
 
     /** A map that is used as a queue would otherwise leave a trail of empty pages, for every scan to walk. */
-    private static int joinEmpty(CachedKey key, int index) {
-        if (index == 0) {
+    private static int joinEmpty(CachedKey key, CachedPage page) {
+        CachedPage before = key.lower(page.from);
+        if (before == null || before.cells.length > 0 || !Arrays.equals(before.until, page.from)) {
             return 0;
         }
-        CachedPage before = key.page(index - 1);
-        CachedPage page = key.page(index);
-        if (before.cells.length > 0 || !Arrays.equals(before.until, page.from)) {
-            return 0;
-        }
-        CachedPage joined = new CachedPage(before.from, page.until, page.cells, page.writtenIn);
-        joined.use(Math.max(before.neededAt, page.neededAt));
-        return key.splice(index - 1, 2, List.of(joined));
+        int freed = key.remove(before) + key.remove(page);
+        return key.add(new CachedPage(before.from, page.until, page.cells, page.writtenIn)) - freed;
     }
 
     private void beginCutting(byte[] cells) {
@@ -163,24 +159,21 @@ final class PageEditor {
      * Copies the next cells between two names into small pages. A page also ends where its state does, so that a value
      * which is written all the time does not keep a map's cells in memory with it.
      */
-    private List<CachedPage> cut(byte[] from, byte[] until, long writtenIn, long neededAt) {
+    private void cut(byte[] from, byte[] until, long writtenIn, int pageBytes, List<CachedPage> pages) {
         hasUncut = hasUncut && (reader.compareTo(from) >= 0 || reader.seek(from));
-        List<CachedPage> pages = new ArrayList<>(1);
         byte[] pageFrom = from;
         boolean more = hasUncut && reader.compareTo(until) < 0;
         do {
-            byte[] cells = more ? takePage(until) : CellNames.FIRST;
+            byte[] cells = more ? takePage(until, pageBytes) : CellNames.FIRST;
             more = hasUncut && reader.compareTo(until) < 0;
             CachedPage page = newPage(pageFrom, more ? reader.copyName() : until, cells, writtenIn);
-            page.use(neededAt);
             pages.add(page);
             pageFrom = page.until;
         } while (more);
-        return pages;
     }
 
     /** Only a page's first cell is encoded again, with its whole name. The rest are copied as they lie. */
-    private byte[] takePage(byte[] until) {
+    private byte[] takePage(byte[] until, int pageBytes) {
         byte[] source = reader.array();
         int stateLength =
                 source.length > LARGEST_PAGE_BYTES ? CellNames.stateLength(reader.name(), reader.nameLength()) : 0;
@@ -189,7 +182,7 @@ final class PageEditor {
         int restStart = reader.end();
         int restEnd = restStart;
         while ((hasUncut = reader.next())
-                && writer.size() + restEnd - restStart < CUT_PAGE_BYTES
+                && writer.size() + restEnd - restStart < pageBytes
                 && reader.sharedLength() >= stateLength
                 && reader.compareTo(until) < 0) {
             restEnd = reader.end();

@@ -6,51 +6,49 @@ import dev.tidewater.engine.cell.Page;
 import dev.tidewater.engine.cell.PageQuery;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Slice;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One epoch's cells in memory: its writes since the last snapshot, which must stay, and whatever else is in use. */
 public final class RangeCache {
-    /** In place of an event's offset, for a read or a fetch. */
-    public static final long NO_EVENT = -1;
-
     private static final int EVICTED_WRITE_BITS = 1 << 20;
 
-    private record Loaded(long offset, int bytes) {}
+    /** Nothing is known of the size of loads until the first has come, and values can be megabytes. */
+    private static final int MAX_LOADS_AT_FIRST = 32;
+
+    private static final int MAX_LOADS = 512;
 
     private final Memory memory;
     private final PageSource source;
-    private final KeptPages kept;
     private final KeyTable table = new KeyTable();
+    private final ReadAhead readAhead = new ReadAhead();
 
-    /** By hash, the keys with writes that are no longer in memory. A false positive costs only speed. */
+    /** By hash, the keys with writes that may no longer be in memory. A false positive costs only speed. */
     private final BitSet evictedWrites = new BitSet();
 
-    private final Deque<Loaded> loadedAhead = new ArrayDeque<>();
-    private long loadedAheadBytes;
-    private long usualLoadBytes = 512;
-    private long nextEventOffset;
+    private long usualLoadBytes;
     private long snapshotThrough;
     private long usedBytes;
     private int loadsInFlight;
-    private long loadsStarted;
+
+    /** The clock's hand: a slot of the table, and a name among the pages of the key there. */
     private int hand;
+
+    private byte[] handName = CellNames.FIRST;
     private boolean closed;
 
     public RangeCache(Memory memory, PageSource source) {
         this.memory = memory;
         this.source = source;
-        this.kept = new KeptPages(memory);
         memory.register(this);
     }
 
-    /** Finds or adds a key. The result is good until the next sweep, or for as long as it is loading. */
+    /** Finds or adds a key. The result is good until the next sweep, or for as long as it is loading or retained. */
     public CachedKey key(int hash, byte[] bytes, int offset, int length) {
         CachedKey key = table.find(hash, bytes, offset, length);
         if (key == null) {
@@ -69,32 +67,27 @@ public final class RangeCache {
         account(memory.editor.apply(key, writes, commit));
     }
 
-    /**
-     * Runs an action when more of a key is known. A key has one load in flight however hot it is, so that may not be
-     * what this query asked for: the action must try again and see.
-     */
+    /** Runs an action when the cache has more of a key. That may not be what was asked for: the action must look again. */
     public void load(CachedKey key, PageQuery query, Runnable then) {
-        loadForEvent(NO_EVENT, key, query, List.of(), then);
+        load(key, query, true, _ -> then.run());
     }
 
     /**
-     * As {@link #load}, and what is loaded stays until the event has run, however small memory is.
+     * A query joins one in flight that starts at the same name. It also joins a key's first, which often brings all of it.
      *
-     * @param guesses more of the same key that may be wanted next
+     * @param mustCache false if the caller can read what it is given, so that a large scan need not go through the cache
      */
-    public void loadForEvent(long offset, CachedKey key, PageQuery query, List<PageQuery> guesses, Runnable then) {
-        if (key.isLoading()) {
-            whenLoaded(key, then);
-            return;
+    public void load(CachedKey key, PageQuery query, boolean mustCache, Consumer<LoadedPages> then) {
+        PageLoad load = loadToJoin(key, query);
+        boolean isNew = load == null;
+        if (load == null) {
+            // Until a write has been evicted, the answer may come from the previous owner, which has none of ours.
+            load = new PageLoad(query.from(), hasEvictedWrites(key.hash) ? snapshotThrough : 0);
         }
-        key.waiters = new ArrayList<>(2);
-        key.waiters.add(then);
-        loadsStarted++;
-        ask(offset, key, query);
-        for (PageQuery guess : guesses) {
-            if (!knows(key, guess)) {
-                ask(offset, key, guess);
-            }
+        load.mustCache |= mustCache;
+        load.waiters.add(then);
+        if (isNew) {
+            start(key, load, readAhead.extend(key.hash, query));
         }
     }
 
@@ -106,34 +99,17 @@ public final class RangeCache {
         table.warm(hashes, count);
     }
 
-    /** For a key that is loading. */
-    public void whenLoaded(CachedKey key, Runnable then) {
-        Objects.requireNonNull(key.waiters).add(then);
-    }
-
-    public KeptPages kept() {
-        return kept;
-    }
-
-    public long loadsStarted() {
-        return loadsStarted;
-    }
-
     public int loadsInFlight() {
         return loadsInFlight;
     }
 
-    /** Says that the events before an offset have run, so that what was loaded for them may go. */
-    public void advanceTo(long offset) {
-        nextEventOffset = offset;
-        while (!loadedAhead.isEmpty() && loadedAhead.getFirst().offset() < offset) {
-            loadedAheadBytes -= loadedAhead.removeFirst().bytes();
-        }
+    public boolean hasRoomForLoad() {
+        return loadsInFlight < (usualLoadBytes == 0 ? MAX_LOADS_AT_FIRST : MAX_LOADS);
     }
 
-    /** Whether more may be loaded for events whose turn has not come. All of it has to stay in memory until it does. */
-    public boolean hasRoomAhead() {
-        return loadedAheadBytes + loadsInFlight * usualLoadBytes < memory.lookAheadShare();
+    /** A guess at what the loads in flight will bring. */
+    public long expectedBytes() {
+        return loadsInFlight * usualLoadBytes;
     }
 
     /** Whether a previous owner's copy of a key may be older than the gaps in memory. */
@@ -144,7 +120,8 @@ public final class RangeCache {
     /** Takes pages that the previous owner had in memory. */
     public void inherit(KeyPages inherited) {
         if (!closed && !hasEvictedWrites(Keys.hash(inherited.key()))) {
-            fillGaps(key(inherited.key()), inherited.pages(), NO_EVENT);
+            CachedKey key = key(inherited.key());
+            inherited.pages().forEach(page -> inherit(key, page));
         }
     }
 
@@ -153,28 +130,22 @@ public final class RangeCache {
         snapshotThrough = commit;
     }
 
-    /** Whether memory can answer the start of a query. */
-    public boolean knows(CachedKey key, PageQuery query) {
-        return key.find(query.from()) >= 0;
+    /** Whether the cache, or a load that has just ended, can answer the start of a query. */
+    public boolean knows(CachedKey key, LoadedPages loaded, PageQuery query) {
+        return key.covering(query.from()) != null || loaded.covering(query.from()) != null;
     }
 
     /**
      * The pages that answer a query, which must be {@linkplain #knows known}.
      *
-     * @param extraBytes room for the key's other pages, if they are likely to be wanted
+     * @param extraBytes room for the key's working set, which follows them
      */
-    public KeyPages answer(CachedKey key, PageQuery query, int extraBytes) {
+    public KeyPages answer(CachedKey key, LoadedPages loaded, PageQuery query, int extraBytes) {
         List<Page> pages = new ArrayList<>();
-        int index = key.find(query.from());
-        int bytes = 0;
-        do {
-            Page part = memory.editor.excerpt(key.page(index++), query, query.wantedBytes() - bytes);
-            pages.add(part);
-            bytes += part.cells().length;
-        } while (index < key.pageCount()
-                && bytes < query.wantedBytes()
-                && CellNames.compare(key.page(index).from, query.until()) < 0);
-        addWorkingSet(key, extraBytes, pages);
+        memory.export.addAnswer(key, loaded, query, pages);
+        if (extraBytes > 0) {
+            memory.export.addWorkingSet(key, extraBytes, pages);
+        }
         return new KeyPages(key.key, pages);
     }
 
@@ -188,8 +159,9 @@ public final class RangeCache {
             CachedKey key = table.at(slot);
             if (key != null && slice.contains(key.hash)) {
                 List<Page> pages = new ArrayList<>(1);
-                bytes += addWorkingSet(key, bytesPerKey, pages);
+                bytes += memory.export.addWorkingSet(key, bytesPerKey, pages);
                 if (!pages.isEmpty()) {
+                    bytes += key.key.length;
                     out.add(new KeyPages(key.key, pages));
                 }
             }
@@ -198,7 +170,6 @@ public final class RangeCache {
     }
 
     public void close() {
-        kept.release();
         account(-usedBytes);
         closed = true;
         memory.unregister(this);
@@ -206,97 +177,98 @@ public final class RangeCache {
 
     /** Moves the clock's hand over some slots and pages, and returns whether it has gone all the way round. */
     boolean sweep(int steps) {
-        for (int left = steps; left > 0 && hand < table.capacity(); hand++, left--) {
+        for (int left = steps; left > 0; left--) {
             CachedKey key = table.at(hand);
-            if (key != null && !key.isLoading()) {
-                left -= key.pageCount();
-                account(-key.removeIf(page -> evicts(key, page)));
-                if (key.pageCount() == 0) {
-                    account(-key.footprint());
-                    table.removeAt(hand);
-                }
+            CachedPage page = key == null ? null : key.ceiling(handName);
+            if (key != null && page != null) {
+                handName = page.until;
+                account(evicts(key, page) ? -key.remove(page) : 0);
+                continue;
+            }
+            if (key != null && key.isUnused()) {
+                account(-key.footprint());
+                table.removeAt(hand);
+            }
+            handName = CellNames.FIRST;
+            hand = (hand + 1) % table.capacity();
+            if (hand == 0) {
+                return true;
             }
         }
-        hand %= table.capacity();
-        return hand == 0;
+        return false;
     }
 
-    private void ask(long offset, CachedKey key, PageQuery query) {
+    private static @Nullable PageLoad loadToJoin(CachedKey key, PageQuery query) {
+        if (key.loads == null) {
+            return null;
+        }
+        for (PageLoad load : key.loads) {
+            if (key.pageCount() == 0 || Arrays.equals(load.from, query.from())) {
+                return load;
+            }
+        }
+        return null;
+    }
+
+    private void start(CachedKey key, PageLoad load, PageQuery query) {
+        boolean firstTouch = key.pageCount() == 0;
+        if (key.loads == null) {
+            key.loads = new ArrayList<>(1);
+        }
+        key.loads.add(load);
         loadsInFlight++;
-        key.queriesInFlight++;
-        source.load(query, key.hash, key.pageCount() == 0 && key.queriesInFlight == 1, pages -> {
+        source.load(query, key.hash, firstTouch, pages -> {
             loadsInFlight--;
             if (closed) {
                 return;
             }
-            int bytes = fillGaps(key, pages, offset);
-            usualLoadBytes += (bytes - usualLoadBytes) / 16;
-            if (offset >= nextEventOffset) {
-                loadedAhead.add(new Loaded(offset, bytes));
-                loadedAheadBytes += bytes;
-            }
-            if (--key.queriesInFlight == 0) {
-                List<Runnable> waiters = Objects.requireNonNull(key.waiters);
-                key.waiters = null;
-                waiters.forEach(Runnable::run);
-            }
+            LoadedPages loaded = take(key, load, query, pages);
+            List<PageLoad> loads = Objects.requireNonNull(key.loads);
+            loads.remove(load);
+            key.loads = loads.isEmpty() ? null : loads;
+            load.waiters.forEach(waiter -> waiter.accept(loaded));
         });
     }
 
+    /** @param pages the answer as an unbroken row, and then perhaps other pages of the key */
+    private LoadedPages take(CachedKey key, PageLoad load, PageQuery query, List<Page> pages) {
+        int row = 0;
+        int bytes = 0;
+        do {
+            bytes += pages.get(row++).cells().length;
+        } while (row < pages.size()
+                && Arrays.equals(pages.get(row - 1).until(), pages.get(row).from()));
+        // It rises at once and falls slowly, since too low a guess costs memory and too high a one only a little time.
+        usualLoadBytes = Math.max(usualLoadBytes + (bytes - usualLoadBytes) / 16, bytes / 2 + 1);
+        boolean keep = readAhead.onLoaded(key.hash, query, pages.get(row - 1), bytes) || load.mustCache;
+        List<CachedPage> pieces = new ArrayList<>(2);
+        for (Page page : pages.subList(0, row)) {
+            account(memory.editor.fillGaps(key, page, keep, pieces));
+        }
+        pages.subList(row, pages.size()).forEach(page -> inherit(key, page));
+        return new LoadedPages(pieces);
+    }
+
+    /** The previous owner chose the page as one that is in use, so it is passed on if the range moves again. */
+    private void inherit(CachedKey key, Page page) {
+        List<CachedPage> pieces = new ArrayList<>(1);
+        account(memory.editor.fillGaps(key, page, true, pieces));
+        if (!pieces.isEmpty()) {
+            pieces.getFirst().lastCall = 1;
+        }
+    }
+
     private boolean evicts(CachedKey key, CachedPage page) {
-        if (page.usedLately || page.writtenIn > snapshotThrough || page.neededAt >= nextEventOffset || page.kept) {
+        if (page.usedLately || page.writtenIn > snapshotThrough || page.pins > 0) {
             page.usedLately = false;
             return false;
         }
-        if (page.writtenIn > 0) {
-            evictedWrites.set(key.hash % EVICTED_WRITE_BITS);
+        if (page.writtenIn == 0) {
+            return true;
         }
-        return true;
-    }
-
-    /** Adds all of a small key. Of a big one it adds the values, and then what its last event touched, while that fits. */
-    private int addWorkingSet(CachedKey key, int maxBytes, List<Page> out) {
-        if (maxBytes == 0) {
-            return 0;
-        }
-        long lastEvent = NO_EVENT;
-        long keyBytes = 0;
-        for (int i = 0; i < key.pageCount(); i++) {
-            lastEvent = Math.max(lastEvent, key.page(i).neededAt);
-            keyBytes += key.page(i).footprint();
-        }
-        boolean small = keyBytes <= maxBytes;
-        long last = lastEvent;
-        int bytes = addPages(key, page -> small || memory.editor.startsWithValue(page), maxBytes, out);
-        return small
-                ? bytes
-                : bytes
-                        + addPages(
-                                key,
-                                page -> page.neededAt == last && !memory.editor.startsWithValue(page),
-                                maxBytes - bytes,
-                                out);
-    }
-
-    private static int addPages(CachedKey key, Predicate<CachedPage> wanted, int maxBytes, List<Page> out) {
-        int bytes = 0;
-        for (int i = 0; i < key.pageCount(); i++) {
-            CachedPage page = key.page(i);
-            if (bytes + page.footprint() <= maxBytes && wanted.test(page)) {
-                out.add(page.toPage());
-                bytes += page.footprint();
-            }
-        }
-        return bytes;
-    }
-
-    private int fillGaps(CachedKey key, List<Page> pages, long neededAt) {
-        int bytes = 0;
-        for (Page page : pages) {
-            bytes += memory.editor.fillGaps(key, page, neededAt);
-        }
-        account(bytes);
-        return bytes;
+        // Set even if the page must stay for now. Later loads then go to our own runs, and do not hold it back in turn.
+        evictedWrites.set(key.hash % EVICTED_WRITE_BITS);
+        return key.loads == null || page.writtenIn <= key.loads.getFirst().holdsThrough;
     }
 
     private void account(long bytes) {

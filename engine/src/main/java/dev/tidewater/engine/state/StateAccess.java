@@ -13,23 +13,30 @@ import dev.tidewater.api.ValueState;
 import dev.tidewater.engine.cell.CellNames;
 import dev.tidewater.engine.cell.CellReader;
 import dev.tidewater.engine.cell.PageQuery;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A job's view of one key for one call: its own writes over the pages in memory. Reused from call to call. */
 public final class StateAccess implements KeyState {
-    private static final int GET_READ_AHEAD_BYTES = 64;
-    private static final int SCAN_BYTES = 64 << 10;
-    private static final int MAX_READ_AHEAD_BYTES = 1 << 20;
+    /** What one read may turn into objects. Beyond it the call fails, and not the worker. */
+    static final long MAX_READ_BYTES = 128 << 20;
 
-    /** Unwinds a call that has missed. A job that catches it gains nothing, because the miss is also recorded. */
-    public static final class Miss extends Error {
-        private Miss() {
-            super("the state is not in memory yet; the call will be run again", null, false, false);
-        }
+    private static final int OBJECT_BYTES_PER_CELL = 64;
+    private static final int SCAN_BYTES = 256 << 10;
+    private static final int MAX_LOAD_BYTES = 1 << 20;
+    private static final CachedKey NO_KEY = new CachedKey(CellNames.FIRST, 0);
+
+    /** Where a call goes when it reads what memory lacks. */
+    public interface Misses {
+        /** Returns once the load has ended, or throws if the call is to be abandoned. */
+        LoadedPages await(PageQuery query);
+    }
+
+    /** What all the calls of one stage share. */
+    public static final class Shared {
+        private final Map<String, DeclaredState> states = new HashMap<>();
+        private int calls;
     }
 
     /** Receives a scan's cells. The arrays are valid only during the call. */
@@ -37,41 +44,54 @@ public final class StateAccess implements KeyState {
         void visit(byte[] name, int nameLength, byte[] value, int valueStart, int valueLength);
     }
 
-    private final Miss miss = new Miss();
+    private record DeclaredState(Class<?> kind, byte[] start) {}
+
+    private final Shared shared;
+    private final Misses misses;
     private final WriteSet writes = new WriteSet();
     private final CellReader reader = new CellReader();
-    private final Map<String, DeclaredState> states = new HashMap<>();
-    private CachedKey key = new CachedKey(CellNames.FIRST, 0);
-    private @Nullable PageQuery missed;
-    private long eventOffset;
+    private CachedKey key = NO_KEY;
+    private LoadedPages loaded = LoadedPages.NONE;
+    private @Nullable PinnedPages pins;
+    private int callNumber;
     private long bytesRead;
+    private long walkedBytes;
     private boolean keyIsHot;
-    private @Nullable List<CachedPage> pagesRead;
 
-    /** @param offset that of the event, or {@link RangeCache#NO_EVENT} */
-    public void begin(CachedKey newKey, long offset) {
-        eventOffset = offset;
+    public StateAccess(Shared shared, Misses misses) {
+        this.shared = shared;
+        this.misses = misses;
+    }
+
+    /** @param hot whether more of the key's events are expected in this commit, so that a value may be left unencoded */
+    public void begin(CachedKey newKey, @Nullable PinnedPages newPins, boolean hot) {
         key = newKey;
-        missed = null;
+        pins = newPins;
+        keyIsHot = hot;
+        callNumber = ++shared.calls;
         bytesRead = 0;
-        keyIsHot = false;
-        pagesRead = null;
+        walkedBytes = 0;
+        dropLoaded();
         writes.clear();
     }
 
-    /** Lets this call leave a value {@link Unencoded}. */
-    public void expectMoreEvents() {
-        keyIsHot = true;
+    /** Keeps nothing of the last call alive. */
+    public void clear() {
+        key = NO_KEY;
+        pins = null;
+        writes.clear();
     }
 
-    /** Has this call note the pages that it reads, so that they can be {@linkplain KeptPages kept}. */
-    public void notePages() {
-        pagesRead = new ArrayList<>();
+    /** Lets go of pages that the cache may not have, when the call has ended. */
+    public void dropLoaded() {
+        if (loaded != LoadedPages.NONE) {
+            loaded = LoadedPages.NONE;
+        }
     }
 
-    /** What the call needed and memory lacked. If there is any such thing, nothing else that the call did counts. */
-    public @Nullable PageQuery missed() {
-        return missed;
+    /** No less than a parked call can have made of what it has read. */
+    public long bytesRead() {
+        return bytesRead + loaded.bytes();
     }
 
     public WriteSet writes() {
@@ -111,20 +131,23 @@ public final class StateAccess implements KeyState {
         CachedPage known = key.pageOfValue(name);
         if (known != null) {
             use(known);
+            bytesRead += key.valueLength;
             return decode(codec, known.cells, key.valueStart, key.valueLength);
         }
-        int index = key.find(name);
-        if (index < 0) {
-            throw miss(name, inMap ? CellNames.endOfState(name) : CellNames.after(name), GET_READ_AHEAD_BYTES);
+        CachedPage cached = key.covering(name);
+        // An earlier load says nothing of a value, which may have been held then and have been encoded since.
+        CachedPage page = cached != null || !inMap ? cached : loaded.covering(name);
+        while (page == null) {
+            page = load(name, CellNames.after(name), 1, inMap);
         }
-        CachedPage page = key.page(index);
-        use(page);
-        bytesRead += name.length;
-        boolean found = reader.reset(page.cells).seek(name) && reader.compareTo(name) == 0;
-        if (found && !inMap) {
+        if (!seek(page, name) || reader.compareTo(name) != 0) {
+            return null;
+        }
+        if (!inMap && page == cached) {
             key.rememberValue(name, page, reader.valueStart(), reader.valueLength());
         }
-        return found ? decode(codec, page.cells, reader.valueStart(), reader.valueLength()) : null;
+        bytesRead += reader.valueLength();
+        return decode(codec, page.cells, reader.valueStart(), reader.valueLength());
     }
 
     <T> void set(byte[] name, Codec<T> codec, T value) {
@@ -137,23 +160,20 @@ public final class StateAccess implements KeyState {
         writes.put(name, value);
     }
 
-    /** Visits the cells between two names of one state, in order. It misses, if at all, before it visits any. */
+    /** Visits the cells between two names of one state, in order. */
     void scan(byte[] from, byte[] until, CellVisitor visitor) {
-        if (CellNames.compare(from, until) >= 0) {
-            return;
-        }
-        int first = key.find(from);
-        int end = requirePages(first, from, until);
         int write = writes.ceiling(from);
         int writesEnd = writes.ceiling(until);
-        for (int index = first; index < end; index++) {
-            reader.reset(key.page(index).cells);
-            for (boolean more = reader.seek(from); more && reader.compareTo(until) < 0; more = reader.next()) {
+        long limit = bytesRead + MAX_READ_BYTES;
+        for (byte[] at = from; CellNames.compare(at, until) < 0; ) {
+            CachedPage page = pageAt(at, until);
+            for (boolean more = seek(page, at); more && reader.compareTo(until) < 0; more = reader.next()) {
                 int order = 1;
                 while (write < writesEnd && order > 0 && (order = reader.compareTo(writes.name(write))) >= 0) {
                     visitWrite(write++, visitor);
                 }
                 if (order != 0) {
+                    bytesRead += reader.valueLength() + OBJECT_BYTES_PER_CELL;
                     visitor.visit(
                             reader.name(),
                             reader.nameLength(),
@@ -162,14 +182,15 @@ public final class StateAccess implements KeyState {
                             reader.valueLength());
                 }
             }
+            if (bytesRead > limit) {
+                throw new IllegalStateException("one read of state '" + CellNames.stateOf(from, from.length)
+                        + "' would take over " + (MAX_READ_BYTES >> 20) + " MiB of memory; read a part at a time");
+            }
+            at = page.until;
         }
         while (write < writesEnd) {
             visitWrite(write++, visitor);
         }
-    }
-
-    List<CachedPage> pagesRead() {
-        return pagesRead == null ? List.of() : pagesRead;
     }
 
     /** Stored bytes that a codec refuses are a fault of the job, and must not pass for a bad input record. */
@@ -181,27 +202,41 @@ public final class StateAccess implements KeyState {
         }
     }
 
-    private void use(CachedPage page) {
-        page.use(eventOffset);
-        if (pagesRead != null) {
-            pagesRead.add(page);
+    private CachedPage pageAt(byte[] name, byte[] until) {
+        CachedPage page = find(name);
+        while (page == null) {
+            page = load(name, until, (int) Math.min(SCAN_BYTES + bytesRead, MAX_LOAD_BYTES), true);
         }
+        return page;
     }
 
-    /** Returns the end of the unbroken row of pages that covers two names. */
-    private int requirePages(int first, byte[] from, byte[] until) {
-        byte[] knownUntil = from;
-        int index = first;
-        while (CellNames.compare(knownUntil, until) < 0) {
-            if (index < 0 || index == key.pageCount() || CellNames.compare(key.page(index).from, knownUntil) > 0) {
-                throw miss(knownUntil, until, SCAN_BYTES);
-            }
-            CachedPage page = key.page(index++);
-            use(page);
-            bytesRead += page.cells.length;
-            knownUntil = page.until;
+    private @Nullable CachedPage find(byte[] name) {
+        CachedPage cached = key.covering(name);
+        return cached != null ? cached : loaded.covering(name);
+    }
+
+    /** Null if the call waited for somebody else's load, which brought something else. */
+    private @Nullable CachedPage load(byte[] from, byte[] until, int wantedBytes, boolean readAhead) {
+        // A call that keeps missing is walking through its state, so it gets more each time.
+        int aheadBytes = readAhead ? (int) Math.min(1 + 3 * walkedBytes, MAX_LOAD_BYTES) : 0;
+        loaded = misses.await(new PageQuery(key.key, from, until, wantedBytes, aheadBytes));
+        return find(from);
+    }
+
+    private boolean seek(CachedPage page, byte[] name) {
+        use(page);
+        boolean found = reader.reset(page.cells).seek(name);
+        page.lastCall = callNumber;
+        page.cursor = reader.passedUntil();
+        walkedBytes += found && !reader.isWholeState() ? reader.end() - reader.passedUntil() : 0;
+        return found;
+    }
+
+    private void use(CachedPage page) {
+        page.usedLately = true;
+        if (pins != null) {
+            pins.add(page);
         }
-        return index;
     }
 
     private void visitWrite(int index, CellVisitor visitor) {
@@ -211,22 +246,11 @@ public final class StateAccess implements KeyState {
         }
     }
 
-    /** The more a call has read, the more is loaded, so that one which reads a lot is not run again very often. */
-    private Miss miss(byte[] from, byte[] until, int readAheadBytes) {
-        if (missed == null) {
-            missed = new PageQuery(
-                    key.key, from, until, (int) Math.min(readAheadBytes + 4 * bytesRead, MAX_READ_AHEAD_BYTES));
-        }
-        return miss;
-    }
-
-    private record DeclaredState(Class<?> kind, byte[] start) {}
-
     private byte[] startOf(String name, Class<?> kind) {
-        DeclaredState state = states.get(name);
+        DeclaredState state = shared.states.get(name);
         if (state == null) {
             state = new DeclaredState(kind, CellNames.startOf(name));
-            states.put(name, state);
+            shared.states.put(name, state);
         }
         if (state.kind() != kind) {
             throw new IllegalArgumentException("state '" + name + "' is declared by both a " + kind.getSimpleName()

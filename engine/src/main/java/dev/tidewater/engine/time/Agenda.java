@@ -4,6 +4,7 @@ import dev.tidewater.api.Timer;
 import dev.tidewater.engine.cell.CellNames;
 import dev.tidewater.engine.keyspace.Grains;
 import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.state.CachedKey;
 import dev.tidewater.engine.state.RangeCache;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -79,6 +80,11 @@ public final class Agenda {
     public void onRemoved(int grain, byte[] name) {
         grains.get(grain - firstGrain).onRemoved(name);
         reorder(grain - firstGrain);
+    }
+
+    /** Whether a key may have a timer whose name is before a bound. False only if that is known without a load. */
+    public boolean mayHaveBefore(CachedKey key, byte[] bound) {
+        return grains.get(Grains.of(key.hash()) - firstGrain).mayHaveBefore(key.bytes(), bound);
     }
 
     /** The next timers up to a time, in order and with none left out, as far as they are known without a load. */

@@ -7,7 +7,9 @@ import dev.tidewater.engine.cell.Page;
 import dev.tidewater.engine.cell.PageQuery;
 import dev.tidewater.engine.keyspace.Grains;
 import dev.tidewater.engine.state.CachedKey;
+import dev.tidewater.engine.state.LoadedPages;
 import dev.tidewater.engine.state.RangeCache;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.TreeSet;
 
@@ -69,12 +71,21 @@ final class GrainTimers {
         while (near.size() < timers && !isAtEnd()) {
             CachedKey cached = cache.key(key);
             PageQuery query = new PageQuery(key, horizon, end, READ_BYTES);
-            if (!cache.knows(cached, query)) {
+            if (!cache.knows(cached, LoadedPages.NONE, query)) {
                 load(cached, timers, onLoaded);
                 return;
             }
-            cache.answer(cached, query, 0).pages().forEach(this::take);
+            cache.answer(cached, LoadedPages.NONE, query, 0).pages().forEach(this::take);
         }
+    }
+
+    /** Whether a key may have a timer whose name is before a bound. */
+    boolean mayHaveBefore(byte[] timerKey, byte[] bound) {
+        if (!isAtEnd() && CellNames.compare(horizon, bound) < 0) {
+            return true;
+        }
+        return near.headSet(bound).stream()
+                .anyMatch(name -> Arrays.equals(KeyedTimer.named(name).key(), timerKey));
     }
 
     /** The names of the timers that it knows of, in order. */
@@ -94,8 +105,8 @@ final class GrainTimers {
         }
     }
 
-    /** Memory may have gaps, and a page beyond one says nothing about what is in it. */
     private void take(Page page) {
+        // An earlier page of the row may have been trimmed, and then this one does not follow on.
         if (CellNames.compare(page.from(), horizon) != 0) {
             return;
         }

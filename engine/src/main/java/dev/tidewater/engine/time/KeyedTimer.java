@@ -40,6 +40,16 @@ public record KeyedTimer(byte[] key, Timer timer) {
                 .toArray();
     }
 
+    /** A bound that follows the names of all timers up to a time. */
+    public static byte[] boundAfter(Timer.Domain domain, long millis) {
+        return millis == Long.MAX_VALUE
+                ? CellNames.endOfState(startOf(domain))
+                : new ByteWriter(KEY_AT)
+                        .write(startOf(domain))
+                        .write(Codecs.LONG.encode(millis + 1))
+                        .toArray();
+    }
+
     static byte[] startOf(Timer.Domain domain) {
         return switch (domain) {
             case EVENT_TIME -> EVENT_TIME;

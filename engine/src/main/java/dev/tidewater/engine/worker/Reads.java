@@ -9,6 +9,7 @@ import dev.tidewater.engine.protocol.Selection;
 import dev.tidewater.engine.schema.JobSchema;
 import dev.tidewater.engine.state.CachedKey;
 import dev.tidewater.engine.state.CellRange;
+import dev.tidewater.engine.state.PinnedPages;
 import dev.tidewater.engine.state.RangeCache;
 import dev.tidewater.engine.worker.call.JobCall;
 import dev.tidewater.engine.worker.call.Outcome;
@@ -35,7 +36,17 @@ final class Reads {
         this.ranges = ranges;
     }
 
+    /** A read starts again after each miss, since its key may have changed. What it has read stays until it has ended. */
     void serve(Request.Read read, Consumer<Response> reply) {
+        PinnedPages pins = new PinnedPages();
+        pins.removeLimit();
+        serve(read, pins, response -> {
+            pins.release();
+            reply.accept(response);
+        });
+    }
+
+    private void serve(Request.Read read, PinnedPages pins, Consumer<Response> reply) {
         int partition = workshop.stages()
                 .named(read.stage())
                 .map(call -> call.partitionOf(read.key()))
@@ -50,11 +61,12 @@ final class Reads {
         } else if (waiting >= MOST_WAITING || owner.get().state().cache().loadsInFlight() >= MOST_WAITING) {
             reply.accept(new Response.Declined("too many reads are waiting"));
         } else {
-            evaluate(owner.get(), workshop.stages().of(partition), read, reply);
+            evaluate(owner.get(), workshop.stages().of(partition), read, pins, reply);
         }
     }
 
-    private void evaluate(Processor owner, JobCall<?, ?> call, Request.Read read, Consumer<Response> reply) {
+    private void evaluate(
+            Processor owner, JobCall<?, ?> call, Request.Read read, PinnedPages pins, Consumer<Response> reply) {
         RangeCache cache = owner.state().cache();
         CachedKey key = cache.key(read.key());
         if (read.cells().isPresent()) {
@@ -69,16 +81,17 @@ final class Reads {
                             cells.from(),
                             cells.until(),
                             cells.limit(),
+                            pins,
                             found -> answer(owner, key, Optional.of(found), read.allowStale(), reply))
-                    .ifPresent(query -> cache.load(key, query, () -> serve(read, reply)));
+                    .ifPresent(query -> cache.load(key, query, () -> serve(read, pins, reply)));
             return;
         }
-        switch (call.view(key, view -> answer(owner, key, view, read.allowStale(), reply))) {
+        switch (call.view(key, pins, view -> answer(owner, key, view, read.allowStale(), reply))) {
             // Ownership is looked up afresh after the load, since the range may have been released meanwhile.
-            case Outcome.Missed(PageQuery query) -> cache.load(key, query, () -> serve(read, reply));
+            case Outcome.Missed(PageQuery query) -> cache.load(key, query, () -> serve(read, pins, reply));
             case Outcome.Failed(Throwable error) ->
                 reply.accept(new Response.Declined("the job's view threw " + error));
-            case Outcome.Done _, Outcome.Rejected _, Outcome.Late _ -> {}
+            case Outcome.Done _, Outcome.Rejected _, Outcome.Late _, Outcome.Asks _ -> {}
         }
     }
 

@@ -27,12 +27,12 @@ import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.run.Run;
 import dev.tidewater.engine.store.StoreGuard;
 import dev.tidewater.engine.worker.call.RunningCall;
+import dev.tidewater.engine.worker.call.ServiceRequests;
 import dev.tidewater.engine.worker.call.Stages;
 import dev.tidewater.engine.worker.committing.Cadence;
 import dev.tidewater.engine.worker.committing.CommitDraft;
 import dev.tidewater.engine.worker.committing.Committer;
 import dev.tidewater.engine.worker.processing.HeldRange;
-import dev.tidewater.engine.worker.processing.MissHabits;
 import dev.tidewater.engine.worker.processing.Skips;
 import dev.tidewater.engine.worker.processing.Workshop;
 import dev.tidewater.engine.worker.vitals.Pulse;
@@ -120,7 +120,7 @@ final class WorkerTerm implements Exchange.Handler {
         this.workshop = new Workshop(
                 facilities,
                 stages,
-                new MissHabits(),
+                new ServiceRequests(ports.tasks()),
                 pulse,
                 inputs,
                 draft,

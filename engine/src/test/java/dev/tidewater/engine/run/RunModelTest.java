@@ -187,6 +187,7 @@ class RunModelTest {
             checkPage(reader, from, key, Cells.point(key, start));
             checkPage(reader, from, key, Cells.restOfState(key, start, 1 << random.nextInt(14)));
             checkPage(reader, from, key, new PageQuery(bytes, start, Cells.name(state, 400), 1 << 20));
+            checkPage(reader, from, key, Cells.point(key, start).withAheadBytes(1 << random.nextInt(14)));
             if (random.nextInt(4) == 0) {
                 checkPage(reader, from, key, new PageQuery(bytes, CellNames.FIRST, CellNames.LAST, 1 << 20));
             }

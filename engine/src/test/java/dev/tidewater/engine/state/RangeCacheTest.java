@@ -1,6 +1,7 @@
 package dev.tidewater.engine.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.KeyState;
@@ -12,11 +13,14 @@ import dev.tidewater.engine.cell.CellWriter;
 import dev.tidewater.engine.cell.KeyPages;
 import dev.tidewater.engine.cell.Page;
 import dev.tidewater.engine.cell.PageQuery;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -33,14 +37,16 @@ class RangeCacheTest {
     private static final int KEYS = 40;
 
     private final List<TreeMap<byte[], byte[]>> current = emptyKeys();
-    private final Deque<Runnable> answers = new ArrayDeque<>();
+    private final List<Runnable> answers = new ArrayList<>();
+    private final List<PageQuery> queries = new ArrayList<>();
     private final Memory memory = new Memory(20_000);
     private final RangeCache cache = new RangeCache(memory, this::load);
-    private final StateAccess access = new StateAccess();
+    private final StateAccess access = new StateAccess(new StateAccess.Shared(), this::await);
     private List<TreeMap<byte[], byte[]>> snapshot = emptyKeys();
     private Random random = new Random(0);
     private long commit = 1;
-    private long offset;
+    private CachedKey running;
+    private boolean answersInFull;
     private int loads;
 
     @ParameterizedTest
@@ -74,7 +80,10 @@ class RangeCacheTest {
     void anInheritedPageNeverReplacesAWriteOrADeletion() {
         call(0, state -> set(state, "old"));
         KeyPages old = cache.answer(
-                keyOf(0), new PageQuery(new byte[] {0}, CellNames.startOf("value"), CellNames.LAST, 100), 0);
+                keyOf(0),
+                LoadedPages.NONE,
+                new PageQuery(new byte[] {0}, CellNames.startOf("value"), CellNames.LAST, 100),
+                0);
         KeyPages copy = new KeyPages(
                 old.key(),
                 old.pages().stream()
@@ -105,64 +114,120 @@ class RangeCacheTest {
     }
 
     @Test
-    void whatIsLoadedForALaterEventOutlastsAnyPressureUntilThatEventHasRun() {
+    void aPinnedPageOutlastsAnyPressureUntilItIsReleased() {
         byte[] name = CellNames.startOf("value");
         PageQuery query = new PageQuery(new byte[] {0}, name, CellNames.after(name), 100);
-        cache.loadForEvent(1_000, keyOf(0), query, List.of(), () -> {});
+        PinnedPages pins = new PinnedPages();
+        cache.load(keyOf(0), query, () -> pins.add(keyOf(0), name));
+        answers.removeFirst().run();
         for (int key = 1; key < KEYS; key++) {
             call(key, state -> set(state, "x".repeat(2_000) + state.state(VALUE).get()));
         }
         assertThat(memory.pressure()).isGreaterThan(2);
-        assertThat(cache.knows(keyOf(0), query)).isTrue();
+        assertThat(cache.knows(keyOf(0), LoadedPages.NONE, query)).isTrue();
 
-        cache.advanceTo(1_001);
+        pins.release();
         memory.sweep();
-        assertThat(cache.knows(keyOf(0), query)).isFalse();
+        assertThat(cache.knows(keyOf(0), LoadedPages.NONE, query)).isFalse();
     }
 
     @Test
-    void loadingAheadStopsAtItsShareOfMemoryAndResumesAsEventsRun() {
-        byte[] name = CellNames.startOf("value");
+    void aKeyThatIsAlwaysLoadingStillKeepsToTheBudget() {
+        storeEntries(0, 50_000);
+        for (long event = 0; event < 3_000; event++) {
+            long at = random.nextInt(50_000);
+            cache.load(keyOf(0), entryQuery(0, random.nextInt(50_000)), () -> {});
+            call(0, state -> {
+                state.state(MAP).put(at, state.state(MAP).get(at) + "");
+                return true;
+            });
+            if (event % 20 == 0) {
+                cache.load(keyOf(0), entryQuery(0, random.nextInt(50_000)), () -> {});
+                cache.snapshotHolds(commit++);
+            }
+            while (answers.size() > 3) {
+                answers.removeFirst().run();
+            }
+        }
+        memory.sweep();
+        assertThat(answers).isNotEmpty();
+        assertThat(memory.pressure()).isLessThan(2);
+    }
+
+    @Test
+    void aScanOfFarMoreThanTheCacheEndsAndLeavesItAlone() {
+        answersInFull = true;
+        storeEntries(0, 100_000);
+
+        assertThat(this.<Integer>call(0, state -> state.state(MAP).entries().size()))
+                .isEqualTo(100_000);
+        assertThat(loads).isLessThan(8);
+        assertThat(keyOf(0).pageCount()).isZero();
+    }
+
+    @Test
+    void aScanThatIsRepeatedSoonIsCached() {
+        answersInFull = true;
+        storeEntries(0, 700);
+        for (int scan = 0; scan < 5; scan++) {
+            call(0, state -> state.state(MAP).entries());
+        }
+        assertThat(loads).isEqualTo(2);
+    }
+
+    @Test
+    void keysThatWalkInStepDoNotRunOutTogether() {
+        Set<Integer> amounts = new HashSet<>();
         for (int key = 0; key < KEYS; key++) {
-            current.get(key).put(name, new byte[1_000]);
+            storeEntries(key, 10);
+            call(key, state -> state.state(MAP).getOrDefault(0L, ""));
+            amounts.add(queries.getLast().aheadBytes() / 64);
+        }
+        assertThat(amounts).hasSizeGreaterThan(6);
+    }
+
+    @Test
+    void aKeyThatWalksOnGetsMoreEachTime() {
+        answersInFull = true;
+        storeEntries(0, 600);
+        for (long at = 0; at < 600; at++) {
+            long next = at;
+            call(0, state -> state.state(MAP).get(next));
+        }
+        assertThat(loads).isLessThan(9);
+    }
+
+    @Test
+    void theWorkingSetOfALargeKeyIsWhatLiesAheadOfItsLatestReads() {
+        answersInFull = true;
+        storeEntries(0, 700);
+        call(0, state -> state.state(MAP).entries());
+        call(0, state -> state.state(MAP).entries());
+        call(0, state -> List.of(state.state(MAP).get(100L), state.state(MAP).get(400L)));
+
+        List<KeyPages> exported = new ArrayList<>();
+        cache.exportWorkingSet(Slice.ALL, 0, 1 << 20, 1024, exported);
+        RangeCache next = new RangeCache(new Memory(1 << 20), this::load);
+        exported.forEach(next::inherit);
+        CachedKey moved = next.key(new byte[] {0});
+        for (long at : new long[] {100, 400}) {
+            assertThat(next.knows(moved, LoadedPages.NONE, entryQuery(0, at))).isTrue();
+        }
+        assertThat(next.knows(moved, LoadedPages.NONE, entryQuery(0, 250))).isFalse();
+    }
+
+    @Test
+    void aReadThatWouldFillTheHeapFailsItsCallAndNamesTheState() {
+        answersInFull = true;
+        byte[] megabyte = new byte[1 << 20];
+        for (long at = 0; at < 140; at++) {
+            current.getFirst().put(entryQuery(0, at).from(), megabyte);
         }
         takeSnapshot();
-        int key = 0;
-        for (; cache.hasRoomAhead(); key++) {
-            cache.loadForEvent(
-                    key,
-                    keyOf(key),
-                    new PageQuery(new byte[] {(byte) key}, name, CellNames.after(name), 100),
-                    List.of(),
-                    () -> {});
-            answers.removeFirst().run();
-        }
-        assertThat(key).isEqualTo(5);
+        MapSpec<Long, byte[]> blobs = new MapSpec<>("map", Codecs.LONG, Codecs.BYTES);
 
-        cache.advanceTo(1);
-        assertThat(cache.hasRoomAhead()).isTrue();
-    }
-
-    @Test
-    void whatIsKeptForTimersOutlastsAnyPressureUntilItIsReleased() {
-        byte[] name = CellNames.startOf("value");
-        PageQuery query = new PageQuery(new byte[] {0}, name, CellNames.after(name), 100);
-        cache.load(keyOf(0), query, () -> {});
-        answers.removeFirst().run();
-        access.begin(keyOf(0), RangeCache.NO_EVENT);
-        access.notePages();
-        assertThat(access.state(VALUE).get()).isNull();
-        cache.kept().add(access);
-
-        for (int key = 1; key < KEYS; key++) {
-            call(key, state -> set(state, "x".repeat(2_000)));
-        }
-        assertThat(memory.pressure()).isGreaterThan(2);
-        assertThat(cache.knows(keyOf(0), query)).isTrue();
-
-        cache.kept().release();
-        memory.sweep();
-        assertThat(cache.knows(keyOf(0), query)).isFalse();
+        assertThatThrownBy(() -> call(0, state -> state.state(blobs).entries()))
+                .hasMessageContaining("one read of state 'map'");
     }
 
     @Test
@@ -180,17 +245,6 @@ class RangeCacheTest {
         }
 
         assertThat(keyOf(0).pageCount()).isLessThan(12);
-    }
-
-    @Test
-    void aCallThatSwallowsItsMissHasStillMissed() {
-        access.begin(keyOf(0), RangeCache.NO_EVENT);
-        try {
-            access.state(VALUE).get();
-        } catch (Throwable swallowed) {
-            access.state(VALUE).set("made up");
-        }
-        assertThat(access.missed()).isNotNull();
     }
 
     private static boolean set(KeyState state, String value) {
@@ -230,28 +284,45 @@ class RangeCacheTest {
     }
 
     private <T> T call(int index, Function<KeyState, T> function) {
-        while (true) {
-            CachedKey key = keyOf(index);
-            access.begin(key, offset);
-            try {
-                T result = function.apply(access);
-                WriteSet writes = access.writes();
-                for (int i = 0; i < writes.size(); i++) {
-                    byte[] value = writes.value(i);
-                    current.get(index).compute(writes.name(i), (name, old) -> value);
-                }
-                cache.apply(key, writes, commit);
-                cache.advanceTo(++offset);
-                memory.sweep();
-                return result;
-            } catch (StateAccess.Miss miss) {
-                cache.loadForEvent(offset, key, access.missed(), List.of(), () -> {});
-                while (key.isLoading()) {
-                    answers.removeFirst().run();
-                    memory.sweep();
-                }
-            }
+        running = keyOf(index);
+        running.setRetained(true);
+        access.begin(running, null, false);
+        T result = function.apply(access);
+        WriteSet writes = access.writes();
+        for (int i = 0; i < writes.size(); i++) {
+            byte[] value = writes.value(i);
+            current.get(index).compute(writes.name(i), (name, old) -> value);
         }
+        cache.apply(running, writes, commit);
+        running.setRetained(false);
+        memory.sweep();
+        return result;
+    }
+
+    /** Does what the loop would while a call is parked: other loads end in any order, and memory is swept. */
+    private LoadedPages await(PageQuery query) {
+        List<LoadedPages> loaded = new ArrayList<>();
+        cache.load(running, query, false, loaded::add);
+        while (loaded.isEmpty()) {
+            answers.remove(random.nextInt(answers.size())).run();
+            memory.sweep();
+        }
+        return loaded.getFirst();
+    }
+
+    private void storeEntries(int key, int count) {
+        for (long at = 0; at < count; at++) {
+            current.get(key).put(entryQuery(key, at).from(), Codecs.STRING.encode("entry " + at));
+        }
+        takeSnapshot();
+    }
+
+    private static PageQuery entryQuery(int key, long at) {
+        byte[] name = new ByteWriter(16)
+                .write(CellNames.startOf("map"))
+                .write(Codecs.LONG.encode(at))
+                .toArray();
+        return new PageQuery(new byte[] {(byte) key}, name, CellNames.after(name), 1);
     }
 
     private void loadAhead(int index) {
@@ -266,7 +337,9 @@ class RangeCacheTest {
         loads++;
         CellWriter cells = new CellWriter();
         byte[] until = CellNames.LAST;
-        int limit = 1 + random.nextInt(query.wantedBytes());
+        queries.add(query);
+        int most = Math.max(query.wantedBytes(), query.aheadBytes());
+        int limit = answersInFull ? most : 1 + random.nextInt(most);
         for (Map.Entry<byte[], byte[]> cell :
                 snapshot.get(query.key()[0]).tailMap(query.from()).entrySet()) {
             if (cells.size() >= limit) {

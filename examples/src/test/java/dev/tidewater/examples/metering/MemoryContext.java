@@ -12,6 +12,7 @@ import dev.tidewater.api.ListState;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.MapState;
 import dev.tidewater.api.Output;
+import dev.tidewater.api.Service;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timers;
 import dev.tidewater.api.ValueSpec;
@@ -142,6 +143,11 @@ final class MemoryContext implements Context {
     @Override
     public long timestampMillis() {
         throw new AssertionError("metering goes by the meter's clock");
+    }
+
+    @Override
+    public <Q, A> A call(Service<Q, A> service, Q request) {
+        throw new UnsupportedOperationException("this job calls no services");
     }
 
     @Override

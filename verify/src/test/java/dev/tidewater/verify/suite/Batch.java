@@ -1,5 +1,6 @@
 package dev.tidewater.verify.suite;
 
+import dev.tidewater.adapters.runtime.Continuations;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -86,7 +87,7 @@ record Batch(String name, Kind kind, Path module, List<String> classes) {
                 libraries);
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(List.of("-ea", "-cp", classpath));
+        command.addAll(List.of("-ea", Continuations.JVM_OPTION, "-cp", classpath));
         command.add("-Dtidewater.home=" + module.getParent());
         command.add("-DlocalRepository=" + mavenRepositoryOf(libraries));
         command.addAll(jvmOptions);

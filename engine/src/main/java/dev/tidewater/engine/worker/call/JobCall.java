@@ -12,6 +12,8 @@ import dev.tidewater.api.MapState;
 import dev.tidewater.api.OnFailure;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.Partitioner;
+import dev.tidewater.api.Service;
+import dev.tidewater.api.ServiceException;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.TimerFunction;
@@ -20,41 +22,76 @@ import dev.tidewater.api.ValueState;
 import dev.tidewater.api.View;
 import dev.tidewater.engine.cell.PageQuery;
 import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.port.Coroutine;
 import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.port.ServiceReply;
 import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.state.CachedKey;
-import dev.tidewater.engine.state.RangeCache;
+import dev.tidewater.engine.state.LoadedPages;
+import dev.tidewater.engine.state.PinnedPages;
 import dev.tidewater.engine.state.StateAccess;
 import dev.tidewater.engine.state.WriteSet;
 import dev.tidewater.engine.time.Envelope;
+import dev.tidewater.engine.time.KeyedTimer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Calls the job's code for one key and keeps what it did apart, so that a call takes effect whole or not at all. */
+/**
+ * Calls the job's code for one key and keeps what it did apart, so that a call takes effect whole or not at all. Calls that
+ * are under way together each have one of these; afterwards it is used again.
+ */
 public final class JobCall<K, V> implements Context {
     private final Stage<K, V> stage;
     private final int firstPartition;
     private final int partitions;
     private final boolean hasEventTime;
-    private final StateAccess access = new StateAccess();
+    private final StateAccess access;
+    private final Parking parking;
+    private final Supplier<Outcome> code = this::runCode;
+    private final PinnedPages pins = new PinnedPages();
     private final TimerChanges timers;
     private final Emissions emissions;
+
+    /** What its services have answered. A call that is unwound and started again is given these, and does not ask twice. */
+    private final List<ServiceReply> replies = new ArrayList<>(0);
+
+    private int repliesTaken;
+    private LoadedPages loaded = LoadedPages.NONE;
+    private boolean pinning;
+
+    private @Nullable CachedKey key;
+    private @Nullable Records records;
+    private int index;
+    private @Nullable Timer timer;
+    private long watermark;
     private long timestampMillis;
-    private boolean rehearsing;
     private boolean keyIsHot;
 
     public JobCall(
-            Job job, Stage<K, V> stage, Layout layout, LongSupplier wallMillis, IntUnaryOperator maxRecordBytes) {
+            Job job,
+            Stage<K, V> stage,
+            Layout layout,
+            LongSupplier wallMillis,
+            IntUnaryOperator maxRecordBytes,
+            StateAccess.Shared shared,
+            Function<Runnable, Coroutine> coroutines) {
         int number = job.stages().indexOf(stage);
         if (stage.onTimer() != null && !layout.inputs().get(number).timers()) {
             throw new IllegalStateException("stage " + stage.name()
                     + " had no timers when the job began, and cannot gain them; start a new job from a savepoint");
         }
         this.stage = stage;
+        this.access = new StateAccess(shared, this::await);
+        this.parking = new Parking(coroutines);
         this.emissions = new Emissions(job, stage, maxRecordBytes);
         this.firstPartition = layout.firstPartitionOf(number);
         this.partitions = layout.inputs().get(number).partitions();
@@ -81,54 +118,97 @@ public final class JobCall<K, V> implements Context {
     }
 
     /** @param hot whether more of the key's events are to be expected in this commit, so that encoding is best put off */
-    public Outcome run(CachedKey key, Records records, int index, long watermark, boolean hot) {
-        rehearsing = false;
+    public Outcome run(CachedKey ofKey, Records batch, int indexInBatch, long atWatermark, boolean hot) {
+        key = ofKey;
+        records = batch;
+        index = indexInBatch;
+        timer = null;
+        watermark = atWatermark;
         keyIsHot = hot;
-        return call(key, records, index, watermark);
+        return parking.start(code);
     }
 
-    /** Runs an event only to see whether it misses. */
-    public Outcome rehearse(CachedKey key, Records records, int index, long watermark) {
-        rehearsing = true;
-        keyIsHot = true;
-        return call(key, records, index, watermark);
+    public Outcome fire(CachedKey ofKey, KeyedTimer due, long atWatermark) {
+        key = ofKey;
+        timer = due.timer();
+        watermark = atWatermark;
+        keyIsHot = false;
+        return parking.start(code);
     }
 
-    public Outcome fire(CachedKey key, Timer timer, long watermark) {
-        rehearsing = false;
-        return call(key, timer, watermark);
+    /** Whether it waits in the middle of the job's code. If not, a call that waits must be started again. */
+    public boolean isParked() {
+        return parking.isParked();
     }
 
-    /** Fires a timer only to see whether it misses, and which pages it reads. */
-    public Outcome rehearse(CachedKey key, Timer timer, long watermark) {
-        rehearsing = true;
-        return call(key, timer, watermark);
+    public Outcome resume() {
+        return parking.resume();
     }
 
-    public StateAccess access() {
-        return access;
+    public void onLoaded(PageQuery query, LoadedPages pages) {
+        loaded = isParked() ? pages : LoadedPages.NONE;
+        if (!isParked()) {
+            pins.removeLimit();
+        }
+        pins.add(Objects.requireNonNull(key), query.from());
     }
 
-    /** Runs the job's view. If it is done, {@code then} has had the answer. */
-    public Outcome view(CachedKey key, Consumer<Optional<byte[]>> then) {
+    public void onReply(ServiceReply reply) {
+        replies.add(reply);
+    }
+
+    /** For a call that may be repeated: keeps the pages that it reads in the cache, until it is {@linkplain #clear cleared}. */
+    public void pinWhatItReads() {
+        pinning = true;
+    }
+
+    /** About how much memory it takes while it waits or is done. */
+    public long heldBytes() {
+        long read = isParked() ? access.bytesRead() + loaded.bytes() : 0;
+        return read + pins.bytes() + access.writes().bytes() + emissions.bytes();
+    }
+
+    /** Ends this attempt at the call. */
+    public void abandon() {
+        parking.abandon();
+        replies.clear();
+        loaded = LoadedPages.NONE;
+    }
+
+    /** Lets go of everything, so that it can be used for another call. */
+    void clear() {
+        abandon();
+        pins.release();
+        pinning = false;
+        access.clear();
+        emissions.clear();
+        key = null;
+        records = null;
+    }
+
+    /** Runs the job's view, which never parks. If it is done, {@code then} has had the answer. */
+    public Outcome view(CachedKey ofKey, PinnedPages readPins, Consumer<Optional<byte[]>> then) {
         View<K> view = stage.view();
         if (view == null) {
             return new Outcome.Failed(
                     new UnsupportedOperationException("this job has no view, so it answers no reads"));
         }
-        access.begin(key, RangeCache.NO_EVENT);
-        byte[] answer;
-        try {
-            answer = view.read(stage.keyCodec().decode(key.bytes(), 0, key.bytes().length), access);
-        } catch (BadRecordException e) {
-            answer = null;
-        } catch (Exception | StateAccess.Miss | AssertionError | LinkageError | StackOverflowError e) {
-            return unlessMissed(new Outcome.Failed(e));
+        byte[][] answer = new byte[1][];
+        Outcome outcome = parking.start(() -> {
+            access.begin(ofKey, readPins, false);
+            try {
+                answer[0] = view.read(stage.keyCodec().decode(ofKey.bytes(), 0, ofKey.bytes().length), access);
+            } catch (BadRecordException e) {
+                return Outcome.DONE;
+            } catch (Exception | Parking.Abandoned | AssertionError | LinkageError | StackOverflowError e) {
+                return new Outcome.Failed(e);
+            }
+            return Outcome.DONE;
+        });
+        if (outcome instanceof Outcome.Done) {
+            then.accept(Optional.ofNullable(answer[0]));
         }
-        if (access.missed() == null) {
-            then.accept(Optional.ofNullable(answer));
-        }
-        return unlessMissed(Outcome.DONE);
+        return outcome;
     }
 
     public WriteSet writes() {
@@ -141,9 +221,20 @@ public final class JobCall<K, V> implements Context {
 
     @Override
     public <OK, OV> void emit(Output<OK, OV> output, OK key, OV value) {
-        if (!rehearsing) {
-            emissions.add(output, key, value, timestampMillis, keyIsHot);
+        emissions.add(output, key, value, timestampMillis, keyIsHot);
+    }
+
+    @Override
+    @SuppressWarnings({"unchecked", "NullAway"}) // The answer is what this service's handler returned.
+    public <Q, A> A call(Service<Q, A> service, Q request) {
+        while (repliesTaken == replies.size()) {
+            parking.await(new Outcome.Asks(service, () -> service.handler().handle(request)));
         }
+        ServiceReply reply = replies.get(repliesTaken++);
+        if (reply.failure() != null) {
+            throw new ServiceException(service.name(), reply.failure());
+        }
+        return (A) reply.answer();
     }
 
     @Override
@@ -171,17 +262,27 @@ public final class JobCall<K, V> implements Context {
         return keyState().state(spec);
     }
 
-    private Outcome call(CachedKey key, Records records, int index, long watermark) {
-        begin(key, records.offsets()[index], watermark);
+    private LoadedPages await(PageQuery query) {
+        parking.await(new Outcome.Missed(query));
+        LoadedPages pages = loaded;
+        loaded = LoadedPages.NONE;
+        return pages;
+    }
+
+    private Outcome runCode() {
+        CachedKey ofKey = Objects.requireNonNull(key);
+        access.begin(ofKey, pinning ? pins : null, keyIsHot);
+        timers.begin(watermark);
+        emissions.clear();
+        repliesTaken = 0;
         try {
-            K decodedKey = decodeKey(records, index);
-            V value = stage.isInternal() ? unwrap(records, index) : decodeValue(records, index);
-            if (timestampMillis <= watermark && stage.lateTopic() != null) {
+            if (timer != null) {
+                callTimerFunction(ofKey, timer);
+            } else if (!callFunction(Objects.requireNonNull(records))) {
                 return new Outcome.Late();
             }
-            stage.function().process(decodedKey, value, this);
-            if (!isTooLarge(key)) {
-                return unlessMissed(Outcome.DONE);
+            if (parking.isAbandoned() || !isTooLarge(ofKey)) {
+                return Outcome.DONE;
             }
             if (!keyIsHot) {
                 throw tooLarge();
@@ -189,42 +290,33 @@ public final class JobCall<K, V> implements Context {
             // Unencoded values were counted at their most. Only real sizes may fail an event, or its outcome
             // would depend on where a commit happened to begin.
             keyIsHot = false;
-            return call(key, records, index, watermark);
-        } catch (Exception | StateAccess.Miss | AssertionError | LinkageError | StackOverflowError e) {
-            return outcomeOf(e);
+            return runCode();
+        } catch (Exception | Parking.Abandoned | AssertionError | LinkageError | StackOverflowError e) {
+            return parking.isAbandoned() ? Outcome.DONE : outcomeOf(e);
+        } finally {
+            access.dropLoaded();
         }
     }
 
-    private Outcome call(CachedKey key, Timer timer, long watermark) {
+    /** Returns false if the event is late. */
+    private boolean callFunction(Records batch) throws Exception {
+        K decodedKey = decodeKey(batch, index);
+        V value = stage.isInternal() ? unwrap(batch, index) : decodeValue(batch, index);
+        if (timestampMillis <= watermark && stage.lateTopic() != null) {
+            return false;
+        }
+        stage.function().process(decodedKey, value, this);
+        return true;
+    }
+
+    private void callTimerFunction(CachedKey ofKey, Timer due) throws Exception {
         TimerFunction<K> function = stage.onTimer();
-        keyIsHot = false;
-        begin(key, RangeCache.NO_EVENT, watermark);
-        if (rehearsing) {
-            access.notePages();
+        if (function == null) {
+            throw new IllegalStateException("a timer is due, but stage " + stage.name() + " has no onTimer(...)");
         }
-        boolean ownTime = timer.domain() == Timer.Domain.EVENT_TIME || !hasEventTime;
-        timestampMillis = ownTime ? timer.atMillis() : watermark + 1;
-        try {
-            if (function == null) {
-                throw new IllegalStateException("a timer is due, but stage " + stage.name() + " has no onTimer(...)");
-            }
-            function.onTimer(stage.keyCodec().decode(key.bytes(), 0, key.bytes().length), timer, this);
-            if (isTooLarge(key)) {
-                throw tooLarge();
-            }
-            return unlessMissed(Outcome.DONE);
-        } catch (Exception | StateAccess.Miss | AssertionError | LinkageError | StackOverflowError e) {
-            return outcomeOf(e);
-        }
-    }
-
-    private void begin(CachedKey key, long offset, long watermark) {
-        access.begin(key, offset);
-        if (keyIsHot) {
-            access.expectMoreEvents();
-        }
-        timers.begin(watermark);
-        emissions.clear();
+        boolean ownTime = due.domain() == Timer.Domain.EVENT_TIME || !hasEventTime;
+        timestampMillis = ownTime ? due.atMillis() : watermark + 1;
+        function.onTimer(stage.keyCodec().decode(ofKey.bytes(), 0, ofKey.bytes().length), due, this);
     }
 
     @SuppressWarnings("NullAway") // Only a stage that is not keyed gets this far without a key.
@@ -270,10 +362,6 @@ public final class JobCall<K, V> implements Context {
     }
 
     private Outcome outcomeOf(Throwable thrown) {
-        PageQuery query = access.missed();
-        if (query != null) {
-            return new Outcome.Missed(query);
-        }
         if (thrown instanceof BadRecordException) {
             return new Outcome.Rejected(String.valueOf(thrown.getMessage()));
         }
@@ -289,10 +377,5 @@ public final class JobCall<K, V> implements Context {
                             + " it can keep no state; emit to an internal topic, and keep the state in the next stage");
         }
         return access;
-    }
-
-    private Outcome unlessMissed(Outcome outcome) {
-        PageQuery query = access.missed();
-        return query == null ? outcome : new Outcome.Missed(query);
     }
 }

@@ -1,15 +1,22 @@
 package dev.tidewater.engine.worker.call;
 
+import dev.tidewater.api.Service;
 import dev.tidewater.engine.cell.PageQuery;
+import java.util.concurrent.Callable;
 
-/** How one call of the job's code ended. */
+/** How far one call of the job's code has come. */
 public sealed interface Outcome {
     Outcome DONE = new Done();
 
     /** Its writes and outputs are there to be taken, until the next call. */
     record Done() implements Outcome {}
 
-    record Missed(PageQuery query) implements Outcome {}
+    /** It has not ended. It is parked, or else has been unwound and must be started again when the wait is over. */
+    sealed interface Waits extends Outcome {}
+
+    record Missed(PageQuery query) implements Waits {}
+
+    record Asks(Service<?, ?> service, Callable<?> request) implements Waits {}
 
     record Rejected(String reason) implements Outcome {}
 

@@ -2,21 +2,32 @@ package dev.tidewater.engine.worker.call;
 
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
+import dev.tidewater.engine.port.Coroutine;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.Layout;
+import dev.tidewater.engine.state.StateAccess;
 import dev.tidewater.engine.time.BoundedLateness;
 import dev.tidewater.engine.time.Frontier;
 import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.time.WatermarkRule;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** The job's stages as one term runs them. */
 public final class Stages {
+    private static final int MAX_IDLE_CALLS = 1024;
+
+    /** A stage's calls that are not in use, and how to make another. */
+    private record Pool(Deque<JobCall<?, ?>> idle, Supplier<JobCall<?, ?>> factory) {}
+
+    private final List<Pool> pools = new ArrayList<>();
     private final Job job;
     private final Layout layout;
     private final List<JobCall<?, ?>> calls = new ArrayList<>();
@@ -29,7 +40,28 @@ public final class Stages {
             throw new IllegalStateException("this worker's job has the stages " + names
                     + ", which are not those of the running job. Run the same job on every node");
         }
-        job.stages().forEach(stage -> calls.add(new JobCall<>(job, stage, layout, loop::wallMillis, maxRecordBytes)));
+        for (Stage<?, ?> stage : job.stages()) {
+            StateAccess.Shared shared = new StateAccess.Shared();
+            calls.add(new JobCall<>(job, stage, layout, loop::wallMillis, maxRecordBytes, shared, Coroutine::plain));
+            pools.add(new Pool(
+                    new ArrayDeque<>(),
+                    () -> new JobCall<>(
+                            job, stage, layout, loop::wallMillis, maxRecordBytes, shared, loop::coroutine)));
+        }
+    }
+
+    /** One for the caller alone, which can be parked. */
+    public JobCall<?, ?> borrow(int partition) {
+        Pool pool = pools.get(layout.stageOf(partition));
+        return pool.idle().isEmpty() ? pool.factory().get() : pool.idle().removeLast();
+    }
+
+    public void giveBack(int partition, JobCall<?, ?> call) {
+        call.clear();
+        Deque<JobCall<?, ?>> idle = pools.get(layout.stageOf(partition)).idle();
+        if (idle.size() < MAX_IDLE_CALLS) {
+            idle.add(call);
+        }
     }
 
     /** @param partition as the job numbers them */
@@ -45,6 +77,7 @@ public final class Stages {
         return layout;
     }
 
+    /** The stage's shared one, for reads by key. It is never parked. */
     public JobCall<?, ?> of(int partition) {
         return calls.get(layout.stageOf(partition));
     }

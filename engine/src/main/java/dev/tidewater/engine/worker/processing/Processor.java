@@ -1,7 +1,6 @@
 package dev.tidewater.engine.worker.processing;
 
 import dev.tidewater.api.Timer;
-import dev.tidewater.engine.cell.PageQuery;
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.commit.JournalRecord;
 import dev.tidewater.engine.input.InputBatch;
@@ -37,9 +36,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Applies one epoch's events, strictly in order. When the next one misses, the range waits and the loop runs the others;
- * meanwhile the events behind it are rehearsed, so that their misses are loaded together rather than one by one. Timers
- * that are due go before the next event, and wait and are rehearsed in the same way.
+ * Applies one epoch's events strictly in order, with the timers that are due before each. The calls themselves may run out of
+ * order, which is the {@link CallWindow}'s business. When the next one has to wait, the loop runs other ranges.
  */
 public final class Processor {
     private static final Logger LOG = LoggerFactory.getLogger(Processor.class);
@@ -59,7 +57,7 @@ public final class Processor {
     private final InputQueue input;
     private final RangeState state;
     private final RangeCache cache;
-    private final Stall stall;
+    private final CallWindow window;
     private final LoadMeter load;
     private final ChangedCells changes;
     private final @Nullable RangeTimers timers;
@@ -90,7 +88,17 @@ public final class Processor {
         this.timers = layout.hasTimers(partition)
                 ? new RangeTimers(workshop, start.range().slice(), cache, changes)
                 : null;
-        this.stall = new Stall(workshop, call, input, cache, timers);
+        this.window = new CallWindow(workshop, input, cache, timers, new CallWindow.Keys() {
+            @Override
+            public @Nullable CachedKey keyIfCallable(InputBatch batch, int index) {
+                return Processor.this.keyIfCallable(batch, index);
+            }
+
+            @Override
+            public long leastWatermarkOf(CachedKey key) {
+                return sealed.watermarkOf(key.hash());
+            }
+        });
         this.load = new LoadMeter(start.range().slice(), loop.nanos());
         this.sealed = start;
         this.counted = start;
@@ -110,16 +118,14 @@ public final class Processor {
             workshop.pulse().waited(Pulse.Stage.QUEUE, loop.nanos() - batch.readNanos());
         }
         boolean more = applyEvents(deadlineNanos);
-        cache.advanceTo(input.position());
         if (input.position() != sealed.offset() || !changes.isEmpty()) {
             workshop.committer().commitSoon();
         }
-        return stall.lookAhead(deadlineNanos) || more;
+        return window.runAhead(deadlineNanos) || more;
     }
 
     void tick() {
         state.tick();
-        stall.tick();
         load.tick(loop.nanos());
         if (!input.isEmpty() && hold.isEmpty()) {
             workshop.facilities()
@@ -132,8 +138,7 @@ public final class Processor {
         stopOffset = position();
         stopWatermark = watermark();
         stopped = true;
-        stall.stop();
-        cache.advanceTo(Long.MAX_VALUE);
+        window.close();
     }
 
     Optional<JournalRecord.Section> seal(long commit, long seekOffset) {
@@ -163,7 +168,7 @@ public final class Processor {
 
     /** Nothing that it emits from now on will have a timestamp at or before this, unless the job asks for it. */
     public long firedThrough() {
-        return timers == null ? watermark() : timers.firedThrough(watermark());
+        return timers == null ? watermark() : timers.firedThrough(stopped ? stopWatermark : window.watermark());
     }
 
     /** Labels what a key's state gives now with the input that it reflects, or with the part of that which counts. */
@@ -192,8 +197,11 @@ public final class Processor {
     }
 
     private Optional<Wait> waitsFor() {
-        if (!hold.isEmpty() || stall.isWaiting()) {
-            return Optional.of(hold.isEmpty() ? Wait.STATE : Wait.CALL);
+        if (!hold.isEmpty()) {
+            return Optional.of(Wait.CALL);
+        }
+        if (window.awaited() != null) {
+            return Optional.of(window.awaited() instanceof Outcome.Asks ? Wait.SERVICE : Wait.STATE);
         }
         if (!input.isEmpty()) {
             boolean timersFirst = timers != null && timers.mayBeDue(input.watermark(), loop.wallMillis());
@@ -214,9 +222,10 @@ public final class Processor {
         if (!hold.isEmpty() && loop.nanos() < holdUntilNanos) {
             return false;
         }
-        long nowMillis = timers == null ? 0 : loop.wallMillis();
-        for (int events = 0; !stall.isWaiting(); events++) {
-            boolean timersFirst = timers != null && timers.mayBeDue(input.watermark(), nowMillis);
+        long wallMillis = timers == null ? 0 : loop.wallMillis();
+        for (int events = 0; window.awaited() == null; events++) {
+            long nowMillis = timers == null ? 0 : window.nowMillis(wallMillis);
+            boolean timersFirst = timers != null && timers.mayBeDue(window.watermark(), nowMillis);
             if (!timersFirst && input.isEmpty()) {
                 break;
             }
@@ -228,7 +237,7 @@ public final class Processor {
             if (events % EVENTS_PER_CLOCK_READING == 0 && !input.isEmpty()) {
                 cache.warm(nextHashes, input.peekHashes(nextHashes));
             }
-            if (!(timersFirst ? fireNext(nowMillis) : applyNext())) {
+            if (!(timersFirst ? fireNext(nowMillis) : applyNext(nowMillis))) {
                 return false;
             }
             hold = "";
@@ -236,8 +245,8 @@ public final class Processor {
         return false;
     }
 
-    private boolean applyNext() {
-        if (!apply(input.headBatch(), input.headIndex())) {
+    private boolean applyNext(long nowMillis) {
+        if (!apply(input.headBatch(), input.headIndex(), nowMillis)) {
             return false;
         }
         load.count(input.headBatch().hashes()[input.headIndex()]);
@@ -245,45 +254,56 @@ public final class Processor {
             sampler.sample(sealed.range(), input.headBatch(), input.headIndex());
         }
         input.removeHead();
-        stall.onEventApplied();
         tally.events++;
         return true;
     }
 
     /** Returns whether the event is done with. */
-    private boolean apply(InputBatch batch, int index) {
+    private boolean apply(InputBatch batch, int index, long nowMillis) {
         Records records = batch.records();
         Optional<Remedy.SkipRecord> skip =
                 workshop.skips().isEmpty() ? Optional.empty() : workshop.skips().find(siteOfHead());
         if (skip.isPresent()) {
+            window.skipEvent();
             return !skip.get().deadLetter() || reject(records, index, Skips.REASON);
         }
-        CachedKey key;
-        if (!call.isKeyed()) {
-            key = cache.key(NO_KEY);
-        } else if (records.keyLengths()[index] < (call.stage().isInternal() ? 0 : 1)) {
-            return reject(records, index, "no key");
-        } else if (isMisplaced(records, index)) {
-            PartitionCheck check =
-                    workshop.inputs().partitionCheck(sealed.range().partition());
-            blockedOn = Optional.empty();
-            hold = check.problem().orElse("");
-            return check.isUnchangedAfter(batch) && reject(records, index, rejects.misplaced());
-        } else {
-            key = LookAhead.keyOf(cache, batch, index);
+        CachedKey key = keyIfCallable(batch, index);
+        if (key == null) {
+            return hasKey(records, index) ? onMisplaced(batch, index) : reject(records, index, "no key");
         }
-        boolean hot = workshop.draft().mayPutOffEncoding(key);
-        workshop.running().enter(sealed.range().partition(), records.offsets()[index]);
-        return switch (workshop.running().leave(call.run(key, records, index, input.watermark(), hot))) {
+        boolean done = switch (window.runEvent(key, nowMillis, workshop.draft().mayPutOffEncoding(key))) {
             case Outcome.Done _ -> accept(key);
-            case Outcome.Missed(PageQuery query) -> {
-                stall.onEventMissed(key, query);
-                yield false;
-            }
+            case Outcome.Waits _ -> false;
             case Outcome.Late _ -> rejects.addLate(records, index, input.watermark());
             case Outcome.Rejected(String reason) -> reject(records, index, reason);
             case Outcome.Failed(Throwable error) -> hold(siteOfHead(), "the function threw " + error, error);
         };
+        if (done) {
+            window.endTurn(key, false);
+        }
+        return done;
+    }
+
+    private @Nullable CachedKey keyIfCallable(InputBatch batch, int index) {
+        Records records = batch.records();
+        if (!call.isKeyed()) {
+            return cache.key(NO_KEY);
+        }
+        return hasKey(records, index) && !isMisplaced(records, index)
+                ? cache.key(
+                        batch.hashes()[index], records.data(), records.keyStarts()[index], records.keyLengths()[index])
+                : null;
+    }
+
+    private boolean hasKey(Records records, int index) {
+        return records.keyLengths()[index] >= (call.stage().isInternal() ? 0 : 1);
+    }
+
+    private boolean onMisplaced(InputBatch batch, int index) {
+        PartitionCheck check = workshop.inputs().partitionCheck(sealed.range().partition());
+        blockedOn = Optional.empty();
+        hold = check.problem().orElse("");
+        return check.isUnchangedAfter(batch) && reject(batch.records(), index, rejects.misplaced());
     }
 
     private boolean isMisplaced(Records records, int index) {
@@ -294,9 +314,9 @@ public final class Processor {
     /** Returns whether to go on. */
     private boolean fireNext(long nowMillis) {
         RangeTimers own = Objects.requireNonNull(timers);
-        Optional<KeyedTimer> due = own.firstDue(input.watermark(), nowMillis);
+        Optional<KeyedTimer> due = own.firstDue(window.watermark(), nowMillis);
         if (due.isEmpty()) {
-            return !own.mayBeDue(input.watermark(), nowMillis);
+            return !own.mayBeDue(window.watermark(), nowMillis);
         }
         Timer timer = due.get().timer();
         CachedKey key = cache.key(due.get().key());
@@ -306,20 +326,18 @@ public final class Processor {
             if (skip.get().deadLetter() && !rejects.add(due.get(), input.position(), Skips.REASON)) {
                 return hold(siteOf(due.get()), "no dead-letter topic can take " + timer, null);
             }
+            window.skip(due.get());
             own.write(key, timer, false);
             workshop.skips().onTimerSkipped(siteOf(due.get()), workshop.committer());
             return true;
         }
-        long watermark = Math.max(input.watermark(), sealed.watermarkOf(key.hash()));
-        workshop.running().enter(sealed.range().partition(), due.get());
-        switch (workshop.running().leave(call.fire(key, timer, watermark))) {
+        switch (window.fire(key, due.get(), nowMillis)) {
             case Outcome.Done _, Outcome.Late _ -> {
                 // First, since the call may have set the same timer again.
                 own.write(key, timer, false);
                 accept(key);
             }
-            case Outcome.Missed(PageQuery query) -> {
-                stall.onTimerMissed(due.get(), key, query);
+            case Outcome.Waits _ -> {
                 return false;
             }
             case Outcome.Rejected(String reason) -> {
@@ -335,6 +353,7 @@ public final class Processor {
                 return hold(siteOf(due.get()), "for " + timer + " the function threw " + error, error);
             }
         }
+        window.endTurn(key, true);
         load.count(key.hash());
         return true;
     }
@@ -342,10 +361,11 @@ public final class Processor {
     private boolean accept(CachedKey key) {
         CommitDraft draft = workshop.draft();
         long commit = draft.number();
-        int group = changes.add(key, call.writes());
-        key.mark(commit, group, draft.addOutputs(call.emitted(), key.upsertPosition(commit)));
+        JobCall<?, ?> done = window.headCall();
+        int group = changes.add(key, done.writes());
+        key.mark(commit, group, draft.addOutputs(done.emitted(), key.upsertPosition(commit)));
         if (timers != null) {
-            timers.write(key, call.timers());
+            timers.write(key, done.timers());
         }
         return true;
     }
@@ -370,6 +390,7 @@ public final class Processor {
     private boolean hold(CallSite site, String why, @Nullable Throwable error) {
         String message =
                 "blocked at offset " + input.position() + ": " + why + ". To go on without it: " + site.skipCommand();
+        window.onBlocked();
         blockedOn = Optional.of(site);
         if (hold.isEmpty()) {
             LOG.error("{} {} is {}", sealed.range(), sealed.epoch(), message, error);

@@ -50,13 +50,26 @@ final class RangeTimers {
         return isPending(watermark) ? Math.max(eventTime.earliestMillis(), WatermarkRule.NONE + 1) - 1 : watermark;
     }
 
-    /** Whether every timer up to this one's time has. */
-    boolean hasFired(Timer timer) {
-        return agendaOf(timer.domain()).earliestMillis() > timer.atMillis();
+    /** Whether one of a key's timers may fire before an event that has this watermark and time. */
+    boolean mayHaveDue(CachedKey key, long watermark, long nowMillis) {
+        return mayHaveEventTimeDue(key, watermark)
+                || (processingTime.earliestMillis() <= nowMillis
+                        && processingTime.mayHaveBefore(
+                                key, KeyedTimer.boundAfter(Timer.Domain.PROCESSING_TIME, nowMillis)));
+    }
+
+    /** Whether a timer is sure to be the next thing that runs on its key. One in processing time must be due. */
+    boolean isNextOf(CachedKey key, KeyedTimer timer, long watermark) {
+        Timer.Domain domain = timer.timer().domain();
+        boolean itsDomainIsNext = domain == Timer.Domain.EVENT_TIME
+                ? timer.timer().atMillis() <= watermark
+                : !mayHaveEventTimeDue(key, watermark);
+        return itsDomainIsNext && !agendaOf(domain).mayHaveBefore(key, timer.name());
     }
 
     List<KeyedTimer> upcoming(Timer.Domain domain, long limitMillis, int most) {
-        return agendaOf(domain).upcoming(limitMillis, most);
+        Agenda agenda = agendaOf(domain);
+        return agenda.earliestMillis() > limitMillis ? List.of() : agenda.upcoming(limitMillis, most);
     }
 
     void write(CachedKey key, TimerChanges ofOneCall) {
@@ -78,6 +91,11 @@ final class RangeTimers {
         } else {
             agenda.onRemoved(grain, name);
         }
+    }
+
+    private boolean mayHaveEventTimeDue(CachedKey key, long watermark) {
+        return isPending(watermark)
+                && eventTime.mayHaveBefore(key, KeyedTimer.boundAfter(Timer.Domain.EVENT_TIME, watermark));
     }
 
     private Agenda agendaOf(Timer.Domain domain) {

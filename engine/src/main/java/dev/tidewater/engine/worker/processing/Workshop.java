@@ -3,6 +3,7 @@ package dev.tidewater.engine.worker.processing;
 import dev.tidewater.engine.input.Inputs;
 import dev.tidewater.engine.migration.Facilities;
 import dev.tidewater.engine.worker.call.RunningCall;
+import dev.tidewater.engine.worker.call.ServiceRequests;
 import dev.tidewater.engine.worker.call.Stages;
 import dev.tidewater.engine.worker.committing.CommitDraft;
 import dev.tidewater.engine.worker.committing.Committer;
@@ -17,7 +18,7 @@ import dev.tidewater.engine.worker.vitals.Pulse;
 public record Workshop(
         Facilities facilities,
         Stages stages,
-        MissHabits habits,
+        ServiceRequests services,
         Pulse pulse,
         Inputs inputs,
         CommitDraft draft,

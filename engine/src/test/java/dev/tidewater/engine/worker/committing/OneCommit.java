@@ -9,11 +9,13 @@ import dev.tidewater.api.Output;
 import dev.tidewater.engine.cell.CellNames;
 import dev.tidewater.engine.cell.KeyPages;
 import dev.tidewater.engine.cell.Page;
+import dev.tidewater.engine.port.Coroutine;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.state.CachedKey;
 import dev.tidewater.engine.state.Memory;
 import dev.tidewater.engine.state.RangeCache;
+import dev.tidewater.engine.state.StateAccess;
 import dev.tidewater.engine.worker.call.JobCall;
 import dev.tidewater.engine.worker.call.Outcome;
 import java.util.List;
@@ -35,7 +37,14 @@ final class OneCommit {
         Layout layout = new Layout(
                 "test", List.of(new Layout.Input("in", "in", 1, false)), List.of(new Layout.Topic("out", 1)));
         draft = new CommitDraft(job, layout);
-        call = new JobCall<>(job, job.stages().getFirst(), layout, () -> 0, draft::maxRecordBytes);
+        call = new JobCall<>(
+                job,
+                job.stages().getFirst(),
+                layout,
+                () -> 0,
+                draft::maxRecordBytes,
+                new StateAccess.Shared(),
+                Coroutine::plain);
         changes = new ChangedCells(cache, draft);
     }
 

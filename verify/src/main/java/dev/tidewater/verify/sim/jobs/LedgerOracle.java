@@ -7,6 +7,7 @@ import dev.tidewater.api.ListState;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.MapState;
 import dev.tidewater.api.Output;
+import dev.tidewater.api.Service;
 import dev.tidewater.api.Timers;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;
@@ -110,6 +111,11 @@ public final class LedgerOracle {
             if (!output.upserts()) {
                 book = (String) key;
             }
+        }
+
+        @Override
+        public <Q, A> A call(Service<Q, A> service, Q request) {
+            throw new UnsupportedOperationException("this job calls no services");
         }
 
         @Override

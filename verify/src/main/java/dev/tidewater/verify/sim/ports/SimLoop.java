@@ -1,5 +1,7 @@
 package dev.tidewater.verify.sim.ports;
 
+import dev.tidewater.adapters.runtime.Continuations;
+import dev.tidewater.engine.port.Coroutine;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.verify.sim.world.Situation;
 import dev.tidewater.verify.sim.world.Timeline;
@@ -26,6 +28,7 @@ public final class SimLoop implements Loop {
 
     private final Queue<Runnable> heldTimers = new ArrayDeque<>();
     private final Queue<Runnable> heldTraffic = new ArrayDeque<>();
+    private final double oddsOfPinning;
     private long clockNanos;
     private long wallSkewMillis;
     private int pauses;
@@ -40,6 +43,7 @@ public final class SimLoop implements Loop {
         // As with System.nanoTime(), only differences mean anything.
         this.nanosOrigin = world.dice().uniform(-1_000_000 * Timeline.SECONDS, 1_000_000 * Timeline.SECONDS);
         this.readingNanos = world.dice().spread(Timeline.MICROS, 600 * Timeline.MICROS);
+        this.oddsOfPinning = world.dice().chance(0.1) ? 1 : 0.05;
     }
 
     @Override
@@ -47,6 +51,15 @@ public final class SimLoop implements Loop {
         long now = steadyNanos();
         clockNanos = Math.clamp(clockNanos + readingNanos, now, now + MOST_LEAD_NANOS);
         return nanosOrigin + clockNanos;
+    }
+
+    /** Some calls cannot be suspended, as under a native frame, and in some processes none can. */
+    @Override
+    public Coroutine coroutine(Runnable code) {
+        if (!Continuations.areAvailable()) {
+            throw new IllegalStateException("the simulator needs the JVM option " + Continuations.JVM_OPTION);
+        }
+        return world.dice().chance(oddsOfPinning) ? Coroutine.plain(code) : Continuations.of(code);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.tidewater.peers.job;
 
+import dev.tidewater.api.Service;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.ListSpec;
 import dev.tidewater.api.ListState;
@@ -76,6 +77,11 @@ final class Call implements Context {
     public <K, V> void emit(Output<K, V> output, K meter, V value) {
         byte[] bytes = value instanceof byte[] raw ? raw : output.valueCodec().encode(value);
         outputs.add(new ProducerRecord<>(output.topic(), key, bytes));
+    }
+
+    @Override
+    public <Q, A> A call(Service<Q, A> service, Q request) {
+        throw new UnsupportedOperationException("this job calls no services");
     }
 
     @Override

@@ -1,0 +1,85 @@
+package dev.tidewater.adapters.runtime;
+
+import dev.tidewater.engine.port.Coroutine;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Coroutines on the JDK's continuations, which virtual threads are built on. They stay on the calling thread, and cost next
+ * to nothing until they are suspended. The class is internal, so the JVM needs {@link #JVM_OPTION}. Without it, coroutines
+ * cannot be suspended: answers are the same, but a call that misses is run again from its start.
+ */
+public final class Continuations {
+    public static final String JVM_OPTION = "--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED";
+
+    /** A record's fields are constants to the compiler, so the handles are inlined. */
+    private record Handles(MethodHandle create, MethodHandle run, MethodHandle suspend) {}
+
+    private static final @Nullable Handles HANDLES = findHandles();
+
+    private Continuations() {}
+
+    public static boolean areAvailable() {
+        return HANDLES != null;
+    }
+
+    public static Coroutine of(Runnable code) {
+        if (HANDLES == null) {
+            return Coroutine.plain(code);
+        }
+        try {
+            return new Suspendable((Object) HANDLES.create().invokeExact(code));
+        } catch (Throwable e) {
+            throw unchecked(e);
+        }
+    }
+
+    @SuppressWarnings("NullAway") // One is made only if there are handles.
+    private record Suspendable(Object continuation) implements Coroutine {
+        @Override
+        public void run() {
+            try {
+                HANDLES.run().invokeExact(continuation);
+            } catch (Throwable e) {
+                throw unchecked(e);
+            }
+        }
+
+        @Override
+        public boolean suspend() {
+            try {
+                return (boolean) HANDLES.suspend().invokeExact();
+            } catch (IllegalStateException pinned) {
+                return false;
+            } catch (Throwable e) {
+                throw unchecked(e);
+            }
+        }
+    }
+
+    private static @Nullable Handles findHandles() {
+        try {
+            Class<?> type = Class.forName("jdk.internal.vm.Continuation");
+            Class<?> scopeType = Class.forName("jdk.internal.vm.ContinuationScope");
+            Object scope = scopeType.getConstructor(String.class).newInstance("tidewater");
+            MethodHandles.Lookup lookup = MethodHandles.lookup();
+            return new Handles(
+                    lookup.unreflectConstructor(type.getConstructor(scopeType, Runnable.class))
+                            .bindTo(scope)
+                            .asType(MethodType.methodType(Object.class, Runnable.class)),
+                    lookup.unreflect(type.getMethod("run")).asType(MethodType.methodType(void.class, Object.class)),
+                    lookup.unreflect(type.getMethod("yield", scopeType)).bindTo(scope));
+        } catch (ReflectiveOperationException e) {
+            return null;
+        }
+    }
+
+    private static RuntimeException unchecked(Throwable thrown) {
+        if (thrown instanceof Error error) {
+            throw error;
+        }
+        return thrown instanceof RuntimeException e ? e : new IllegalStateException(thrown);
+    }
+}

@@ -1,0 +1,46 @@
+package dev.tidewater.api;
+
+import java.time.Duration;
+
+/**
+ * Another system that a job asks for something, such as an HTTP API or a database. A function calls it with {@link
+ * Context#call}.
+ *
+ * <pre>{@code
+ * static final Service<String, String> COUNTRY =
+ *         Service.<String, String>of("country", address -> lookUp(address)).withTimeout(Duration.ofMillis(200));
+ * }</pre>
+ *
+ * @param name appears in errors; services of one name share their limit
+ * @param timeout how long the handler may take, not counting any wait for a free place; it is then interrupted
+ * @param maxInFlight how many requests one worker may have open at once
+ */
+public record Service<Q, A>(String name, Handler<Q, A> handler, Duration timeout, int maxInFlight) {
+    /** Makes one request. It runs on a thread of its own, beside others, and may block. It must not use the context. */
+    @FunctionalInterface
+    public interface Handler<Q, A> {
+        A handle(Q request) throws Exception;
+    }
+
+    public Service {
+        if (timeout.isNegative() || timeout.isZero() || maxInFlight < 1) {
+            throw new IllegalArgumentException("service '" + name + "' needs a positive timeout and limit, not "
+                    + timeout + " and " + maxInFlight);
+        }
+    }
+
+    /** A service with a timeout of 10 seconds, and at most 100 requests in flight for each worker. */
+    public static <Q, A> Service<Q, A> of(String name, Handler<Q, A> handler) {
+        return new Service<>(name, handler, Duration.ofSeconds(10), 100);
+    }
+
+    /** The same service with another timeout. */
+    public Service<Q, A> withTimeout(Duration newTimeout) {
+        return new Service<>(name, handler, newTimeout, maxInFlight);
+    }
+
+    /** The same service with another limit on the requests that one worker has open. */
+    public Service<Q, A> withMaxInFlight(int limit) {
+        return new Service<>(name, handler, timeout, limit);
+    }
+}

@@ -1,0 +1,28 @@
+package dev.tidewater.engine.port;
+
+/** Code that runs on the loop's turn, and can stop in the middle to go on in a later turn. */
+public interface Coroutine {
+    /** Starts the code or lets it go on. Returns when it has ended or is suspended. */
+    void run();
+
+    /**
+     * Called by the code itself. Returns true once it is run again, or false at once if it cannot be suspended where it is,
+     * as under a native frame.
+     */
+    boolean suspend();
+
+    /** One that can never be suspended. */
+    static Coroutine plain(Runnable code) {
+        return new Coroutine() {
+            @Override
+            public void run() {
+                code.run();
+            }
+
+            @Override
+            public boolean suspend() {
+                return false;
+            }
+        };
+    }
+}

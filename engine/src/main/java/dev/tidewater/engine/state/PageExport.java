@@ -1,0 +1,122 @@
+package dev.tidewater.engine.state;
+
+import dev.tidewater.engine.cell.CellNames;
+import dev.tidewater.engine.cell.CellReader;
+import dev.tidewater.engine.cell.CellWriter;
+import dev.tidewater.engine.cell.Page;
+import dev.tidewater.engine.cell.PageQuery;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** Copies pages out of the cache: the answer to a query, and a key's working set for its next owner. */
+final class PageExport {
+    /** What a page's bounds take in a message. */
+    private static final int OVERHEAD_BYTES = 32;
+
+    /** A key seldom walks through its maps at more places than this. */
+    private static final int MAX_CURSORS = 6;
+
+    private final CellReader reader = new CellReader();
+    private final CellWriter writer = new CellWriter();
+
+    /** Adds the unbroken row of pages from the start of a query on, as far as it is wanted and known. */
+    void addAnswer(CachedKey key, LoadedPages loaded, PageQuery query, List<Page> out) {
+        byte[] from = query.from();
+        for (int bytes = 0; query.wants(CellNames.compare(from, query.until()) < 0, bytes); ) {
+            CachedPage cached = key.covering(from);
+            CachedPage page = cached != null ? cached : loaded.covering(from);
+            if (page == null) {
+                return;
+            }
+            Page part = excerpt(page, from, query, bytes);
+            out.add(part);
+            bytes += part.cells().length;
+            from = part.until();
+        }
+    }
+
+    /**
+     * Adds all of a small key. Of a larger one it adds the values, and then what lies ahead of the places where its latest
+     * calls looked. Returns about how many bytes that is.
+     */
+    int addWorkingSet(CachedKey key, int maxBytes, List<Page> out) {
+        List<CachedPage> pages = new ArrayList<>();
+        long keyBytes = 0;
+        for (CachedPage page = key.first(); page != null && !key.hasManyPages(); page = key.ceiling(page.until)) {
+            pages.add(page);
+            keyBytes += page.cells.length + OVERHEAD_BYTES;
+        }
+        CachedPage likely = key.likelyPage();
+        if (key.hasManyPages() && likely != null) {
+            pages.add(likely);
+            keyBytes = Long.MAX_VALUE;
+        }
+        List<CachedPage> walked = new ArrayList<>();
+        int bytes = 0;
+        for (CachedPage page : pages) {
+            if (keyBytes > maxBytes && !startsWithValue(page)) {
+                walked.add(page);
+            } else if (bytes + page.cells.length + OVERHEAD_BYTES <= maxBytes) {
+                out.add(page.toPage());
+                bytes += page.cells.length + OVERHEAD_BYTES;
+            }
+        }
+        return bytes + addCursors(key, walked, maxBytes - bytes, out);
+    }
+
+    private int addCursors(CachedKey key, List<CachedPage> pages, int maxBytes, List<Page> out) {
+        pages.removeIf(page -> page.lastCall == 0);
+        int reference = pages.isEmpty() ? 0 : pages.getFirst().lastCall;
+        pages.sort(Comparator.comparingInt(page -> reference - page.lastCall));
+        int cursors = Math.min(pages.size(), MAX_CURSORS);
+        int bytes = 0;
+        for (int i = 0; i < cursors; i++) {
+            int room = (maxBytes - bytes) / (cursors - i) - OVERHEAD_BYTES;
+            CachedPage page = pages.get(i);
+            if (room > 0) {
+                Page part = excerpt(page, nameAtCursor(page), new PageQuery(key.key, page.from, page.until, room), 0);
+                if (part.cells().length <= maxBytes - bytes) {
+                    out.add(part);
+                    bytes += part.cells().length + OVERHEAD_BYTES;
+                }
+            }
+        }
+        return bytes;
+    }
+
+    private byte[] nameAtCursor(CachedPage page) {
+        reader.reset(page.cells);
+        if (!reader.next() || reader.end() > page.cursor) {
+            return page.from;
+        }
+        while (reader.end() <= page.cursor && reader.end() < page.cells.length) {
+            reader.next();
+        }
+        return reader.copyName();
+    }
+
+    /** The part of a page from a name on that a query wants, up to the cell that follows it. */
+    private Page excerpt(CachedPage page, byte[] from, PageQuery query, int bytesSoFar) {
+        boolean whole = CellNames.compare(page.from, from) == 0
+                && CellNames.compare(page.until, query.until()) <= 0
+                && bytesSoFar + page.cells.length <= query.wantedBytes();
+        if (whole) {
+            return page.toPage();
+        }
+        writer.clear();
+        for (boolean more = reader.reset(page.cells).seek(from); more; more = reader.next()) {
+            boolean wanted = query.wants(reader.compareTo(query.until()) < 0, bytesSoFar + writer.size());
+            if (!wanted && reader.compareTo(from) > 0) {
+                return new Page(from, reader.copyName(), writer.toArray());
+            }
+            writer.add(reader);
+        }
+        return new Page(from, page.until, writer.toArray());
+    }
+
+    /** Whether a page's first cell is a whole state, as a value is, rather than one entry of a map. */
+    private boolean startsWithValue(CachedPage page) {
+        return reader.reset(page.cells).next() && reader.isWholeState();
+    }
+}

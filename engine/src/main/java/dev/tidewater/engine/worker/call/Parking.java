@@ -1,0 +1,85 @@
+package dev.tidewater.engine.worker.call;
+
+import dev.tidewater.engine.port.Coroutine;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the job's code so that it can wait in the middle. Where the JVM cannot suspend it, it is unwound instead, and must
+ * be started again once the wait is over.
+ */
+final class Parking {
+    /** Unwinds a call. A job that catches it gains nothing, because whatever the call does afterwards is ignored. */
+    static final class Abandoned extends Error {
+        private static final long serialVersionUID = 1L;
+
+        private Abandoned() {
+            super("the engine has abandoned this call, and will make it again if need be", null, false, false);
+        }
+    }
+
+    private final Function<Runnable, Coroutine> coroutines;
+    private final Runnable body = this::runCode;
+    private Supplier<Outcome> code = () -> Outcome.DONE;
+    private @Nullable Coroutine coroutine;
+    private Outcome outcome = Outcome.DONE;
+    private boolean parked;
+    private boolean abandoned;
+
+    Parking(Function<Runnable, Coroutine> coroutines) {
+        this.coroutines = coroutines;
+    }
+
+    Outcome start(Supplier<Outcome> newCode) {
+        code = newCode;
+        abandoned = false;
+        coroutine = coroutines.apply(body);
+        return resume();
+    }
+
+    Outcome resume() {
+        parked = false;
+        Objects.requireNonNull(coroutine).run();
+        return outcome;
+    }
+
+    boolean isParked() {
+        return parked;
+    }
+
+    boolean isAbandoned() {
+        return abandoned;
+    }
+
+    /** Unwinds it if it is parked, so that the job's {@code finally} blocks run. */
+    void abandon() {
+        if (parked) {
+            abandoned = true;
+            resume();
+        }
+    }
+
+    /** Called from within the code. Returns when the call is resumed. */
+    void await(Outcome.Waits waits) {
+        if (!abandoned) {
+            outcome = waits;
+            parked = true;
+            if (!Objects.requireNonNull(coroutine).suspend()) {
+                parked = false;
+                abandoned = true;
+            }
+        }
+        if (abandoned) {
+            throw new Abandoned();
+        }
+    }
+
+    private void runCode() {
+        Outcome ending = code.get();
+        if (!abandoned) {
+            outcome = ending;
+        }
+    }
+}

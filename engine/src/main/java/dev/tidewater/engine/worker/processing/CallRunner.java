@@ -1,0 +1,165 @@
+package dev.tidewater.engine.worker.processing;
+
+import dev.tidewater.engine.cell.PageQuery;
+import dev.tidewater.engine.port.Rare;
+import dev.tidewater.engine.port.Witness;
+import dev.tidewater.engine.protocol.CallSite;
+import dev.tidewater.engine.state.RangeCache;
+import dev.tidewater.engine.worker.call.JobCall;
+import dev.tidewater.engine.worker.call.Outcome;
+import dev.tidewater.engine.worker.call.Stages;
+import dev.tidewater.engine.worker.processing.PendingCall.OfEvent;
+import dev.tidewater.engine.worker.processing.PendingCall.OfTimer;
+import dev.tidewater.engine.worker.processing.PendingCall.Phase;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** Takes one {@link PendingCall} at a time as far as it can go, and starts whatever it then waits for. */
+final class CallRunner {
+    private final Workshop workshop;
+    private final Stages stages;
+    private final Witness witness;
+    private final RangeCache cache;
+    private final int partition;
+    private final Predicate<PendingCall> isNextOfItsKey;
+    private final Consumer<PendingCall> onWoken;
+
+    /** @param isNextOfItsKey whether nothing else can run on a call's key before its turn */
+    CallRunner(
+            Workshop workshop,
+            RangeCache cache,
+            int partition,
+            Predicate<PendingCall> isNextOfItsKey,
+            Consumer<PendingCall> onWoken) {
+        this.workshop = workshop;
+        this.stages = workshop.stages();
+        this.witness = workshop.facilities().ports().witness();
+        this.cache = cache;
+        this.partition = partition;
+        this.isNextOfItsKey = isNextOfItsKey;
+        this.onWoken = onWoken;
+    }
+
+    /** Starts or resumes a call, unless it is waiting or done and what it has read still holds. */
+    void advance(PendingCall pending, boolean hot) {
+        if (pending.isStale()) {
+            witness.saw(Rare.STALE_CALL_DISCARDED);
+            reset(pending);
+        }
+        if (pending.phase == Phase.WAITING || pending.phase == Phase.DONE) {
+            return;
+        }
+        JobCall<?, ?> call = pending.call == null ? stages.borrow(partition) : pending.call;
+        pending.call = call;
+        switch (pending.work) {
+            case OfEvent event -> workshop.running().enter(partition, event.offset());
+            case OfTimer timer -> workshop.running().enter(partition, timer.timer());
+        }
+        onOutcome(pending, workshop.running().leave(call.isParked() ? call.resume() : start(pending, call, hot)));
+    }
+
+    private static Outcome start(PendingCall pending, JobCall<?, ?> call, boolean hot) {
+        pending.attempts++;
+        pending.version = pending.key.version;
+        call.pinWhatItReads();
+        return switch (pending.work) {
+            case OfEvent event ->
+                call.run(pending.key.cached, event.batch().records(), event.index(), pending.watermark, hot);
+            case OfTimer timer -> call.fire(pending.key.cached, timer.timer(), pending.watermark);
+        };
+    }
+
+    /** Takes over a call that began in its turn, and has found that it must wait. */
+    void adopt(PendingCall pending, JobCall<?, ?> call, Outcome outcome) {
+        pending.call = call;
+        pending.attempts++;
+        pending.version = pending.key.version;
+        onOutcome(pending, outcome);
+    }
+
+    /** Whether an operator has said not to run it. It may be one that hangs, so it is not run ahead either. */
+    boolean isSkipped(PendingCall pending) {
+        if (workshop.skips().isEmpty()) {
+            return false;
+        }
+        CallSite site = switch (pending.work) {
+            case OfEvent event -> stages.siteOf(partition, event.offset());
+            case OfTimer timer -> stages.siteOf(partition, timer.timer());
+        };
+        return workshop.skips().find(site).isPresent();
+    }
+
+    /** Forgets what a call has done, but keeps its pages pinned for its next attempt. */
+    void reset(PendingCall pending) {
+        if (pending.call != null) {
+            pending.call.abandon();
+        }
+        pending.phase = Phase.IDLE;
+    }
+
+    void retire(PendingCall pending) {
+        if (pending.call != null) {
+            stages.giveBack(partition, pending.call);
+            pending.call = null;
+        }
+        pending.phase = Phase.RETIRED;
+        pending.share.add(-1, -pending.chargedBytes);
+    }
+
+    private void onOutcome(PendingCall pending, Outcome outcome) {
+        JobCall<?, ?> call = Objects.requireNonNull(pending.call);
+        pending.outcome = outcome;
+        pending.phase = outcome instanceof Outcome.Waits ? Phase.WAITING : Phase.DONE;
+        if (pending.phase == Phase.WAITING) {
+            witness.saw(call.isParked() ? Rare.CALL_PARKED : Rare.CALL_COULD_NOT_PARK);
+        }
+        switch (outcome) {
+            case Outcome.Missed(PageQuery query) -> load(pending, call, query);
+            case Outcome.Asks asks when isNextOfItsKey.test(pending) -> ask(pending, call, asks);
+            // The request may rest on state that an earlier call is about to change, and it cannot be taken back.
+            case Outcome.Asks _ -> reset(pending);
+            case Outcome.Done _, Outcome.Late _, Outcome.Rejected _, Outcome.Failed _ -> pending.hasEnded = true;
+        }
+        charge(pending, call);
+    }
+
+    private void load(PendingCall pending, JobCall<?, ?> call, PageQuery query) {
+        workshop.facilities().tally().misses++;
+        int attempt = pending.attempts;
+        boolean runsOnce = call.isParked() && pending.key.calls == 1;
+        cache.load(pending.key.cached, query, !runsOnce, pages -> {
+            if (isStillWaiting(pending, attempt)) {
+                call.onLoaded(query, pages);
+                wake(pending, call);
+            }
+        });
+    }
+
+    private void ask(PendingCall pending, JobCall<?, ?> call, Outcome.Asks asks) {
+        int attempt = pending.attempts;
+        workshop.services().send(asks, pending.rank, () -> isStillWaiting(pending, attempt), reply -> {
+            if (isStillWaiting(pending, attempt)) {
+                call.onReply(reply);
+                wake(pending, call);
+            }
+        });
+    }
+
+    private static boolean isStillWaiting(PendingCall pending, int attempt) {
+        return pending.phase == Phase.WAITING && pending.attempts == attempt;
+    }
+
+    /** The job's code runs only in the range's own steps, which have a deadline. */
+    private void wake(PendingCall pending, JobCall<?, ?> call) {
+        pending.phase = Phase.WOKEN;
+        charge(pending, call);
+        onWoken.accept(pending);
+    }
+
+    private static void charge(PendingCall pending, JobCall<?, ?> call) {
+        long bytes = call.heldBytes();
+        pending.share.add(0, bytes - pending.chargedBytes);
+        pending.chargedBytes = bytes;
+    }
+}

@@ -1,0 +1,347 @@
+package dev.tidewater.engine.worker.processing;
+
+import dev.tidewater.api.Timer;
+import dev.tidewater.engine.input.InputBatch;
+import dev.tidewater.engine.input.InputQueue;
+import dev.tidewater.engine.port.Loop;
+import dev.tidewater.engine.port.Rare;
+import dev.tidewater.engine.state.CachedKey;
+import dev.tidewater.engine.state.RangeCache;
+import dev.tidewater.engine.time.KeyedTimer;
+import dev.tidewater.engine.worker.call.JobCall;
+import dev.tidewater.engine.worker.call.Outcome;
+import dev.tidewater.engine.worker.call.RunningCall;
+import dev.tidewater.engine.worker.processing.PendingCall.OfTimer;
+import dev.tidewater.engine.worker.processing.PendingCall.Phase;
+import dev.tidewater.engine.worker.vitals.Pulse;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one range's calls out of order, and hands them back in order.
+ *
+ * <p>The {@link Processor} asks for the outcome of the event or timer whose turn it is: the <em>head</em>. Usually that call
+ * runs at once and nothing here is used. If it has to wait, later calls are started meanwhile, each on the state as it is
+ * now. At its own turn a call's outcome is taken if no other call of its key has retired since it began. If one has, it is
+ * <em>stale</em>: it has served to load its pages, and is run again.
+ *
+ * <p>A request to a service cannot be taken back, so it is made only by a call that can no longer become stale.
+ */
+final class CallWindow {
+    private static final int MAX_TIMERS_PER_SEARCH = 512;
+    private static final int MAX_NEW_TIMERS_PER_SEARCH = 128;
+    private static final int EVENTS_PER_SEARCH = 16;
+
+    /** A busy key makes its later calls stale all the time. This keeps what they cost linear in what they read. */
+    private static final int MAX_ATTEMPTS_AHEAD = 4;
+
+    /** What the window must know of its range's keys. */
+    interface Keys {
+        /** Null for a record that the job's function is not called for. */
+        @Nullable
+        CachedKey keyIfCallable(InputBatch batch, int index);
+
+        /** A merged range can have keys that are ahead of its own watermark. */
+        long leastWatermarkOf(CachedKey key);
+    }
+
+    private final Workshop workshop;
+    private final int partition;
+    private final RunningCall running;
+    private final Loop loop;
+    private final InputQueue input;
+    private final RangeCache cache;
+    private final @Nullable RangeTimers timers;
+    private final Keys keys;
+    private final PendingCalls calls;
+    private final CallRunner runner;
+
+    private final Deque<PendingCall> woken = new ArrayDeque<>();
+    private final Deque<PendingCall> timersToStart = new ArrayDeque<>();
+    private final Deque<PendingCall> eventsToStart = new ArrayDeque<>();
+
+    /** For a head that has not been started ahead. */
+    private JobCall<?, ?> spare;
+
+    private @Nullable PendingCall head;
+    private long headWaitsSinceNanos;
+    private int timerTurnsUntilSearch;
+
+    CallWindow(Workshop workshop, InputQueue input, RangeCache cache, @Nullable RangeTimers timers, Keys keys) {
+        this.partition = input.range().partition();
+        this.running = workshop.running();
+        this.workshop = workshop;
+        this.loop = workshop.facilities().ports().loop();
+        this.input = input;
+        this.cache = cache;
+        this.timers = timers;
+        this.keys = keys;
+        this.calls = new PendingCalls(workshop, input, timers);
+        this.runner = new CallRunner(workshop, cache, partition, this::isNextOfItsKey, this::onWoken);
+        this.spare = workshop.stages().borrow(partition);
+    }
+
+    /** What the head waits for, if it does. */
+    Outcome.@Nullable Waits awaited() {
+        return head != null && head.phase == Phase.WAITING ? (Outcome.Waits) head.outcome : null;
+    }
+
+    /** Event-time timers up to this go before the next event. */
+    long watermark() {
+        return calls.watermark();
+    }
+
+    /** Processing-time timers up to this go before the next event. */
+    long nowMillis(long wallMillis) {
+        return calls.nowMillis(wallMillis);
+    }
+
+    /** The outcome of the event at the head of the input. Unless it waits, {@link #endTurn} or {@link #onBlocked} follows. */
+    Outcome runEvent(CachedKey key, long nowMillis, boolean hot) {
+        PendingCall pending = calls.ofNextEvent();
+        if (pending != null) {
+            return takeTurn(pending, hot);
+        }
+        InputBatch batch = input.headBatch();
+        running.enter(partition, batch.records().offsets()[input.headIndex()]);
+        Outcome outcome = running.leave(spare.run(key, batch.records(), input.headIndex(), input.watermark(), hot));
+        return outcome instanceof Outcome.Waits
+                ? park(calls.addEvent(key, batch, input.headIndex(), input.watermark(), nowMillis), outcome)
+                : outcome;
+    }
+
+    /** The same for the first timer that is due. */
+    Outcome fire(CachedKey key, KeyedTimer due, long nowMillis) {
+        PendingCall pending = calls.of(due);
+        boolean wasStarted = pending != null && pending.phase != Phase.IDLE;
+        long watermark = Math.max(watermark(), keys.leastWatermarkOf(key));
+        running.enter(partition, due);
+        Outcome outcome = running.leave(pending != null ? takeTurn(pending, false) : spare.fire(key, due, watermark));
+        if (outcome instanceof Outcome.Waits && !wasStarted) {
+            timerTurnsUntilSearch = 0;
+        }
+        return outcome instanceof Outcome.Waits && pending == null
+                ? park(calls.addTimer(key, due, watermark, nowMillis), outcome)
+                : outcome;
+    }
+
+    /** Holds the head's writes, outputs and timers. */
+    JobCall<?, ?> headCall() {
+        return head == null ? spare : Objects.requireNonNull(head.call);
+    }
+
+    /** Says that the head has taken effect on a key, or has been set aside. It must still be at the head of the input. */
+    void endTurn(CachedKey key, boolean wasTimer) {
+        if (calls.isEmpty()) {
+            return;
+        }
+        timerTurnsUntilSearch -= wasTimer ? 1 : 0;
+        List<PendingCall> cancelled = cancelledByHead(key);
+        discard(head);
+        cancelled.forEach(this::discard);
+        PendingCall next = calls.onKeyChanged(key);
+        if (next != null && !next.hasEnded) {
+            enqueue(next, eventsToStart);
+        }
+    }
+
+    /** Says that the head cannot take effect. It will be run afresh, and ask its services again. */
+    void onBlocked() {
+        if (head != null) {
+            runner.reset(head);
+            head = null;
+        }
+    }
+
+    /** Says that the event at the head of the input is not to be run. */
+    void skipEvent() {
+        discard(calls.ofNextEvent());
+    }
+
+    void skip(KeyedTimer timer) {
+        discard(calls.of(timer));
+    }
+
+    /** Uses the head's wait. Returns whether it stopped for want of time. */
+    boolean runAhead(long deadlineNanos) {
+        if (awaited() == null) {
+            return false;
+        }
+        searchTimersIfDue();
+        do {
+            if (!(runNext(woken) || runNext(timersToStart) || runNext(eventsToStart) || searchEvents())) {
+                return false;
+            }
+        } while (loop.nanos() <= deadlineNanos);
+        return true;
+    }
+
+    /** Discards every call that has not retired. The next owner makes them again. */
+    void close() {
+        calls.all().forEach(this::discard);
+    }
+
+    private Outcome takeTurn(PendingCall pending, boolean hot) {
+        if (pending != head && pending.phase == Phase.DONE && !pending.isStale()) {
+            workshop.facilities().ports().witness().saw(Rare.READY_EVENT_WAITED_ITS_TURN);
+        }
+        head = pending;
+        advance(pending, hot);
+        headWaitsSinceNanos = pending.phase == Phase.WAITING ? loop.nanos() : 0;
+        return pending.outcome;
+    }
+
+    private Outcome park(PendingCall pending, Outcome outcome) {
+        head = pending;
+        runner.adopt(pending, spare, outcome);
+        spare = workshop.stages().borrow(partition);
+        headWaitsSinceNanos = loop.nanos();
+        prefetchIfMissed(pending);
+        return outcome;
+    }
+
+    private void advance(PendingCall pending, boolean hot) {
+        if (pending.work instanceof OfTimer && (pending.phase == Phase.IDLE || pending.isStale())) {
+            // The key's last call may have seen a higher one than was foreseen, and it must not go back.
+            pending.watermark = Math.max(pending.watermark, watermark());
+        }
+        runner.advance(pending, hot);
+        prefetchIfMissed(pending);
+    }
+
+    private void prefetchIfMissed(PendingCall pending) {
+        if (!pending.key.misses && pending.outcome instanceof Outcome.Missed) {
+            pending.key.misses = true;
+            pending.key.events.stream()
+                    .filter(later -> later.attempts == 0)
+                    .forEach(later -> enqueue(later, eventsToStart));
+        }
+    }
+
+    private void onWoken(PendingCall pending) {
+        if (pending == head) {
+            workshop.pulse().waited(Pulse.Stage.MISS, loop.nanos() - headWaitsSinceNanos);
+        } else {
+            woken.add(pending);
+        }
+        workshop.wake().run();
+    }
+
+    /** Returns whether it took one from the queue. */
+    private boolean runNext(Deque<PendingCall> queue) {
+        PendingCall pending = queue.peekFirst();
+        if (pending == null || !hasRoomFor(pending)) {
+            return false;
+        }
+        queue.removeFirst();
+        pending.isQueued &= queue == woken;
+        if (pending == head || pending.phase == Phase.RETIRED || runner.isSkipped(pending)) {
+            return true;
+        }
+        boolean startsAgain = pending.phase == Phase.IDLE || pending.isStale();
+        if (startsAgain && pending.attempts >= MAX_ATTEMPTS_AHEAD && !isNextOfItsKey(pending)) {
+            runner.reset(pending);
+        } else {
+            advance(pending, false);
+        }
+        return true;
+    }
+
+    private boolean hasRoomFor(PendingCall pending) {
+        return switch (pending.phase) {
+            case RETIRED -> true;
+            case IDLE -> cache.hasRoomForLoad() && pending.share.hasRoomToStart(cache.expectedBytes());
+            case WAITING, WOKEN, DONE -> cache.hasRoomForLoad() && pending.share.hasRoomToResume();
+        };
+    }
+
+    /** Returns whether it found any. A key's later events are started only if they are likely to miss. */
+    private boolean searchEvents() {
+        long before = calls.lastEventOffset();
+        if (eventsToStart.isEmpty() && calls.eventShare.hasRoomForCall()) {
+            long wallMillis = timers == null ? 0 : loop.wallMillis();
+            input.lookAhead((batch, index, watermark) -> {
+                CachedKey key = batch.records().offsets()[index] > before ? keys.keyIfCallable(batch, index) : null;
+                if (key != null) {
+                    PendingCall pending = calls.addEvent(key, batch, index, watermark, wallMillis);
+                    if (pending.key.events.size() == 1 || pending.key.misses) {
+                        enqueue(pending, eventsToStart);
+                    }
+                }
+                return eventsToStart.size() < EVENTS_PER_SEARCH && calls.eventShare.hasRoomForCall();
+            });
+        }
+        return calls.lastEventOffset() != before;
+    }
+
+    /** A search passes all the timers that are pending already, so it is repeated only when many have had their turn. */
+    private void searchTimersIfDue() {
+        if (timers == null || timerTurnsUntilSearch > 0) {
+            return;
+        }
+        long nowMillis = nowMillis(loop.wallMillis());
+        int most = Math.min(MAX_TIMERS_PER_SEARCH, calls.timerCount() + MAX_NEW_TIMERS_PER_SEARCH);
+        List<KeyedTimer> upcoming = calls.hasProcessingTimers()
+                ? timers.upcoming(Timer.Domain.PROCESSING_TIME, nowMillis, most)
+                : timers.upcoming(Timer.Domain.EVENT_TIME, input.readWatermark(), most);
+        // Timers that were set since the last search can be due before those that it left waiting for room.
+        timersToStart.forEach(left -> left.isQueued = false);
+        timersToStart.clear();
+        for (KeyedTimer timer : upcoming) {
+            PendingCall pending = calls.of(timer);
+            if (pending == null && calls.timerShare.hasRoomForCall()) {
+                CachedKey key = cache.key(timer.key());
+                long watermark = PendingCalls.isInProcessingTime(timer)
+                        ? watermark()
+                        : input.watermarkReaching(timer.timer().atMillis());
+                pending = calls.addTimer(key, timer, Math.max(watermark, keys.leastWatermarkOf(key)), nowMillis);
+            }
+            if (pending != null && pending.phase == Phase.IDLE) {
+                enqueue(pending, timersToStart);
+            }
+        }
+        timerTurnsUntilSearch = upcoming.size() == most && most < MAX_TIMERS_PER_SEARCH ? 1 : upcoming.size() / 4;
+    }
+
+    private List<PendingCall> cancelledByHead(CachedKey key) {
+        if (calls.timerCount() == 0 || headCall().timers().isEmpty()) {
+            return List.of();
+        }
+        List<PendingCall> cancelled = new ArrayList<>();
+        headCall().timers().forEach((timer, set) -> {
+            PendingCall pending = set ? null : calls.of(new KeyedTimer(key.bytes(), timer));
+            if (pending != null) {
+                cancelled.add(pending);
+            }
+        });
+        return cancelled;
+    }
+
+    private void discard(@Nullable PendingCall pending) {
+        if (pending == null || pending.phase == Phase.RETIRED) {
+            return;
+        }
+        head = pending == head ? null : head;
+        runner.retire(pending);
+        calls.remove(pending);
+        if (calls.isEmpty()) {
+            List.of(woken, timersToStart, eventsToStart).forEach(Deque::clear);
+            timerTurnsUntilSearch = 0;
+        }
+    }
+
+    private static void enqueue(PendingCall pending, Deque<PendingCall> queue) {
+        if (!pending.isQueued) {
+            pending.isQueued = true;
+            queue.add(pending);
+        }
+    }
+
+    private boolean isNextOfItsKey(PendingCall pending) {
+        return pending == head || calls.isNextOfItsKey(pending);
+    }
+}

@@ -1,0 +1,105 @@
+package dev.tidewater.engine.worker.processing;
+
+import dev.tidewater.engine.input.InputBatch;
+import dev.tidewater.engine.state.CachedKey;
+import dev.tidewater.engine.state.RunAheadBudget;
+import dev.tidewater.engine.time.KeyedTimer;
+import dev.tidewater.engine.worker.call.JobCall;
+import dev.tidewater.engine.worker.call.Outcome;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An event or a timer whose turn has not come, or whose call is waiting. Nothing that it has done is visible until it retires.
+ *
+ * <pre>
+ * IDLE    → WAITING, DONE   it is started
+ * WAITING → WOKEN           its page or its reply has come
+ * WOKEN   → WAITING, DONE   it goes on
+ * any     → IDLE            it has become stale, or wants a service before it is sure to be right
+ * any     → RETIRED         its turn has ended, or it is discarded
+ * </pre>
+ */
+final class PendingCall {
+    enum Phase {
+        IDLE,
+        WAITING,
+        WOKEN,
+        DONE,
+        RETIRED
+    }
+
+    /** What is to be run. */
+    sealed interface Work {}
+
+    /** @param nowMillis the processing-time timers that are due by then go before it, and no later ones */
+    record OfEvent(InputBatch batch, int index, long nowMillis) implements Work {
+        long offset() {
+            return batch.records().offsets()[index];
+        }
+    }
+
+    record OfTimer(KeyedTimer timer, byte[] name) implements Work {}
+
+    /** What the pending calls of one key share. */
+    static final class Key {
+        final CachedKey cached;
+
+        /** In log order. */
+        final Deque<PendingCall> events = new ArrayDeque<>(2);
+
+        int calls;
+
+        /** How many of its calls have retired. A call that began at a lower count has read the past. */
+        int version;
+
+        /** Whether one of its calls has missed, so that later ones are worth running just to load what they read. */
+        boolean misses;
+
+        Key(CachedKey cached) {
+            this.cached = cached;
+        }
+    }
+
+    final Key key;
+    final Work work;
+    final long rank;
+    final RunAheadBudget.Share share;
+
+    /** The one that the job sees. */
+    long watermark;
+
+    Phase phase = Phase.IDLE;
+
+    @Nullable
+    JobCall<?, ?> call;
+
+    Outcome outcome = Outcome.DONE;
+
+    /** The key's version when it was last started. */
+    int version;
+
+    /** How often it has been started. It also tells the answer to an earlier attempt from one to this. */
+    int attempts;
+
+    /** Whether it has run to its end, if only on stale state, so that its pages are loaded. */
+    boolean hasEnded;
+
+    /** Whether it waits to be started ahead of its turn. */
+    boolean isQueued;
+
+    long chargedBytes;
+
+    PendingCall(Key key, Work work, long watermark, long rank, RunAheadBudget.Share share) {
+        this.key = key;
+        this.work = work;
+        this.watermark = watermark;
+        this.rank = rank;
+        this.share = share;
+    }
+
+    boolean isStale() {
+        return phase != Phase.IDLE && version != key.version;
+    }
+}
