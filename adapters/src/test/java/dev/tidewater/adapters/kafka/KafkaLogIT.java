@@ -50,7 +50,12 @@ class KafkaLogIT extends LogContract {
     @BeforeAll
     static void startKafka(@TempDir Path directory) throws IOException {
         kafka = new KafkaFixture(
-                directory, 1, "log.cleaner.backoff.ms=100", "producer.id.expiration.check.interval.ms=100");
+                directory,
+                1,
+                "log.cleaner.backoff.ms=100",
+                "producer.id.expiration.check.interval.ms=100",
+                // The default from Kafka 4.0 on. Before, there is no limit.
+                "log.message.timestamp.after.max.ms=3600000");
     }
 
     @AfterAll

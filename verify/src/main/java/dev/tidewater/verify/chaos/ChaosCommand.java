@@ -1,8 +1,11 @@
 package dev.tidewater.verify.chaos;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import dev.tidewater.verify.chaos.check.Verdict;
+import dev.tidewater.verify.chaos.clients.Administrator;
 import dev.tidewater.verify.chaos.clients.Credentials;
 import dev.tidewater.verify.chaos.clients.JobApi;
 import dev.tidewater.verify.chaos.clients.Kafka;
@@ -17,8 +20,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -56,7 +61,8 @@ public final class ChaosCommand implements Callable<Integer> {
                 again.addAll(spec.commandLine().getParseResult().originalArgs());
                 return Sandbox.enter(again);
             }
-            System.out.println("SKIPPED: partitions and full disks, which need Linux, root, unshare, ip and nft.");
+            System.out.println(
+                    "SKIPPED: partitions, deposed or slow brokers and full disks, which need Linux, root, unshare, ip and nft.");
         }
         Path directory = newDirectory();
         System.out.printf("Seed %d, for %d s, in %s%n", options.seed, options.duration.toSeconds(), directory);
@@ -71,6 +77,13 @@ public final class ChaosCommand implements Callable<Integer> {
         require(
                 options.bootstrap == null || !(options.sigterm || options.disasters || options.tls),
                 "--sigterm, --disasters and --tls are for the run's own cluster, and not for --bootstrap");
+        boolean operations = options.allOperations || !options.someOperations.isEmpty();
+        require(
+                options.bootstrap == null || !operations,
+                "operations are for the run's own cluster, and not for --bootstrap");
+        require(
+                !options.disasters || !operations,
+                "--disasters does not go with operations: an emptied broker forgets who wrote to a purged output");
         require(List.of("3.9", "4.4").contains(options.kafka), "--kafka must be 3.9 or 4.4");
         require(
                 !options.disasters || options.kafka.equals("4.4"),
@@ -123,10 +136,23 @@ public final class ChaosCommand implements Callable<Integer> {
                 options.partitions,
                 options.settings,
                 options.tls,
-                options.kafka);
-        try (Cluster cluster = new Cluster(launcher, directory, shape, recorder);
+                options.kafka,
+                !options.operations().isEmpty());
+        Optional<Consumer<Kafka>> preparation = shape.operations() ? Optional.of(this::createTopics) : Optional.empty();
+        try (Cluster cluster = new Cluster(launcher, directory, shape, preparation, recorder);
                 JobApi api = new JobApi(cluster.urls(), cluster.credentials(), recorder)) {
             Trial.run(options, cluster.kafka(), api, Optional.of(cluster), recorder);
+        }
+    }
+
+    /** As a user would: they do not follow the brokers' cleanup policy, and dead letters have Kafka's usual limit. */
+    private void createTopics(Kafka kafka) {
+        List<String> topics = options.isShop() ? ShopWorkload.TOPICS : MeteringWorkload.TOPICS;
+        try (Administrator administrator = new Administrator(kafka)) {
+            topics.stream()
+                    .collect(groupingBy(Workload::isForDeadLetters))
+                    .forEach((dead, some) -> administrator.create(
+                            some, options.partitions, dead ? Map.of("max.message.bytes", "1048588") : Map.of()));
         }
     }
 

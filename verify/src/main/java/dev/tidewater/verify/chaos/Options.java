@@ -1,9 +1,13 @@
 package dev.tidewater.verify.chaos;
 
+import dev.tidewater.verify.chaos.cluster.Operation;
+import dev.tidewater.verify.chaos.cluster.Sandbox;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ITypeConverter;
@@ -31,6 +35,19 @@ final class Options {
             description =
                     "Turns on TLS and tokens everywhere, renews them after the first storm, and tries to get in without.")
     boolean tls;
+
+    @Option(
+            names = "--operations",
+            description =
+                    "Adds what operators and networks do to Kafka and the store, and takes the ways out where that blocks the job.")
+    boolean allOperations;
+
+    @Option(
+            names = "--operation",
+            split = ",",
+            paramLabel = "NAME",
+            description = "Adds only some of those: ${COMPLETION-CANDIDATES}.")
+    List<Operation> someOperations = List.of();
 
     @Option(
             names = "--kafka",
@@ -112,6 +129,19 @@ final class Options {
 
     boolean isShop() {
         return job.equals("shop");
+    }
+
+    /** Those that were asked for and can be made here. */
+    Set<Operation> operations() {
+        Set<Operation> chosen = EnumSet.noneOf(Operation.class);
+        chosen.addAll(allOperations ? EnumSet.allOf(Operation.class) : someOperations);
+        if (!isShop()) {
+            chosen.remove(Operation.POISON_RECORD);
+        }
+        if (!Sandbox.isInside()) {
+            chosen.removeAll(Set.of(Operation.DEPOSED_BROKER, Operation.SLOW_FOLLOWER));
+        }
+        return chosen;
     }
 
     boolean terminates() {

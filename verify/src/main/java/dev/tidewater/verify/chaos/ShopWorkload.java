@@ -1,9 +1,11 @@
 package dev.tidewater.verify.chaos;
 
 import static dev.tidewater.verify.chaos.record.Entry.Goal.Kind.CONVERGENCE;
+import static java.util.stream.Collectors.toMap;
 
 import dev.tidewater.verify.chaos.check.shop.Saved;
 import dev.tidewater.verify.chaos.clients.Follower;
+import dev.tidewater.verify.chaos.clients.Headway;
 import dev.tidewater.verify.chaos.clients.Routine;
 import dev.tidewater.verify.chaos.clients.Saver;
 import dev.tidewater.verify.chaos.clients.ShopConsumer;
@@ -17,13 +19,22 @@ import java.io.IOException;
 import java.net.URISyntaxException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
 
 /** The clients of {@link ShopJob}, one of which takes savepoints. At the end the watermark leaps past every timer. */
 final class ShopWorkload implements Workload {
+    /** Of the first job and of those that follow it. */
+    static final List<String> TOPICS = Stream.of(
+                    ShopConsumer.INPUTS, ShopConsumer.outputsOf(0), ShopConsumer.outputsOf(1))
+            .flatMap(List::stream)
+            .toList();
+
     /** For a customer, and for each event of the last half minute, which may have a timer or wait in a join. */
     private static final long BYTES_EACH = 100;
 
@@ -38,8 +49,9 @@ final class ShopWorkload implements Workload {
     ShopWorkload(Setting setting) {
         this.setting = setting;
         traffic = new ShopTraffic(setting.options().meters, setting.options().partitions);
-        sender = new ShopSender(setting.kafka(), traffic, setting.random().split(), setting.recorder());
-        consumer = new ShopConsumer(setting.kafka(), traffic, 0, setting.recorder());
+        sender = new ShopSender(
+                setting.kafka(), setting.numbering(), traffic, setting.random().split(), setting.recorder());
+        consumer = new ShopConsumer(setting.kafka(), setting.numbering(), traffic, setting.recorder());
         readers = new StateReaders(setting.api(), traffic, setting.random().split(), setting.recorder());
         saver = new Saver(setting.api(), setting.random().split(), setting.recorder());
     }
@@ -60,10 +72,60 @@ final class ShopWorkload implements Workload {
     }
 
     @Override
+    public Headway headway() {
+        return consumer.headway();
+    }
+
+    @Override
+    public List<String> inputs() {
+        return ShopConsumer.INPUTS;
+    }
+
+    @Override
+    public List<String> outputs() {
+        return ShopConsumer.outputsOf(0);
+    }
+
+    @Override
+    public int filingOf(TopicPartition input) {
+        return traffic.filingOf(input.topic(), input.partition());
+    }
+
+    /** What comes after the latest savepoint stays, for the job that will start from one. */
+    @Override
+    public Map<TopicPartition, Long> dispensableInput() {
+        Saved saved = saver.giveUpEarlier()
+                .map(export -> new Saved(export.id(), export.lines()))
+                .orElse(Saved.NOTHING);
+        return Follower.partitionsOf(inputs(), 0, traffic.partitions()).stream()
+                .collect(toMap(input -> input, input -> saved.startOf(input.topic(), input.partition())));
+    }
+
+    @Override
+    public void sendHugeBadRecord() {
+        try (var other = new ShopSender(
+                setting.kafka(), setting.numbering(), traffic, new SplittableRandom(), setting.recorder())) {
+            other.sendHugeBadRecord();
+        }
+    }
+
+    @Override
+    public void sendDue() {
+        sender.sendDue(setting.options().rate);
+    }
+
+    @Override
+    public void flush() {
+        sender.startAfresh();
+    }
+
+    void sendPoison() {
+        sender.sendPoison();
+    }
+
+    @Override
     public List<Routine> startLoad() {
-        return List.of(
-                new Routine("sender", () -> sender.sendDue(setting.options().rate)),
-                Routine.every(500, "saver", saver::act));
+        return List.of(new Routine("sender", this::sendDue), Routine.every(500, "saver", saver::act));
     }
 
     @Override
@@ -89,7 +151,8 @@ final class ShopWorkload implements Workload {
                 && setting.goals().require(CONVERGENCE, "every savepoint is exported", saver::exportAll);
     }
 
-    void beginSavepoint(RandomGenerator random) {
+    @Override
+    public void beginSavepoint(RandomGenerator random) {
         saver.begin(random);
     }
 
@@ -103,7 +166,7 @@ final class ShopWorkload implements Workload {
         cluster.startJob(Stream.concat(job(2, 1).stream(), Stream.of("--name=heir", "--from-savepoint=" + export.id()))
                 .toList());
         start = new Saved(export.id(), export.lines());
-        consumer = new ShopConsumer(setting.kafka(), traffic, 1, setting.recorder());
+        consumer = consumer.ofHeir();
     }
 
     @Override
@@ -114,7 +177,7 @@ final class ShopWorkload implements Workload {
         }
     }
 
-    private static List<String> job(int version, int generation) {
+    static List<String> job(int version, int generation) {
         try {
             Path jar = Path.of(ShopJob.class
                     .getProtectionDomain()

@@ -4,15 +4,19 @@ import static dev.tidewater.verify.chaos.record.Entry.Goal.Kind.CONVERGENCE;
 import static dev.tidewater.verify.chaos.record.Entry.Goal.Kind.TIDINESS;
 
 import dev.tidewater.verify.chaos.check.AutonomyCheck;
+import dev.tidewater.verify.chaos.clients.Administrator;
 import dev.tidewater.verify.chaos.clients.Autoscaler;
 import dev.tidewater.verify.chaos.clients.JobApi;
 import dev.tidewater.verify.chaos.clients.Kafka;
 import dev.tidewater.verify.chaos.clients.LogBounds;
+import dev.tidewater.verify.chaos.clients.Numbering;
 import dev.tidewater.verify.chaos.clients.Prowler;
 import dev.tidewater.verify.chaos.clients.Routine;
 import dev.tidewater.verify.chaos.clients.Status;
 import dev.tidewater.verify.chaos.cluster.Cluster;
 import dev.tidewater.verify.chaos.cluster.Nemesis;
+import dev.tidewater.verify.chaos.cluster.Operation;
+import dev.tidewater.verify.chaos.cluster.Operations;
 import dev.tidewater.verify.chaos.cluster.Secrets;
 import dev.tidewater.verify.chaos.record.Recorder;
 import java.io.IOException;
@@ -28,7 +32,8 @@ import java.util.function.Supplier;
 /**
  * One run, from the first record to the last. Storms of faults and rescales alternate with calms, in which the job must
  * recover under load, and then do without controllers. The shop job is also upgraded in the last storm, and at the
- * end gives way to a job that starts from one of its savepoints.
+ * end gives way to a job that starts from one of its savepoints. With operations, the job is {@link Blocks blocked} and
+ * freed before the first storm, some of them come among the faults, and {@link Drills the rest} come after the last.
  */
 final class Trial implements AutoCloseable {
     private static final Duration LONGEST_STORM = Duration.ofMinutes(4);
@@ -50,6 +55,9 @@ final class Trial implements AutoCloseable {
     private final Autoscaler autoscaler;
     private final Optional<Nemesis> nemesis;
     private final Prowler prowler;
+    private final Workload.Setting setting;
+    private final Administrator administrator;
+    private final Optional<Operations> operations;
 
     private Trial(Options options, Kafka kafka, JobApi api, Optional<Cluster> cluster, Recorder recorder) {
         Status first = api.latest().orElseThrow();
@@ -59,7 +67,9 @@ final class Trial implements AutoCloseable {
         this.api = api;
         goals = new Goals(options.patience, recorder);
         random = new SplittableRandom(options.seed);
-        var setting = new Workload.Setting(options, kafka, api, goals, random, recorder);
+        Numbering numbering =
+                new Numbering(first.partitions(), options.operations().contains(Operation.RECREATED_INPUT));
+        setting = new Workload.Setting(options, kafka, numbering, api, goals, random, recorder);
         workload = options.isShop() ? new ShopWorkload(setting) : new MeteringWorkload(setting);
         bounds = new LogBounds(kafka, first.job());
         footprint = new Footprint(bounds, cluster, workload.stateBytes());
@@ -68,6 +78,16 @@ final class Trial implements AutoCloseable {
                 own -> new Nemesis(own, autoscaler, recorder, random.split(), options.terminates(), options.disasters));
         // Not split from the rest, so that a seed gives the same load and faults with and without TLS.
         prowler = new Prowler(api, new SplittableRandom(~options.seed), recorder);
+        administrator = new Administrator(kafka);
+        operations = cluster.filter(_ -> !options.operations().isEmpty())
+                .map(own -> new Operations(
+                        own,
+                        nemesis.orElseThrow(),
+                        administrator,
+                        workload,
+                        options.operations(),
+                        new SplittableRandom(-options.seed),
+                        recorder));
     }
 
     static void run(Options options, Kafka kafka, JobApi api, Optional<Cluster> cluster, Recorder recorder)
@@ -75,8 +95,10 @@ final class Trial implements AutoCloseable {
         Goals goals = new Goals(options.patience, recorder);
         if (goals.require(CONVERGENCE, "the job has started", () -> start(api, options.minWorkers))) {
             try (Trial trial = new Trial(options, kafka, api, cluster, recorder)) {
-                trial.loadAndDisturb();
-                trial.finish();
+                if (trial.blockAndFree()) {
+                    trial.loadAndDisturb();
+                    trial.finish();
+                }
             }
         }
     }
@@ -84,7 +106,8 @@ final class Trial implements AutoCloseable {
     @Override
     public void close() {
         try (workload;
-                bounds) {
+                bounds;
+                administrator) {
             recorder.note("the clients stop");
         }
     }
@@ -100,6 +123,24 @@ final class Trial implements AutoCloseable {
         return api.status().map(Status::unrest).orElse(Optional.of("no node gives a status"));
     }
 
+    private Optional<Operator> operator() {
+        return operations.map(
+                own -> new Operator(setting, workload, cluster.orElseThrow(), administrator, own, this::recover));
+    }
+
+    /** Says whether the job runs again after each block. */
+    private boolean blockAndFree() throws IOException {
+        try (var _ = Routine.every(250, "watcher", this::watch)) {
+            return operator().isEmpty() || new Blocks(operator().get()).run();
+        }
+    }
+
+    private void watch() {
+        api.status()
+                .ifPresent(status -> recorder.add(workload.headway()
+                        .beside(recorder.nanos(), status.health().healthy())));
+    }
+
     private void loadAndDisturb() throws IOException {
         List<Routine> load = new ArrayList<>(workload.startLoad());
         if (api.credentials().isPresent()) {
@@ -107,12 +148,15 @@ final class Trial implements AutoCloseable {
         }
         int readsPerTurn = Math.ceilDiv(options.reads, 50);
         try (var _ = Routine.every(20, "readers", () -> repeat(readsPerTurn, workload::startRead));
-                var _ = Routine.every(250, "watcher", api::status);
+                var _ = Routine.every(250, "watcher", this::watch);
                 var _ = Routine.every(1000, "sampler", () -> recorder.add(footprint.sample(recorder.nanos())))) {
             // Someone else's faults keep to no timetable of ours, so their cluster gets one long storm.
             long storms = cluster.isEmpty() ? 1 : Math.ceilDiv(options.duration.toMillis(), LONGEST_STORM.toMillis());
             for (long storm = 1; storm <= storms; storm++) {
-                storm(options.duration.dividedBy(storms), options.isShop() && nemesis.isPresent() && storm == storms);
+                storm(
+                        options.duration.dividedBy(storms),
+                        options.isShop() && nemesis.isPresent() && storm == storms,
+                        operations);
                 if (!recover("after storm " + storm)) {
                     return;
                 }
@@ -122,6 +166,9 @@ final class Trial implements AutoCloseable {
                 if (options.tls && storm == 1) {
                     renewSecrets(cluster.orElseThrow());
                 }
+            }
+            if (operator().isPresent() && !new Drills(operator().get()).run()) {
+                return;
             }
             if (workload instanceof ShopWorkload shop && nemesis.isPresent()) {
                 strikeSavepoints(shop);
@@ -172,7 +219,8 @@ final class Trial implements AutoCloseable {
         recover("after the renewal");
     }
 
-    private void storm(Duration duration, boolean upgrades) {
+    /** It goes on beyond its duration until each of the operations has come once. */
+    private void storm(Duration duration, boolean upgrades, Optional<Operations> among) {
         List<Routine> routines = new ArrayList<>();
         SplittableRandom scaling = random.split();
         routines.add(new Routine("autoscaler", () -> {
@@ -186,11 +234,17 @@ final class Trial implements AutoCloseable {
                 Routine.sleep(striking.nextInt(5000));
             }));
         }));
+        Optional<Routine> operating = among.map(own -> new Routine("operations", own::strike));
+        operating.ifPresent(routines::add);
         Routine.sleep(duration.toMillis() / 2);
         CompletableFuture<?> upgrade = upgrades
                 ? CompletableFuture.runAsync(this::upgrade, Trial::onOwnThread)
                 : CompletableFuture.completedFuture(true);
         Routine.sleep(duration.toMillis() / 2);
+        while (operating.filter(Routine::isRunning).isPresent()
+                && !among.orElseThrow().areAllMade()) {
+            Routine.sleep(100);
+        }
         routines.forEach(Routine::stop);
         routines.forEach(Routine::close);
         upgrade.join();
@@ -246,6 +300,9 @@ final class Trial implements AutoCloseable {
             shop.bequeath(cluster.get());
             disturbHeir();
         }
+        if (converged && options.operations().contains(Operation.DOUBLED_PARTITIONS)) {
+            new Doubling(operator().orElseThrow()).run();
+        }
     }
 
     /** The faults begin as soon as it has been given workers, while it still reads from the savepoint. */
@@ -255,7 +312,7 @@ final class Trial implements AutoCloseable {
                 : Optional.of("it takes no order");
         if (goals.require(CONVERGENCE, "the heir has started", started)) {
             try (var _ = Routine.every(250, "watcher", api::status)) {
-                storm(Collections.min(List.of(HEIRS_STORM, options.duration.dividedBy(4))), false);
+                storm(Collections.min(List.of(HEIRS_STORM, options.duration.dividedBy(4))), false, Optional.empty());
             }
             recover("in the heir");
             goals.require(CONVERGENCE, "every output of the heir is consumed", this::readToTheEnd);

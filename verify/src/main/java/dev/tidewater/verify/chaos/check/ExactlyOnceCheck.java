@@ -88,7 +88,7 @@ record ExactlyOnceCheck(History history, Oracle oracle, Findings findings) {
 
     private static boolean isFaithful(Entry.Reject reject, Entry.Input input) {
         return Objects.equals(reject.key(), input.key())
-                && Objects.equals(reject.value(), input.value())
+                && Objects.equals(reject.value(), InputRules.keptOf(input.value()))
                 && reject.reason() != null;
     }
 }

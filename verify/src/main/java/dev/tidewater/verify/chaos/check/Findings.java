@@ -6,6 +6,7 @@ import java.util.List;
 /** What one checker looked at, and what it found wrong. */
 public final class Findings {
     private static final int EXAMPLES = 5;
+    private static final int MAX_PART_LENGTH = 1500;
 
     private final List<String> examples = new ArrayList<>();
     private long checks;
@@ -17,7 +18,8 @@ public final class Findings {
         if (!holds && violations++ < EXAMPLES) {
             StringBuilder text = new StringBuilder();
             for (Object part : message) {
-                text.append(part);
+                String whole = String.valueOf(part);
+                text.append(whole.length() > MAX_PART_LENGTH ? whole.substring(0, MAX_PART_LENGTH) + "..." : whole);
             }
             examples.add(text.toString());
         }

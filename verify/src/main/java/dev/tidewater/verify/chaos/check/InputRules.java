@@ -27,11 +27,26 @@ public final class InputRules {
     private static final long MAX_WH = 1_000_000_000;
     private static final long MAX_VOLTS = 1000;
     private static final int MAX_PROFILE = 96;
+    private static final int MIN_KEPT_BYTES = 1_000_000;
 
     private InputRules() {}
 
     public static int partitionOf(String key, int partitions) {
         return Utils.toPositive(Utils.murmur2(key.getBytes(ISO_8859_1))) % partitions;
+    }
+
+    /**
+     * What a dead letter must keep of a value. One that its topic has no room for may lose its end, but not before the topic's
+     * limit is near, and it must say how long it was.
+     */
+    public static @Nullable String keptOf(@Nullable String value, long wholeLength) {
+        return value == null || wholeLength <= MIN_KEPT_BYTES
+                ? value
+                : value.substring(0, Math.min(value.length(), MIN_KEPT_BYTES)) + "... of " + wholeLength;
+    }
+
+    public static @Nullable String keptOf(@Nullable String value) {
+        return value == null ? null : keptOf(value, value.length());
     }
 
     public static boolean isEvent(@Nullable String key, @Nullable String value, int partition, int partitions) {

@@ -14,7 +14,7 @@ import java.util.TreeMap;
 record Oracle(Map<String, Meter> meters, Map<Long, Entry.Input> rejects) {
     static Oracle replay(History history) {
         Oracle oracle = new Oracle(new HashMap<>(), new TreeMap<>());
-        for (Entry.Input input : history.inputs()) {
+        for (Entry.Input input : history.inputsForTheJob()) {
             String key = input.key();
             Optional<Event> event = InputRules.eventOf(key, input.value(), history.partition(), history.partitions());
             if (key != null && event.isPresent()) {

@@ -1,5 +1,6 @@
 package dev.tidewater.verify.chaos.check;
 
+import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
 import dev.tidewater.verify.chaos.record.Entry;
@@ -13,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 
 /** Runs a job's own checks over a record, and those that fit any job, and says what they found. */
@@ -105,6 +107,8 @@ public final class Verdict {
         if (!trespasses.isEmpty()) {
             new AccessCheck(promise("P13 access"), coverage).run(trespasses);
         }
+        HealthCheck.run(files.read(Entry.Health.class), promise("P14 health"));
+        checkOperations(files, goals);
         new ConvergenceCheck(goals, files.read(Entry.Crash.class), promise(CONVERGENCE)).run();
         LevellingCheck check = new LevellingCheck(files.read(Entry.Sample.class), goals, promise(LEVELLING));
         check.run();
@@ -120,10 +124,25 @@ public final class Verdict {
         }
     }
 
+    private void checkOperations(RecordFiles files, List<Entry.Goal> goals) throws IOException {
+        List<Entry.Operated> made = files.read(Entry.Operated.class);
+        List<Entry.Repeat> repeats = files.read(Entry.Repeat.class);
+        if (!made.isEmpty()) {
+            summary.add(
+                    "Operations: " + made.stream().collect(groupingBy(Entry.Operated::what, TreeMap::new, counting())));
+        }
+        if (!repeats.isEmpty() || goals.stream().anyMatch(goal -> goal.kind() == Entry.Goal.Kind.OPERATIONS)) {
+            summary.add(repeats.size() + " records were written again by remedies");
+            new OperationsCheck(goals, files.read(Entry.MayRepeat.class), repeats, promise("P15 operations")).run();
+        }
+    }
+
     /** A job that starts from a savepoint counts its own epochs and plans. */
     private static <T> Collection<List<T>> byJob(List<T> entries, ToLongFunction<T> nanos, List<Entry.Heir> heirs) {
         return entries.stream()
-                .collect(groupingBy(entry -> heirs.stream().anyMatch(heir -> heir.nanos() < nanos.applyAsLong(entry))))
+                .collect(groupingBy(entry -> heirs.stream()
+                        .filter(heir -> heir.nanos() < nanos.applyAsLong(entry))
+                        .count()))
                 .values();
     }
 

@@ -14,20 +14,31 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /** Records the metering job's input and its three outputs, and knows which events still lack a result. */
 public final class Consumer {
+    public static final List<String> OUTPUTS = List.of("usage", "notices", "rejects");
+
     private final int partitions;
+    private final Numbering numbering;
+    private final Headway headway;
     private final Recorder recorder;
     private final Map<String, Long> events = new ConcurrentHashMap<>();
     private final Map<String, Long> covered = new ConcurrentHashMap<>();
     private final Follower follower;
 
-    public Consumer(Kafka kafka, int partitions, Recorder recorder) {
+    public Consumer(Kafka kafka, Numbering numbering, int partitions, Recorder recorder) {
         this.partitions = partitions;
+        this.numbering = numbering;
         this.recorder = recorder;
-        follower = new Follower(kafka, Stream.of(Sender.TOPIC, "usage", "notices", "rejects"), partitions, this::take);
+        headway = new Headway(partitions);
+        follower =
+                new Follower(kafka, Stream.concat(Stream.of(Sender.TOPIC), OUTPUTS.stream()), partitions, this::take);
     }
 
     public Follower follower() {
         return follower;
+    }
+
+    public Headway headway() {
+        return headway;
     }
 
     /** How many events each meter has had so far. */
@@ -49,19 +60,22 @@ public final class Consumer {
     }
 
     private void take(ConsumerRecord<String, String> record) {
-        int partition = record.partition();
+        int partition = numbering.partition(record.partition());
         String key = Objects.requireNonNullElse(record.key(), "");
         String value = Objects.requireNonNullElse(record.value(), "");
         switch (record.topic()) {
             case Sender.TOPIC -> {
-                recorder.add(partition, Follower.inputOf(record));
-                if (InputRules.isEvent(record.key(), record.value(), partition, partitions)) {
+                recorder.add(partition, numbering.inputOf(record));
+                if (!numbering.isDoomed(record)
+                        && InputRules.isEvent(record.key(), record.value(), partition, partitions)) {
                     events.merge(key, 1L, Long::sum);
+                    headway.read(partition);
                 }
             }
             case "usage" -> {
                 recorder.add(partition, new Entry.Result(recorder.nanos(), record.offset(), key, value));
-                covered.merge(key, Usage.eventsIn(value), Math::max);
+                long before = covered.getOrDefault(key, 0L);
+                headway.done(partition, covered.merge(key, Usage.eventsIn(value), Math::max) - before);
             }
             case "notices" -> recorder.add(partition, new Entry.Notice(record.offset(), key, value));
             default -> takeReject(record);
@@ -72,8 +86,10 @@ public final class Consumer {
     private void takeReject(ConsumerRecord<String, String> record) {
         long partition = Follower.number(record, "partition");
         boolean placed = partition >= 0 && partition < partitions;
-        long offset = placed ? Follower.number(record, "offset") : -1;
+        long offset = placed ? numbering.offset(0, Follower.number(record, "offset")) : -1;
         String reason = Follower.header(record, "reason").orElse(null);
-        recorder.add(placed ? (int) partition : 0, new Entry.Reject(offset, record.key(), record.value(), reason));
+        recorder.add(
+                placed ? (int) partition : 0,
+                new Entry.Reject(offset, record.key(), Follower.valueOfDeadLetter(record), reason));
     }
 }

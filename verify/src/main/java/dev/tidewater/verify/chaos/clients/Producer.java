@@ -7,7 +7,9 @@ import dev.tidewater.verify.chaos.record.Recorder;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import java.util.random.RandomGenerator;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -17,15 +19,25 @@ final class Producer implements AutoCloseable {
     /** Ties a record in the topic to its send. */
     static final String ID_HEADER = "chaos-id";
 
-    private final KafkaProducer<String, String> producer;
-    private final Recorder recorder;
     /** Starts from the clock, so that an earlier run's records in the topic are not taken for this one's. */
-    private long nextId = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
+    private static final AtomicLong NEXT_ID =
+            new AtomicLong(TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()));
 
+    private final Kafka kafka;
+    private final Numbering numbering;
+    private final Recorder recorder;
+    private KafkaProducer<String, String> producer;
     private long paidUntilNanos;
 
-    Producer(Kafka kafka, Recorder recorder) {
-        this.producer = new KafkaProducer<>(kafka.settings(Map.of(
+    Producer(Kafka kafka, Numbering numbering, Recorder recorder) {
+        this.kafka = kafka;
+        this.numbering = numbering;
+        this.recorder = recorder;
+        producer = connect(kafka);
+    }
+
+    static KafkaProducer<String, String> connect(Kafka kafka) {
+        return new KafkaProducer<>(kafka.settings(Map.of(
                 "acks",
                 "all",
                 "enable.idempotence",
@@ -34,13 +46,20 @@ final class Producer implements AutoCloseable {
                 3000,
                 "delivery.timeout.ms",
                 20_000,
+                "max.request.size",
+                4 << 20,
                 "key.serializer",
                 StringSerializer.class,
                 "value.serializer",
                 StringSerializer.class,
                 "serializer.encoding",
                 ISO_8859_1.name())));
-        this.recorder = recorder;
+    }
+
+    /** Forgets what it knew of the topics, which may have been made anew or grown. */
+    void reconnect() {
+        close();
+        producer = connect(kafka);
     }
 
     /** Waits until all has been sent. What fell due meanwhile is not made up for. */
@@ -63,7 +82,7 @@ final class Producer implements AutoCloseable {
     /** @param filedUnder the partition's number in the record, where those of all input topics are in one row */
     @SuppressWarnings("FutureReturnValueIgnored") // The callback hears of everything that the future would.
     void send(ProducerRecord<String, String> record, int filedUnder) {
-        long id = nextId++;
+        long id = NEXT_ID.getAndIncrement();
         long nanos = recorder.nanos();
         int fingerprint = Entry.Sent.fingerprintOf(record.key(), record.value());
         record.headers().add(ID_HEADER, Long.toString(id).getBytes(ISO_8859_1));
@@ -73,9 +92,16 @@ final class Producer implements AutoCloseable {
             Entry.Outcome outcome = failure == null
                     ? Entry.Outcome.ACKNOWLEDGED
                     : Thread.currentThread().equals(caller) ? Entry.Outcome.FAILED : Entry.Outcome.UNKNOWN;
-            long offset = failure == null ? metadata.offset() : -1;
+            long offset = failure == null ? numbering.offset(metadata.partition(), metadata.offset()) : -1;
             recorder.add(filedUnder, new Entry.Sent(id, nanos, outcome, offset, fingerprint));
         });
+    }
+
+    /** Too large for a topic with Kafka's default limit, and not for the input. It does not compress much. */
+    static String hugeValue(RandomGenerator random) {
+        StringBuilder value = new StringBuilder("huge ");
+        random.ints(random.nextInt(1_048_400, 2_100_000), '0', 'z').forEach(each -> value.append((char) each));
+        return value.toString();
     }
 
     @Override

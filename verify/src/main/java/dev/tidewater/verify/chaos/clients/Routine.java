@@ -42,6 +42,10 @@ public final class Routine implements AutoCloseable {
         }
     }
 
+    public boolean isRunning() {
+        return !ended.isDone();
+    }
+
     /** Lets the present step be the last. */
     public void stop() {
         stopping = true;

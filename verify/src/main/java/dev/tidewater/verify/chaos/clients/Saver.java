@@ -25,6 +25,8 @@ public final class Saver {
 
     private final List<String> complete = new ArrayList<>();
     private final Map<String, List<String>> exportedAtTheEnd = new HashMap<>();
+    private volatile Optional<Entry.Export> latest = Optional.empty();
+    private volatile Optional<String> oldestUsable = Optional.empty();
     private int exports;
 
     public Saver(JobApi api, RandomGenerator random, Recorder recorder) {
@@ -75,8 +77,17 @@ public final class Saver {
 
     /** One from well before the end, so that a job which starts from it has work to do. Call {@link #exportAll} first. */
     public Entry.Export chooseOne() {
-        String id = complete.get((complete.size() - 1) * 2 / 3);
+        String id = complete.get(Math.max(
+                (complete.size() - 1) * 2 / 3,
+                oldestUsable.map(complete::indexOf).orElse(0)));
         return new Entry.Export(id, true, Objects.requireNonNull(exportedAtTheEnd.get(id)));
+    }
+
+    /** The latest to have been exported. No earlier one is chosen after this, so their input may go. For any thread. */
+    public Optional<Entry.Export> giveUpEarlier() {
+        Optional<Entry.Export> kept = latest;
+        oldestUsable = kept.map(Entry.Export::id);
+        return kept;
     }
 
     private void follow(String id, long askedNanos) {
@@ -85,7 +96,7 @@ public final class Saver {
         if (status.equals("complete")) {
             complete.add(id);
             recorder.add(new Entry.Savepoint(askedNanos, id));
-            Optional<List<String>> _ = export(id, false);
+            export(id, false).ifPresent(lines -> latest = Optional.of(new Entry.Export(id, false, lines)));
         }
         if (reply.code() == 404 || status.matches("complete|failed|incomplete")) {
             recorder.note("savepoint " + id + ": " + reply.body().strip());

@@ -9,15 +9,15 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 
 /** Sends the meters' traffic. For one thread at a time. */
 public final class Sender implements AutoCloseable {
-    static final String TOPIC = "readings";
+    public static final String TOPIC = "readings";
 
     private final Producer producer;
     private final Traffic traffic;
     private final RandomGenerator random;
     private final Recorder recorder;
 
-    public Sender(Kafka kafka, Traffic traffic, RandomGenerator random, Recorder recorder) {
-        this.producer = new Producer(kafka, recorder);
+    public Sender(Kafka kafka, Numbering numbering, Traffic traffic, RandomGenerator random, Recorder recorder) {
+        this.producer = new Producer(kafka, numbering, recorder);
         this.traffic = traffic;
         this.random = random;
         this.recorder = recorder;
@@ -36,6 +36,27 @@ public final class Sender implements AutoCloseable {
     public void billEveryMeter() {
         for (int meter = 0; meter < traffic.meters(); meter++) {
             send(traffic.bill(meter, TimeUnit.NANOSECONDS.toMillis(recorder.nanos())));
+        }
+        producer.flush();
+    }
+
+    /** Waits until all has been sent, and forgets what it knew of the topic. */
+    public void startAfresh() {
+        producer.reconnect();
+        producer.flush();
+    }
+
+    public void sendHugeBadRecord() {
+        send(new Traffic.Message(traffic.key(random.nextInt(traffic.meters())), Producer.hugeValue(random)));
+    }
+
+    /** Bills every meter as a sender does that knows the topic to have twice its partitions. */
+    public void billEveryMeterAfterDoubling() {
+        for (int meter = 0; meter < traffic.meters(); meter++) {
+            Traffic.Message bill = traffic.bill(meter, TimeUnit.NANOSECONDS.toMillis(recorder.nanos()));
+            int partition = InputRules.partitionOf(Objects.requireNonNull(bill.key()), 2 * traffic.partitions());
+            producer.send(
+                    new ProducerRecord<>(TOPIC, partition, bill.key(), bill.value()), partition % traffic.partitions());
         }
         producer.flush();
     }

@@ -12,8 +12,9 @@ public final class ShopSender implements AutoCloseable {
     private final RandomGenerator random;
     private final Recorder recorder;
 
-    public ShopSender(Kafka kafka, ShopTraffic traffic, RandomGenerator random, Recorder recorder) {
-        this.producer = new Producer(kafka, recorder);
+    public ShopSender(
+            Kafka kafka, Numbering numbering, ShopTraffic traffic, RandomGenerator random, Recorder recorder) {
+        this.producer = new Producer(kafka, numbering, recorder);
         this.traffic = traffic;
         this.random = random;
         this.recorder = recorder;
@@ -26,6 +27,21 @@ public final class ShopSender implements AutoCloseable {
 
     public void sendClosing() {
         traffic.closing(random, TimeUnit.NANOSECONDS.toMillis(recorder.nanos())).forEach(this::send);
+        producer.flush();
+    }
+
+    /** Waits until all has been sent, and forgets what it knew of the topics. */
+    public void startAfresh() {
+        producer.reconnect();
+        producer.flush();
+    }
+
+    public void sendHugeBadRecord() {
+        send(traffic.order(traffic.customer(random, 0), Producer.hugeValue(random)));
+    }
+
+    public void sendPoison() {
+        traffic.poison(random, TimeUnit.NANOSECONDS.toMillis(recorder.nanos())).forEach(this::send);
         producer.flush();
     }
 

@@ -5,6 +5,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 
 /**
@@ -55,7 +57,29 @@ public record ShopTraffic(int customers, int partitions) {
         return records;
     }
 
-    int filingOf(String topic, int partition) {
+    /** Long after the closing records, a view of amount 1 in each partition, and then one that closes its windows. */
+    public static List<ProducerRecord<String, String>> oneViewInEach(String item, int partitions) {
+        long millis = ORIGIN_MILLIS + Duration.ofDays(30).toMillis();
+        return IntStream.range(0, partitions)
+                .boxed()
+                .flatMap(partition -> Stream.of(millis + " " + item + " 1", (millis + 60_000) + " i0 1")
+                        .map(value -> new ProducerRecord<>("views", partition, "", value)))
+                .toList();
+    }
+
+    /** An order that makes the job throw, behind one of the same time, so that it does nothing to the watermark. */
+    List<ProducerRecord<String, String>> poison(RandomGenerator random, long elapsedMillis) {
+        String customer = customer(random, elapsedMillis);
+        return List.of(
+                order(customer, value(elapsedMillis, "i0", random)),
+                order(customer, value(elapsedMillis, "POISON", random)));
+    }
+
+    ProducerRecord<String, String> order(String customer, String value) {
+        return new ProducerRecord<>("orders", InputRules.partitionOf(customer, partitions), customer, value);
+    }
+
+    public int filingOf(String topic, int partition) {
         return topic.equals("orders") ? partition : partitions + partition;
     }
 

@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 /** The parts of {@code GET /v1/status} that the checker uses. */
 public record Status(
         String job,
+        Health health,
         String controller,
         boolean running,
         int wantedWorkers,
@@ -17,11 +18,14 @@ public record Status(
         List<Worker> workers,
         List<Worker> spares) {
 
+    public record Health(boolean healthy, List<String> reasons) {}
+
     public record Plan(long number, boolean finished) {}
 
     public record Worker(String id, String http, long term, String role, List<Range> ranges) {}
 
-    public record Range(String range, int partition, int from, int until, long epoch, String phase, long lag) {
+    public record Range(
+            String range, int partition, int from, int until, long epoch, String phase, long offset, long lag) {
         public boolean overlaps(Range other) {
             return partition == other.partition && from < other.until && other.from < until;
         }
@@ -29,6 +33,11 @@ public record Status(
 
     public List<Range> ranges() {
         return workers.stream().flatMap(worker -> worker.ranges().stream()).toList();
+    }
+
+    public boolean has(String worker) {
+        return Stream.concat(workers.stream(), spares.stream())
+                .anyMatch(each -> each.id().equals(worker));
     }
 
     /** Why the job is not at rest, if it is not. */

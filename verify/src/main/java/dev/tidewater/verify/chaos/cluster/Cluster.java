@@ -1,6 +1,8 @@
 package dev.tidewater.verify.chaos.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 
 import dev.tidewater.adapters.transport.FreePorts;
 import dev.tidewater.verify.chaos.clients.Credentials;
@@ -20,6 +22,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -38,6 +42,13 @@ public final class Cluster implements AutoCloseable {
 
     private static final int BROKERS = 3;
 
+    /** Kafka's cleaner and retention come by at once, and a slow follower stays in sync, as with Kafka's default. */
+    private static final List<String> SETTINGS_FOR_OPERATIONS = List.of(
+            "--set=log.cleaner.backoff.ms=500",
+            "--set=log.retention.check.interval.ms=1000",
+            "--set=replica.socket.timeout.ms=10000",
+            "--set=replica.lag.time.max.ms=10000");
+
     /** Processes are restarted all the time and share few cores, so they start fast and stay small. */
     private static final String JVM =
             "-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=2 -ea:dev.tidewater...";
@@ -48,6 +59,7 @@ public final class Cluster implements AutoCloseable {
      * @param job the options that name it
      * @param settings {@code name=value}, each overriding one of the small settings above
      * @param kafka the brokers' version
+     * @param operations whether there will be any {@link Operation}
      */
     public record Shape(
             List<String> job,
@@ -56,7 +68,11 @@ public final class Cluster implements AutoCloseable {
             int partitions,
             List<String> settings,
             boolean tls,
-            String kafka) {}
+            String kafka,
+            boolean operations) {}
+
+    /** What a command printed, and its exit code. */
+    public record Reply(int code, String text) {}
 
     private record Place(String name, Endpoint endpoint, Endpoint second) {}
 
@@ -70,12 +86,18 @@ public final class Cluster implements AutoCloseable {
     private final Path directory;
     private final Shape shape;
     private final Recorder recorder;
+    private final List<Endpoint> quorum = new ArrayList<>();
     private final List<String> urls = new ArrayList<>();
     private final Set<String> hosts = new TreeSet<>();
     private final Optional<Secrets> secrets;
     private final Routine supervisor;
 
-    public Cluster(Path launcher, Path directory, Shape shape, Recorder recorder) throws IOException {
+    /** A worker that has the wrong store. Nothing restarts it. */
+    private Optional<Node> stranger = Optional.empty();
+
+    /** @param preparation is done to Kafka before the job's nodes start */
+    public Cluster(Path launcher, Path directory, Shape shape, Optional<Consumer<Kafka>> preparation, Recorder recorder)
+            throws IOException {
         this.launcher = launcher;
         this.directory = directory;
         this.shape = shape;
@@ -90,9 +112,11 @@ public final class Cluster implements AutoCloseable {
             secrets.get().issue(launcher, hosts, kafka());
         }
         Runtime.getRuntime().addShutdownHook(new Thread(this::killAll));
-        for (Node node : nodes()) {
-            node.start();
+        for (Node broker : brokers) {
+            broker.start();
         }
+        preparation.ifPresent(step -> step.accept(kafka()));
+        startJob();
         supervisor = new Routine("supervisor", () -> {
             Routine.sleep(200);
             for (Node node : nodes()) {
@@ -144,11 +168,14 @@ public final class Cluster implements AutoCloseable {
                 memory);
     }
 
+    /** Kills the job's nodes, and leaves their disks. */
+    public void killJob() throws IOException {
+        killTogether(jobNodes());
+    }
+
     /** Kills the job's nodes, and empties their disks. */
     public void stopJob() throws IOException {
-        for (Node node : jobNodes()) {
-            node.kill();
-        }
+        killJob();
         for (Node worker : workers) {
             Shell.run("find \"$1\" -mindepth 1 -delete; rm -rf \"$1.older\"", worker.directory());
         }
@@ -159,10 +186,59 @@ public final class Cluster implements AutoCloseable {
         startJob();
     }
 
-    void startJob() throws IOException {
+    public void startJob() throws IOException {
         for (Node node : jobNodes()) {
             node.start();
         }
+    }
+
+    /** Runs one of the operator's commands against the job. */
+    public Reply command(List<String> arguments) {
+        List<String> line = new ArrayList<>(List.of(launcher.toString()));
+        line.addAll(arguments);
+        line.add("--url=" + String.join(",", urls));
+        secrets.ifPresent(own -> line.add("--secrets=" + own.ofNodes()));
+        try {
+            Process process = new ProcessBuilder(line).redirectErrorStream(true).start();
+            String output = new String(process.getInputStream().readAllBytes(), UTF_8).strip();
+            Reply reply = new Reply(process.onExit().join().exitValue(), output);
+            recorder.note("command " + arguments + ": " + reply);
+            return reply;
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot run " + line, e);
+        }
+    }
+
+    /** Starts a worker called {@code stranger1}, whose store is an empty directory, and returns what kills it. */
+    public Repair startWorkerWithWrongStore() throws IOException {
+        Node node = stranger.orElseThrow();
+        node.start();
+        return node::dismiss;
+    }
+
+    /** The store takes connections and answers nothing. */
+    public Repair freezeStore() {
+        return store.relay().freeze();
+    }
+
+    /** Deletes every run from the store. The condition holds once it has again each that a worker still keeps. */
+    public Supplier<Optional<String>> loseRuns() {
+        List<File> lost = LiveFiles.under(store.objects().toFile())
+                .filter(file ->
+                        file.getName().endsWith(".run") && !file.getName().startsWith("savepoint"))
+                .filter(File::delete)
+                .toList();
+        recorder.note("the store loses " + lost.size() + " runs");
+        return () -> {
+            Set<String> kept = workers.stream()
+                    .flatMap(worker -> LiveFiles.under(worker.directory().toFile()))
+                    .map(File::getName)
+                    .collect(toSet());
+            return lost.stream()
+                    .filter(file -> kept.contains(file.getName()) && !file.exists())
+                    .findFirst()
+                    .map(file -> file.getName() + " is only on a worker's disk");
+        };
     }
 
     @Override
@@ -181,6 +257,30 @@ public final class Cluster implements AutoCloseable {
     /** Says which job the nodes run from their next start on. */
     void assign(List<String> job) {
         jobNodes().forEach(node -> node.assign(job));
+        stranger.ifPresent(node -> node.assign(job));
+    }
+
+    /** All are frozen first, so that none does anything about the death of another. */
+    static void killTogether(List<Node> victims) throws IOException {
+        for (Node victim : victims) {
+            victim.signal("STOP");
+        }
+        for (Node victim : victims) {
+            victim.kill();
+        }
+    }
+
+    /** Its clients and its followers still reach it. */
+    Repair cutFromQuorum(Node broker) throws IOException {
+        Endpoint own = quorum.get(brokers.indexOf(broker));
+        List<Repair> repairs = new ArrayList<>();
+        for (Node each : brokers) {
+            List<Endpoint> unreachable = each.equals(broker)
+                    ? quorum.stream().filter(voter -> !voter.equals(own)).toList()
+                    : List.of(own);
+            repairs.add(sandbox.orElseThrow().cut(each, unreachable, Sandbox.Direction.DIALLING));
+        }
+        return Repair.ofAll(repairs);
     }
 
     Path logOf(String name) {
@@ -198,6 +298,7 @@ public final class Cluster implements AutoCloseable {
     }
 
     private void killAll() {
+        stranger.ifPresent(Node::dismiss);
         try {
             for (Node node : nodes().reversed()) {
                 node.retire();
@@ -222,7 +323,11 @@ public final class Cluster implements AutoCloseable {
                     "--id=" + (brokers.size() + 1),
                     "--voters=" + voters));
             secrets.ifPresent(own -> arguments.addAll(own.brokerArguments(place.endpoint(), place.second())));
+            if (shape.operations()) {
+                arguments.addAll(SETTINGS_FOR_OPERATIONS);
+            }
             brokers.add(node(place, arguments));
+            quorum.add(place.second());
         }
     }
 
@@ -230,7 +335,6 @@ public final class Cluster implements AutoCloseable {
         List<Place> controllerPlaces = places("control", shape.controllers());
         List<String> shared = new ArrayList<>(List.of(
                 "--bootstrap=" + kafka().bootstrap(),
-                "--store=" + store.location(),
                 "--controllers="
                         + controllerPlaces.stream()
                                 .map(place -> place.endpoint().toString())
@@ -247,10 +351,28 @@ public final class Cluster implements AutoCloseable {
             }
             workers.add(jobNode(place, List.of("worker", "--id=" + place.name(), "--dir=" + disk), shared));
         }
+        if (shape.operations()) {
+            Place place = places("stranger", 1).getFirst();
+            Path elsewhere = Files.createDirectories(directory.resolve("wrong-store"));
+            List<String> own = List.of(
+                    "worker",
+                    "--id=" + place.name(),
+                    "--dir=" + directory.resolve(place.name()),
+                    "--store=" + elsewhere);
+            stranger = Optional.of(node(place, own, shared));
+        }
     }
 
     private Node jobNode(Place place, List<String> own, List<String> shared) throws IOException {
         urls.add((secrets.isPresent() ? "https://" : "http://") + place.second());
+        return node(
+                place,
+                Stream.concat(own.stream(), Stream.of("--store=" + store.location()))
+                        .toList(),
+                shared);
+    }
+
+    private Node node(Place place, List<String> own, List<String> shared) throws IOException {
         List<String> addresses = List.of("--listen=" + place.endpoint(), "--http=" + place.second());
         return node(
                 place,

@@ -35,7 +35,7 @@ public final class Nemesis {
     private final Deque<Fault> deck = new ArrayDeque<>();
 
     /** Kafka promises nothing with two of three brokers gone. */
-    private final Semaphore brokerTurn = new Semaphore(1);
+    final Semaphore brokerTurn = new Semaphore(1, true);
 
     private final Semaphore storeTurn = new Semaphore(1);
 
@@ -90,9 +90,7 @@ public final class Nemesis {
 
     /** Starts a move, and in it kills every worker and controller and empties every disk. Nothing else may be going on. */
     public void loseEverything(RandomGenerator random) throws IOException {
-        boolean duringMove = !new Aim(cluster, autoscaler, random)
-                .at(Fault.Target.BOTH_OWNERS)
-                .isEmpty();
+        boolean duringMove = !aim(random).at(Fault.Target.BOTH_OWNERS).isEmpty();
         recorder.note("fault: every worker and controller is dead, and every disk is empty");
         long startNanos = recorder.nanos();
         cluster.stopJob();
@@ -105,7 +103,7 @@ public final class Nemesis {
      * as a drained worker does. Nothing else may be going on.
      */
     public Supplier<Optional<String>> terminateOwners(RandomGenerator random) throws IOException {
-        List<Node> victims = new Aim(cluster, autoscaler, random).someOwners();
+        List<Node> victims = aim(random).someOwners();
         recorder.note("fault: TERMINATE " + victims + ", and nothing else");
         recorder.add(new Entry.Fault(recorder.nanos(), recorder.nanos(), "TERMINATE " + victims, false));
         Map<Node, Process> processes = new HashMap<>();
@@ -139,6 +137,10 @@ public final class Nemesis {
         return Optional.empty();
     }
 
+    Aim aim(RandomGenerator random) {
+        return new Aim(cluster, autoscaler, random);
+    }
+
     private synchronized Fault deal() {
         if (deck.isEmpty()) {
             List<Fault> faults = new ArrayList<>(Fault.deck());
@@ -156,8 +158,8 @@ public final class Nemesis {
     }
 
     private boolean tryToStrike(Fault fault, RandomGenerator random) throws IOException {
-        List<Node> victims = new Aim(cluster, autoscaler, random)
-                .at(fault.target()).stream().filter(Node::claim).toList();
+        List<Node> victims =
+                aim(random).at(fault.target()).stream().filter(Node::claim).toList();
         if (victims.isEmpty() && fault.target() != Fault.Target.STORE) {
             return false;
         }

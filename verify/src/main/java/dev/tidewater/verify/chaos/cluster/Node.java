@@ -82,10 +82,7 @@ final class Node {
 
     synchronized void kill() throws IOException {
         supervise();
-        if (process != null) {
-            process.destroyForcibly().onExit().join();
-            process = null;
-        }
+        dismiss();
     }
 
     /** Sends SIGTERM to its process, if it has one, and returns that. */
@@ -93,6 +90,14 @@ final class Node {
         terminated = process;
         signal("TERM");
         return Optional.ofNullable(process);
+    }
+
+    /** Kills it, and takes no exit for a crash. */
+    synchronized void dismiss() {
+        if (process != null) {
+            process.destroyForcibly().onExit().join();
+            process = null;
+        }
     }
 
     synchronized void retire() throws IOException {

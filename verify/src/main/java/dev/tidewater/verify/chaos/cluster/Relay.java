@@ -12,6 +12,7 @@ final class Relay implements AutoCloseable {
     private final ServerSocket server;
     private final Endpoint target;
     private volatile boolean down;
+    private volatile boolean frozen;
     private volatile int delayMillis;
 
     Relay(String host, Endpoint target) throws IOException {
@@ -27,6 +28,11 @@ final class Relay implements AutoCloseable {
     Repair takeDown() {
         down = true;
         return () -> down = false;
+    }
+
+    Repair freeze() {
+        frozen = true;
+        return () -> frozen = false;
     }
 
     Repair slowDown(int millis) {
@@ -60,6 +66,9 @@ final class Relay implements AutoCloseable {
             InputStream in = from.getInputStream();
             for (int length = in.read(buffer); length >= 0 && !down; length = in.read(buffer)) {
                 Routine.sleep(delayMillis);
+                while (frozen) {
+                    Routine.sleep(100);
+                }
                 to.getOutputStream().write(buffer, 0, length);
             }
         } catch (IOException _) {

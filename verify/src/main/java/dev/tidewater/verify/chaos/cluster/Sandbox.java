@@ -104,10 +104,30 @@ public final class Sandbox {
             case OUTBOUND -> out.formatted("");
             case DIALLING -> out.formatted("tcp dport " + portSet);
         };
+        return addTable(node, chains);
+    }
+
+    private Repair addTable(Node node, String chains) throws IOException {
         String table = "table ip cut" + cuts.incrementAndGet();
         String nft = "ip netns exec \"$1\" nft \"$2\"";
         Shell.run(nft, node.name(), table + " { " + chains + " }");
         return () -> Shell.run(nft, node.name(), "delete " + table);
+    }
+
+    /** Resets a node's connections to an endpoint, and leads new ones through a relay that holds up every piece. */
+    Repair delay(Node node, Endpoint target, int millis) throws IOException {
+        Relay relay = new Relay(STORE_HOST, target);
+        Repair _ = relay.slowDown(millis);
+        String match = "ip daddr " + target.host() + " tcp dport " + target.port();
+        String chains = "chain detour { type nat hook output priority -100; %s dnat to %s; };"
+                        .formatted(match, relay.endpoint())
+                + "chain old { type filter hook output priority 0; %s reject with tcp reset; };".formatted(match);
+        Repair direct = addTable(node, chains);
+        return () -> {
+            direct.run();
+            Repair _ = relay.takeDown();
+            relay.close();
+        };
     }
 
     void mountDisk(Path directory) throws IOException {

@@ -86,7 +86,7 @@ public record Secrets(Path directory) {
         return directory.resolve("second");
     }
 
-    private Path ofNodes() {
+    Path ofNodes() {
         return directory.resolve("nodes");
     }
 

@@ -114,8 +114,32 @@ public sealed interface Entry {
     /** A fault that has been made and undone. */
     record Fault(long startNanos, long endNanos, String what, boolean duringMove) implements Entry {}
 
+    /** An operation on Kafka or the store, from its start until it was undone or got over. */
+    record Operated(long startNanos, long endNanos, String what) implements Entry {}
+
     /** A time in which no controller ran, and nothing else was wrong. */
     record Interregnum(long startNanos, long endNanos) implements Entry {}
+
+    /**
+     * What one status said of the job's health, and how far its results had come by then.
+     *
+     * @param waiting for each partition of the job's first input, the records that had no result yet
+     * @param done and those that had
+     */
+    record Health(long nanos, boolean healthy, List<Long> waiting, List<Long> done) implements Entry {}
+
+    /** Offsets of an input partition that a remedy said it gave up. */
+    record GivenUp(long from, long until) implements Entry {
+        public boolean covers(Input input) {
+            return from <= input.offset() && input.offset() < until;
+        }
+    }
+
+    /** How many records a remedy said it might write to an output for a second time. */
+    record MayRepeat(String topic, long records) implements Entry {}
+
+    /** A record of an output that came again while the job was blocked on it or resumed. It is filed only here. */
+    record Repeat(String topic, int partition, long offset) implements Entry {}
 
     /** A process that ended without being killed or released. */
     record Crash(long nanos, String node, int exitCode) implements Entry {}
@@ -132,7 +156,9 @@ public sealed interface Entry {
         /** The promise that it belongs to. */
         public enum Kind {
             CONVERGENCE,
-            TIDINESS
+            TIDINESS,
+            /** What the job must do about an operation on Kafka or the store, which may be to block. */
+            OPERATIONS
         }
     }
 }

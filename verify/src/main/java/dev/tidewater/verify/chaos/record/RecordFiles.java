@@ -28,6 +28,14 @@ public record RecordFiles(Path directory) {
         }
     }
 
+    /** A partition's input, without what remedies said that they gave up. */
+    public List<Entry.Input> inputForTheJob(int partition) throws IOException {
+        List<Entry.GivenUp> givenUp = read(Entry.GivenUp.class, partition);
+        return read(Entry.Input.class, partition).stream()
+                .filter(input -> givenUp.stream().noneMatch(each -> each.covers(input)))
+                .toList();
+    }
+
     public boolean has(Class<? extends Entry> kind, int partition) {
         return Files.exists(fileOf(kind, partition));
     }

@@ -29,6 +29,10 @@ record Ledger(int version, Output<String, String> steps, Output<String, String> 
     @Override
     public void process(String customer, Sale order, Context context, Consumer<Sale> out) {
         long step = step(customer, "order", order.amount(), context);
+        if (order.item().equals("POISON")) {
+            // After a step, which must then leave no trace.
+            throw new IllegalStateException("the order is poison");
+        }
         out.accept(new Sale(order.millis(), order.item(), order.amount(), customer + " " + step));
         long choice = order.amount() / 8;
         switch ((int) (order.amount() % 8)) {

@@ -116,6 +116,7 @@ class ShopVerdictTest {
             new Entry.Interregnum(0, 20),
             new Entry.Owners(0, List.of(new Entry.Tenure(1, 1, 0, 0, 10))),
             new Entry.Owners(60, List.of(new Entry.Tenure(1, 2, 0, 0, 10))),
+            new Entry.Health(0, true, List.of(0L), List.of(0L)),
             new Entry.Goal(Kind.CONVERGENCE, "at rest", 0, null),
             new Entry.Goal(Kind.TIDINESS, "trimmed", 0, null)));
 

@@ -69,6 +69,7 @@ class VerdictTest {
         ofJob.add(new Entry.Interregnum(15 * SECOND, 25 * SECOND));
         ofJob.add(new Entry.Goal(Kind.CONVERGENCE, "at rest", 0, null));
         ofJob.add(new Entry.Goal(Kind.TIDINESS, "trimmed", 0, null));
+        health(0, 60, true, 0);
         sample(Resource.DISK_BYTES, minute -> Math.min(minute, 5) << 30);
     }
 
@@ -82,6 +83,28 @@ class VerdictTest {
     void aRunInWhichNoReadWasAnsweredDoesNotPass() throws IOException {
         ofPartition.removeIf(Entry.Read.class::isInstance);
         assertThat(verdict().passed()).isFalse();
+    }
+
+    @Test
+    void whatARemedySaidThatItGaveUpIsExcused() throws IOException {
+        send(4, EVENTS.getFirst());
+        ofPartition.add(new Entry.GivenUp(4, 5));
+        repeat(2, 2);
+        assertThat(verdict().passed()).isTrue();
+    }
+
+    @Test
+    void aStallIsNoFaultOfTheStatusIfThatSaysSoUntilItsLastMoments() throws IOException {
+        health(61, 90, true, 7);
+        health(91, 200, false, 7);
+        health(201, 204, true, 7);
+        assertThat(verdict().passed()).isTrue();
+    }
+
+    @Test
+    void aHugeDeadLetterMayLoseItsEnd() throws IOException {
+        rejectHuge(1_040_000, 2_000_000);
+        assertThat(verdict().passed()).isTrue();
     }
 
     @ParameterizedTest(name = "{0} rejects {1}")
@@ -116,6 +139,28 @@ class VerdictTest {
                 breaks("P1", "a reject with another value", t -> {
                     t.send(4, BAD);
                     t.ofPartition.add(new Entry.Reject(4, KEY, "other", "why"));
+                }),
+                breaks("P1", "a reject that is cut too short", t -> t.rejectHuge(1000, 2_000_000)),
+                breaks("P1", "a reject that is cut and does not say so", t -> t.rejectHuge(1_040_000, 1_040_000)),
+                breaks("P1", "a remedy that skips more than it said", t -> {
+                    t.send(4, EVENTS.getFirst());
+                    t.send(5, EVENTS.getFirst());
+                    t.ofPartition.add(new Entry.GivenUp(4, 5));
+                }),
+                breaks("P1", "a remedy that skips less than it said", t -> t.ofPartition.add(new Entry.GivenUp(2, 3))),
+                breaks("P14", "a stalled job that is called healthy", t -> t.health(61, 100, true, 7)),
+                breaks("P14", "a stall that the status forgets", t -> {
+                    t.health(61, 100, false, 7);
+                    t.health(101, 110, true, 7);
+                }),
+                breaks(
+                        "P15",
+                        "a job that does not block",
+                        t -> t.ofJob.add(new Entry.Goal(Kind.OPERATIONS, "x", 0, "healthy"))),
+                breaks("P15", "a remedy that repeats more than it said", t -> t.repeat(3, 2)),
+                breaks("P15", "a remedy that repeats in another topic", t -> {
+                    t.repeat(0, 2);
+                    t.ofJob.add(new Entry.Repeat("usage", 0, 9));
                 }),
                 breaks("P2", "swapped events", t -> t.showAsSecondResult(1, 0)),
                 breaks("P2", "swapped results", t -> Collections.swap(t.results, 0, 1)),
@@ -200,6 +245,26 @@ class VerdictTest {
 
     private void showAsSecondResult(int... events) {
         results.set(1, new Entry.Result(21 * SECOND, 1, KEY, textOf(meterAfter(events))));
+    }
+
+    /** A status each second, with no result meanwhile. */
+    private void health(long fromSecond, long toSecond, boolean healthy, long waiting) {
+        for (long second = fromSecond; second <= toSecond; second++) {
+            ofJob.add(new Entry.Health(second * SECOND, healthy, List.of(waiting), List.of(3L)));
+        }
+    }
+
+    private void repeat(int records, int announced) {
+        ofJob.add(new Entry.Goal(Kind.OPERATIONS, "resumed", 0, null));
+        ofJob.add(new Entry.MayRepeat("notices", announced));
+        for (int offset = 0; offset < records; offset++) {
+            ofJob.add(new Entry.Repeat("notices", 0, offset));
+        }
+    }
+
+    private void rejectHuge(int keptBytes, int claimedBytes) {
+        send(4, "x".repeat(2_000_000));
+        ofPartition.add(new Entry.Reject(4, KEY, InputRules.keptOf("x".repeat(keptBytes), claimedBytes), "why"));
     }
 
     private void spoilBill() {

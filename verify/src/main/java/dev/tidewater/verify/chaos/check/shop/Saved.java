@@ -69,6 +69,11 @@ public final class Saved {
         };
     }
 
+    /** Where a job that starts from it begins to read a partition of an input. */
+    public long startOf(String input, int partition) {
+        return offsetsOf(input, partition).min(Long::compare).orElse(0L);
+    }
+
     long step(String customer) {
         return Sightings.stepOf(cells("account", customer));
     }

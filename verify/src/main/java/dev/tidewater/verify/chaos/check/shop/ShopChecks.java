@@ -33,7 +33,7 @@ public final class ShopChecks {
         this.files = files;
         this.verdict = verdict;
         for (int partition = 0; partition < files.partitions(); partition++) {
-            inputs.add(files.read(Entry.Input.class, partition));
+            inputs.add(files.inputForTheJob(partition));
             sent.add(files.read(Entry.Sent.class, partition));
         }
         oracle = new ShopOracle(inputs);
@@ -45,7 +45,7 @@ public final class ShopChecks {
 
     public void run() throws IOException {
         for (int partition = 0; partition < inputs.size(); partition++) {
-            verdict.checkSends(sent.get(partition), inputs.get(partition));
+            verdict.checkSends(sent.get(partition), files.read(Entry.Input.class, partition));
         }
         for (String topic : ShopOracle.OUTPUTS) {
             long count = outputs.of(topic).count();

@@ -2,6 +2,7 @@ package dev.tidewater.verify.chaos.check.shop;
 
 import static java.util.stream.Collectors.groupingBy;
 
+import dev.tidewater.verify.chaos.check.InputRules;
 import dev.tidewater.verify.chaos.record.Entry;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -80,7 +81,7 @@ public final class ShopOracle {
             String key = Objects.requireNonNullElse(input.key(), "");
             Fact fact = Fact.parse(input.value()).orElse(null);
             if (fact == null || fact.millis() <= watermark) {
-                String text = partition + " " + input.offset() + " " + input.value();
+                String text = partition + " " + input.offset() + " " + InputRules.keptOf(input.value());
                 lines.add(new Line((fact == null ? "bad-" : "late-") + topic, key, text));
                 continue;
             }

@@ -1,0 +1,189 @@
+package dev.tidewater.verify.chaos;
+
+import dev.tidewater.verify.chaos.clients.Numbering;
+import dev.tidewater.verify.chaos.clients.Repeats;
+import dev.tidewater.verify.chaos.clients.Routine;
+import dev.tidewater.verify.chaos.clients.Status;
+import dev.tidewater.verify.chaos.cluster.Cluster;
+import dev.tidewater.verify.chaos.cluster.Operation;
+import dev.tidewater.verify.chaos.cluster.OutputLosses;
+import dev.tidewater.verify.chaos.record.Entry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Operations after which the job cannot go on without a wrong answer. It must block, say why, and stay blocked until a remedy
+ * is confirmed. What the remedy says that it gives up goes in the record, and the checks excuse that and nothing else.
+ */
+record Blocks(Operator operator) {
+    private static final Duration A_WHILE = Duration.ofSeconds(3);
+    private static final Pattern SKIPPED =
+            Pattern.compile("(\\w+)-(\\d+): offsets (\\d+) to (\\d+) are never processed");
+    private static final Pattern RESENT = Pattern.compile("may duplicate up to (\\d+) records? of ([\\w.-]+),");
+
+    /** Says whether the job runs after each. */
+    boolean run() throws IOException {
+        return sendAndCatchUp()
+                && operator.drill(Operation.RECREATED_INPUT, this::recreatedInput)
+                && operator.drill(Operation.OVERTRIMMED_INPUT, this::overtrimmedInput)
+                && operator.drill(Operation.POISON_RECORD, this::poisonRecord)
+                && operator.drill(Operation.FORGOTTEN_OUTPUT, this::forgottenOutput);
+    }
+
+    /** The new topics grow past the job's offsets while it is down, so that the offsets alone show nothing. */
+    private boolean recreatedInput() throws IOException {
+        Workload workload = operator.workload();
+        int partitions = operator.setting().options().partitions;
+        Map<TopicPartition, Long> oldEnds = operator.readToTheEnd(workload.inputs());
+        List<Long> done = workload.headway().done();
+        operator.cluster().killJob();
+        workload.follower().followNew(List.copyOf(oldEnds.keySet()), () -> {
+            operator.kafka().delete(workload.inputs());
+            operator.kafka().create(workload.inputs(), partitions, Map.of());
+            operator.setting().numbering().inputsWereRecreated();
+        });
+        while (workload.follower().shortOf(oldEnds).isPresent()) {
+            operator.send(A_WHILE);
+        }
+        operator.cluster().startJob();
+        return resetInputs("a re-created input", done);
+    }
+
+    private boolean overtrimmedInput() throws IOException {
+        if (!sendAndCatchUp()) {
+            return false;
+        }
+        List<String> inputs = operator.workload().inputs();
+        Numbering numbering = operator.setting().numbering();
+        List<Long> done = operator.workload().headway().done();
+        operator.cluster().killJob();
+        numbering.doom(operator.readToTheEnd(inputs));
+        operator.send(Duration.ofSeconds(1));
+        operator.kafka().deleteBelow(operator.readToTheEnd(inputs));
+        numbering.doom(Map.of());
+        operator.send(Duration.ofSeconds(1));
+        operator.cluster().startJob();
+        return resetInputs("a trimmed input", done);
+    }
+
+    /** So that the checker knows just where the job is. */
+    private boolean sendAndCatchUp() {
+        operator.send(A_WHILE);
+        return operator.recovery().test("before an operation");
+    }
+
+    private boolean resetInputs(String cause, List<Long> doneBefore) throws IOException {
+        for (String input : operator.workload().inputs()) {
+            if (!operator.awaitUnhealthy(cause + ", " + input, input, "reset-input")) {
+                return false;
+            }
+        }
+        List<List<String>> remedies = operator.advice("reset-input");
+        remedies.forEach(operator::askAbout);
+        operator.send(A_WHILE);
+        List<Long> done = operator.workload().headway().done();
+        operator.require("no result comes from " + cause, done.equals(doneBefore), doneBefore + " became " + done);
+        for (List<String> remedy : remedies) {
+            Optional<String> said = operator.confirm(remedy);
+            if (said.isEmpty()) {
+                return false;
+            }
+            SKIPPED.matcher(said.get()).results().forEach(this::recordSkipped);
+        }
+        // At once, so that the remedy has to come from the control log.
+        operator.restartFromNothing();
+        return true;
+    }
+
+    private void recordSkipped(MatchResult said) {
+        TopicPartition input = new TopicPartition(said.group(1), Integer.parseInt(said.group(2)));
+        operator.setting()
+                .recorder()
+                .add(
+                        operator.workload().filingOf(input),
+                        new Entry.GivenUp(Long.parseLong(said.group(3)), Long.parseLong(said.group(4)) + 1));
+    }
+
+    /** The oracle takes the poison for a bad record, so it must end among the dead letters, and nothing else may. */
+    private boolean poisonRecord() throws IOException {
+        operator.send(A_WHILE);
+        ((ShopWorkload) operator.workload()).sendPoison();
+        operator.send(A_WHILE);
+        if (!operator.awaitUnhealthy("a poison record", "the order is poison", "skip-record")) {
+            return false;
+        }
+        List<List<String>> remedies = operator.advice("skip-record");
+        if (!operator.require("the status names one record to skip", remedies.size() == 1, remedies)) {
+            return false;
+        }
+        List<String> remedy = Operator.with(remedies.getFirst(), "--dead-letter");
+        if (!operator.askAbout(remedy)) {
+            return false;
+        }
+        operator.restartFromNothing();
+        if (!operator.awaitUnhealthy("the poison record after a restart", "the order is poison")
+                || operator.confirm(remedy).isEmpty()) {
+            return false;
+        }
+        operator.restartFromNothing();
+        return true;
+    }
+
+    /** The job dies under load, its outputs are purged, and no copy of them is left that remembers a producer. */
+    private boolean forgottenOutput() throws IOException {
+        Workload workload = operator.workload();
+        OutputLosses losses = operator.operations().outputLosses();
+        workload.flush();
+        try (var _ = new Routine("sender", workload::sendDue)) {
+            Routine.sleep(A_WHILE.toMillis());
+            losses.killTheJob();
+        }
+        workload.flush();
+        Routine.sleep(A_WHILE.toMillis());
+        workload.follower()
+                .divert(new Repeats(losses.tailsOfOutputs(), operator.setting().recorder()));
+        Map<TopicPartition, Long> ends = operator.readToTheEnd(workload.outputs());
+        operator.kafka().deleteBelow(ends);
+        operator.operations().replaceEveryCopy(ends.keySet());
+        operator.cluster().startJob();
+        boolean freed = operator.awaitUnhealthy("an output that cannot be known", "resume-output")
+                && resumeOutputs()
+                && operator.recovery().test("once its outputs are resumed");
+        operator.readToTheEnd(workload.outputs());
+        workload.follower().divert(_ -> false);
+        return freed;
+    }
+
+    /** Each of the dead workers' terms may be blocked on each output, and they need not all show at once. */
+    private boolean resumeOutputs() {
+        if (!operator.askAbout(toResend().getFirst())) {
+            return false;
+        }
+        return operator.await("every output is resumed", () -> {
+            toResend().forEach(this::resend);
+            return operator.setting().api().status().map(Status::unrest).orElse(Optional.of("no node gives a status"));
+        });
+    }
+
+    private List<List<String>> toResend() {
+        return operator.advice("resume-output").stream()
+                .map(remedy -> Operator.with(remedy, "--resend"))
+                .toList();
+    }
+
+    /** It may be refused, if the status was from before the last remedy took effect. */
+    private void resend(List<String> remedy) {
+        Cluster.Reply reply = operator.cluster().command(Operator.with(remedy, "--yes"));
+        RESENT.matcher(reply.code() == 0 ? reply.text() : "")
+                .results()
+                .forEach(said -> operator.setting()
+                        .recorder()
+                        .add(new Entry.MayRepeat(said.group(2), Long.parseLong(said.group(1)))));
+    }
+}

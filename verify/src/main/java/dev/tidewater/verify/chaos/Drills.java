@@ -1,0 +1,97 @@
+package dev.tidewater.verify.chaos;
+
+import static java.util.stream.Collectors.toSet;
+
+import dev.tidewater.verify.chaos.check.HealthCheck;
+import dev.tidewater.verify.chaos.clients.Routine;
+import dev.tidewater.verify.chaos.clients.Status;
+import dev.tidewater.verify.chaos.cluster.Operation;
+import dev.tidewater.verify.chaos.cluster.Repair;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.Set;
+
+/** Operations that come alone and under load, and that the job must get through with no operator. */
+record Drills(Operator operator) {
+    /** Some sweeps of the collector, and too short for merges to have replaced every run anyway. */
+    private static final Duration TO_MEND_THE_STORE = Duration.ofSeconds(20);
+
+    private static final Duration TO_SLOW_DOWN = Duration.ofSeconds(10);
+    private static final Duration TO_JOIN = Duration.ofSeconds(20);
+    private static final Duration UNDER_A_QUOTA = Duration.ofSeconds(20);
+
+    /** Says whether the job runs after each. */
+    boolean run() throws IOException {
+        return operator.drill(Operation.DEPOSED_BROKER, this::deposedBroker)
+                && operator.drill(Operation.SLOW_FOLLOWER, this::slowFollower)
+                && operator.drill(Operation.QUOTA, this::quota)
+                && operator.drill(Operation.WRONG_STORE, this::wrongStore)
+                && operator.drill(Operation.FROZEN_STORE, this::frozenStore)
+                && operator.drill(Operation.LOST_OBJECTS, this::lostObjects);
+    }
+
+    /** A storm seldom lets a savepoint be cut, and this is aimed at them. */
+    private boolean deposedBroker() throws IOException {
+        operator.operations().make(Operation.DEPOSED_BROKER);
+        return true;
+    }
+
+    private boolean slowFollower() throws IOException {
+        operator.operations().during(Operation.SLOW_FOLLOWER, () -> {
+            Routine.sleep(TO_SLOW_DOWN.toMillis());
+            operator.await(
+                    "results come in spite of a slow follower",
+                    operator.workload().backlog());
+        });
+        return true;
+    }
+
+    private boolean quota() throws IOException {
+        Set<Long> before = terms();
+        operator.operations().during(Operation.QUOTA, () -> Routine.sleep(UNDER_A_QUOTA.toMillis()));
+        Set<Long> after = terms();
+        operator.require(
+                "a quota gets no worker fenced", after.containsAll(before), "terms " + before + " became " + after);
+        return true;
+    }
+
+    private boolean wrongStore() throws IOException {
+        Repair dismissal = operator.cluster().startWorkerWithWrongStore();
+        Optional<String> absent = new Goals(TO_JOIN, operator.setting().recorder())
+                .await(() -> operator.setting()
+                                .api()
+                                .status()
+                                .filter(status -> status.has("stranger1"))
+                                .isPresent()
+                        ? Optional.empty()
+                        : Optional.of("it has not joined"));
+        dismissal.run();
+        operator.require("a worker with the wrong store is not admitted", absent.isPresent(), "it is in the status");
+        return true;
+    }
+
+    /** For so long that {@link HealthCheck} has something to judge. */
+    private boolean frozenStore() throws IOException {
+        Repair thaw = operator.cluster().freezeStore();
+        operator.awaitUnhealthy("a frozen store", "store");
+        Routine.sleep(HealthCheck.MAX_STALL.plusSeconds(10).toMillis());
+        thaw.run();
+        return true;
+    }
+
+    private boolean lostObjects() throws IOException {
+        operator.await(
+                "the store has its lost runs again",
+                TO_MEND_THE_STORE,
+                operator.cluster().loseRuns());
+        operator.restartFromNothing();
+        return true;
+    }
+
+    private Set<Long> terms() {
+        return operator.setting().api().latest().orElseThrow().workers().stream()
+                .map(Status.Worker::term)
+                .collect(toSet());
+    }
+}

@@ -1,0 +1,257 @@
+package dev.tidewater.verify.chaos.cluster;
+
+import static java.util.stream.Collectors.toMap;
+
+import dev.tidewater.verify.chaos.clients.Administrator;
+import dev.tidewater.verify.chaos.clients.Follower;
+import dev.tidewater.verify.chaos.clients.Routine;
+import dev.tidewater.verify.chaos.record.Entry;
+import dev.tidewater.verify.chaos.record.Recorder;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.random.RandomGenerator;
+import org.apache.kafka.common.TopicPartition;
+
+/** Makes the operations that can come among the faults, one at a time, from a shuffled deck of their own. */
+public final class Operations {
+    /** Each way, so a write waits for two to four times this, which keeps the follower in sync. */
+    private static final int FOLLOWER_DELAY_MILLIS = 1200;
+
+    private static final List<Integer> BROKER_IDS = List.of(1, 2, 3);
+
+    /** What the operations need of the job's clients. Any thread may call these. */
+    public interface Clients {
+        Follower follower();
+
+        List<String> inputs();
+
+        /** With those for late and bad records. */
+        List<String> outputs();
+
+        /** Those of the outputs that get bad records. */
+        List<String> deadLetters();
+
+        /** The offsets of the input below which the job needs nothing. */
+        Map<TopicPartition, Long> dispensableInput();
+
+        void sendHugeBadRecord();
+
+        /** Does nothing for a job that takes none. */
+        void beginSavepoint(RandomGenerator random);
+    }
+
+    private final Cluster cluster;
+    private final Nemesis nemesis;
+    private final Administrator kafka;
+    private final Clients clients;
+    private final Recorder recorder;
+    private final SplittableRandom random;
+    private final OutputLosses losses;
+    private final List<Operation> chosen;
+    private final Set<Operation> unmade = ConcurrentHashMap.newKeySet();
+    private final Deque<Operation> deck = new ArrayDeque<>();
+
+    public Operations(
+            Cluster cluster,
+            Nemesis nemesis,
+            Administrator kafka,
+            Clients clients,
+            Set<Operation> wanted,
+            SplittableRandom random,
+            Recorder recorder) {
+        this.cluster = cluster;
+        this.nemesis = nemesis;
+        this.kafka = kafka;
+        this.clients = clients;
+        this.recorder = recorder;
+        this.random = random;
+        losses = new OutputLosses(cluster, nemesis, kafka, clients, random, recorder);
+        chosen = wanted.stream().filter(each -> each.inStorms).sorted().toList();
+        unmade.addAll(chosen);
+    }
+
+    /** Makes the next one in the deck. */
+    public void strike() throws IOException {
+        if (deck.isEmpty()) {
+            List<Operation> shuffled = new ArrayList<>(chosen);
+            Collections.shuffle(shuffled, random);
+            deck.addAll(shuffled);
+        }
+        Operation operation = deck.poll();
+        if (operation != null) {
+            make(operation);
+            unmade.remove(operation);
+        }
+        Routine.sleep(random.nextInt(500, 3000));
+    }
+
+    /** Holds it for some seconds, and undoes it. */
+    public void make(Operation operation) throws IOException {
+        during(operation, () -> hold(operation));
+    }
+
+    public OutputLosses outputLosses() {
+        return losses;
+    }
+
+    /** Whether each has been made at least once. For any thread. */
+    public boolean areAllMade() {
+        return unmade.isEmpty();
+    }
+
+    /** Kafka promises nothing with two of three brokers gone, so none of these meets a fault of a broker. */
+    public void during(Operation operation, Runnable step) throws IOException {
+        nemesis.brokerTurn.acquireUninterruptibly();
+        try {
+            kafka.awaitEveryCopy();
+            recorder.note("operation: " + operation);
+            long startNanos = recorder.nanos();
+            Repair repair = begin(operation);
+            step.run();
+            repair.run();
+            recorder.note("operation over: " + operation);
+            recorder.add(new Entry.Operated(startNanos, recorder.nanos(), operation.toString()));
+        } finally {
+            nemesis.brokerTurn.release();
+        }
+    }
+
+    /** Takes each of these partitions off each broker in turn, so that no copy is left of those that it has now. */
+    public void replaceEveryCopy(Set<TopicPartition> partitions) {
+        for (int leaving : BROKER_IDS) {
+            List<Integer> others =
+                    BROKER_IDS.stream().filter(id -> id != leaving).toList();
+            kafka.reassign(partitions.stream().collect(toMap(each -> each, _ -> others)));
+        }
+        kafka.reassign(partitions.stream().collect(toMap(each -> each, _ -> shuffledBrokers())));
+    }
+
+    private Repair begin(Operation operation) throws IOException {
+        return switch (operation) {
+            case DEPOSED_BROKER -> depose();
+            case REASSIGNMENT -> reassign();
+            case PURGED_OUTPUT -> losses.purge();
+            case EXPIRED_OUTPUT -> losses.expire();
+            case COMPACTED_OUTPUT -> losses.compact();
+            case TRIMMED_INPUT -> lasting(this::trimInput);
+            case SMALL_BATCHES -> lasting(this::lowerLimits);
+            case HUGE_RECORD -> lasting(clients::sendHugeBadRecord);
+            case DEFAULT_COMPACTION ->
+                lasting(() -> kafka.configureBrokers(Map.of(
+                        "log.cleanup.policy",
+                        "compact",
+                        "log.roll.ms",
+                        "1000",
+                        "log.cleaner.min.cleanable.ratio",
+                        "0.01")));
+            case SLOW_FOLLOWER -> slowDownAFollower();
+            case QUOTA -> limit(random.nextBoolean() ? "producer_byte_rate" : "consumer_byte_rate");
+            default -> throw new IllegalArgumentException(operation + " does not come among the faults");
+        };
+    }
+
+    private void hold(Operation operation) {
+        switch (operation) {
+            case DEPOSED_BROKER -> askForSavepoints(Duration.ofSeconds(random.nextInt(12, 18)));
+            case SLOW_FOLLOWER, QUOTA -> Routine.sleep(random.nextInt(8000, 14_000));
+            default -> {}
+        }
+    }
+
+    /**
+     * The victim is first made to lead the topics between stages, and each other topic or none. Mostly fetches are slowed, so that
+     * later stages are behind, which is when a savepoint can miss what is in flight.
+     */
+    private Repair depose() throws IOException {
+        int id = shuffledBrokers().getFirst();
+        boolean leadsOthers = random.nextBoolean();
+        Map<TopicPartition, List<Integer>> orders = new HashMap<>();
+        Map<String, Boolean> leads = new HashMap<>();
+        for (TopicPartition partition : kafka.placement().keySet()) {
+            List<Integer> order = shuffledBrokers();
+            order.remove(Integer.valueOf(id));
+            boolean first = leads.computeIfAbsent(
+                    partition.topic(), topic -> topic.contains(".to.") || (leadsOthers && random.nextBoolean()));
+            order.add(first ? 0 : 2, id);
+            orders.put(partition, order);
+        }
+        kafka.reassign(orders);
+        // So that the nodes have found it, and the controller too, which asks about those topics only for a savepoint.
+        askForSavepoints(Duration.ofSeconds(3));
+        recorder.note("broker" + id + " is cut from the quorum, and leads " + leads);
+        Repair reconnect = cluster.cutFromQuorum(cluster.brokers.get(id - 1));
+        return random.nextInt(3) == 0 ? reconnect : Repair.ofAll(List.of(reconnect, limit("consumer_byte_rate")));
+    }
+
+    private void askForSavepoints(Duration duration) {
+        SplittableRandom own = random.split();
+        try (var _ = Routine.every(500, "saver", () -> clients.beginSavepoint(own))) {
+            Routine.sleep(duration.toMillis());
+        }
+    }
+
+    private Repair reassign() {
+        Map<TopicPartition, List<Integer>> fewer = new HashMap<>();
+        Map<TopicPartition, List<Integer>> all = new HashMap<>();
+        for (TopicPartition partition : kafka.placement().keySet()) {
+            boolean staysPut = losses.haveHappened() && clients.outputs().contains(partition.topic());
+            fewer.put(partition, shuffledBrokers().subList(0, staysPut ? 3 : 2));
+            all.put(partition, shuffledBrokers());
+        }
+        kafka.reassign(fewer);
+        return () -> kafka.reassign(all);
+    }
+
+    private void trimInput() {
+        Map<TopicPartition, Long> offsets = new HashMap<>(clients.dispensableInput());
+        Map<TopicPartition, Long> read = clients.follower().positions(clients.inputs());
+        offsets.replaceAll((partition, offset) -> Math.min(offset, read.getOrDefault(partition, 0L)));
+        recorder.note("the input is trimmed to " + offsets);
+        kafka.deleteBelow(offsets);
+    }
+
+    private void lowerLimits() {
+        List<String> topics = new ArrayList<>(clients.outputs());
+        topics.removeAll(clients.deadLetters());
+        kafka.configure(topics, Map.of("max.message.bytes", Integer.toString(random.nextInt(2000, 8000))));
+    }
+
+    private Repair slowDownAFollower() throws IOException {
+        Node broker = cluster.brokers.get(random.nextInt(cluster.brokers.size()));
+        recorder.note(broker + " fetches slowly");
+        List<Repair> repairs = new ArrayList<>();
+        for (Node leader : cluster.brokers) {
+            if (!leader.equals(broker)) {
+                repairs.add(cluster.sandbox.orElseThrow().delay(broker, leader.endpoint(), FOLLOWER_DELAY_MILLIS));
+            }
+        }
+        return Repair.ofAll(repairs);
+    }
+
+    private Repair limit(String quota) {
+        recorder.note("the job's clients get a " + quota);
+        kafka.setQuota(quota, 20_000);
+        return () -> kafka.setQuota(quota, 1e12);
+    }
+
+    private static Repair lasting(Runnable change) {
+        change.run();
+        return () -> {};
+    }
+
+    private List<Integer> shuffledBrokers() {
+        List<Integer> ids = new ArrayList<>(BROKER_IDS);
+        Collections.shuffle(ids, random);
+        return ids;
+    }
+}

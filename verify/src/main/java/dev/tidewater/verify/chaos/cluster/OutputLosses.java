@@ -1,0 +1,173 @@
+package dev.tidewater.verify.chaos.cluster;
+
+import static java.util.stream.Collectors.toMap;
+
+import dev.tidewater.verify.chaos.clients.Administrator;
+import dev.tidewater.verify.chaos.clients.Routine;
+import dev.tidewater.verify.chaos.record.Recorder;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Takes the last batches out of the outputs, just as the workers that wrote them die. Nothing is deleted that the follower has
+ * not read, so a lost or doubled record still shows.
+ */
+public final class OutputLosses {
+    /** More than the batches that a worker can have in flight to one partition. */
+    private static final int TAIL_RECORDS = 2000;
+
+    private final Cluster cluster;
+    private final Nemesis nemesis;
+    private final Administrator kafka;
+    private final Operations.Clients clients;
+    private final RandomGenerator random;
+    private final Recorder recorder;
+    private boolean happened;
+
+    OutputLosses(
+            Cluster cluster,
+            Nemesis nemesis,
+            Administrator kafka,
+            Operations.Clients clients,
+            RandomGenerator random,
+            Recorder recorder) {
+        this.cluster = cluster;
+        this.nemesis = nemesis;
+        this.kafka = kafka;
+        this.clients = clients;
+        this.random = random;
+        this.recorder = recorder;
+    }
+
+    /** The last records of each output. Nobody may be writing to them. */
+    public List<ConsumerRecord<String, String>> tailsOfOutputs() {
+        Map<TopicPartition, Long> from = new HashMap<>(readToTheEnd());
+        from.replaceAll((_, end) -> end - TAIL_RECORDS);
+        return kafka.read(from);
+    }
+
+    /** Kills every node of the job, as {@link #killAmidBatches} does. Nothing else may be going on. */
+    public void killTheJob() throws IOException {
+        killAmidBatches(cluster.jobNodes());
+    }
+
+    /** With controllers alive it is a race with the failover, so it is done over and over. */
+    Repair purge() throws IOException {
+        happened = true;
+        List<Node> victims = new ArrayList<>(
+                random.nextBoolean() ? cluster.workers : nemesis.aim(random).someOwners());
+        if (random.nextInt(3) > 0) {
+            victims.addAll(cluster.controllers);
+        }
+        Repair restart = kill(victims);
+        for (int i = 0; i < 10; i++) {
+            kafka.deleteBelow(clients.follower().positions(clients.outputs()));
+            Routine.sleep(100);
+        }
+        kafka.deleteBelow(readToTheEnd());
+        return restart;
+    }
+
+    Repair expire() throws IOException {
+        return withTheJobDead(this::letExpire);
+    }
+
+    Repair compact() throws IOException {
+        return withTheJobDead(this::letCompact);
+    }
+
+    /** A copy that is made of such a partition knows nothing of its producers, and the job may then have to block. */
+    boolean haveHappened() {
+        return happened;
+    }
+
+    private Map<TopicPartition, Long> readToTheEnd() {
+        return clients.follower().readToTheEnd(clients.outputs(), kafka);
+    }
+
+    /** Kafka chooses what to delete, so nothing may be written that the follower might not get to read. */
+    private Repair withTheJobDead(Runnable deletion) throws IOException {
+        happened = true;
+        Repair restart = kill(cluster.jobNodes());
+        // For what their sockets still held, and then for every broker to hear that it is to delete no more.
+        Routine.sleep(3000);
+        deletion.run();
+        Routine.sleep(2000);
+        return restart;
+    }
+
+    private void letExpire() {
+        Map<TopicPartition, Long> ends = readToTheEnd();
+        kafka.configure(clients.outputs(), Map.of("retention.ms", "1"));
+        Administrator.until(
+                "the outputs expire", () -> kafka.starts(ends.keySet()).equals(ends));
+        kafka.configure(clients.outputs(), Map.of("retention.ms", ""));
+    }
+
+    private void letCompact() {
+        List<ConsumerRecord<String, String>> tails = tailsOfOutputs();
+        Map<TopicPartition, ConsumerRecord<String, String>> lasts = new HashMap<>();
+        tails.stream()
+                .filter(record -> !record.value().isEmpty())
+                .forEach(record -> lasts.put(new TopicPartition(record.topic(), record.partition()), record));
+        Map<TopicPartition, Long> offsets = lasts.entrySet().stream()
+                .collect(toMap(Map.Entry::getKey, last -> last.getValue().offset()));
+        kafka.overwrite(tails);
+        readToTheEnd();
+        kafka.configure(
+                clients.outputs(),
+                Map.of("cleanup.policy", "compact", "segment.ms", "100", "min.cleanable.dirty.ratio", "0"));
+        Administrator.until("the outputs are compacted", () -> {
+            // The cleaner leaves the open segment alone, and only a write closes it.
+            kafka.overwrite(lasts.values());
+            Routine.sleep(500);
+            return offsets.isEmpty()
+                    || kafka.read(offsets).stream()
+                            .allMatch(record -> record.value().isEmpty());
+        });
+        kafka.configure(
+                clients.outputs(),
+                Map.of("cleanup.policy", "delete", "segment.ms", "", "min.cleanable.dirty.ratio", ""));
+    }
+
+    /** Waits until no fault has any of them, and then kills them together. */
+    private Repair kill(List<Node> victims) throws IOException {
+        for (Node victim : victims) {
+            while (!victim.claim()) {
+                Routine.sleep(20);
+            }
+        }
+        recorder.note("with it die " + victims);
+        killAmidBatches(victims);
+        return () -> {
+            for (Node victim : victims) {
+                victim.start();
+                victim.release();
+            }
+        };
+    }
+
+    /**
+     * For their last moments they hear nothing from one broker. So several commits' outputs are in doubt, of which Kafka has
+     * some. A plain kill mostly leaves one batch, which Kafka knows again if it is resent.
+     */
+    private void killAmidBatches(List<Node> victims) throws IOException {
+        List<Endpoint> broker = List.of(
+                cluster.brokers.get(random.nextInt(cluster.brokers.size())).endpoint());
+        List<Repair> cuts = new ArrayList<>();
+        for (Node victim : victims) {
+            if (cluster.sandbox.isPresent() && cluster.workers.contains(victim)) {
+                cuts.add(cluster.sandbox.get().cut(victim, broker, Sandbox.Direction.INBOUND));
+            }
+        }
+        Routine.sleep(random.nextInt(200, 700));
+        Cluster.killTogether(victims);
+        Repair.ofAll(cuts).run();
+    }
+}
