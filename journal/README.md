@@ -14,6 +14,7 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [Forgotten producers and wrong clocks](forgotten-producers.md), and [outputs whose records are gone](outputs-without-evidence.md)
 - [A Kafka voter with an empty disk](an-emptied-voter.md)
 - [A deposed leader that still answers](deposed-leaders.md), and [the settings of topics between stages](topics-between-stages.md)
+- [Inputs that are created again, trimmed or grown](changing-inputs.md)
 - [Placement](placement.md)
 
 ## State

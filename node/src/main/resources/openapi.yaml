@@ -151,6 +151,22 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Plan"}
         "409": {$ref: "#/components/responses/Refused"}
+  /v1/reset-input:
+    post:
+      operationId: resetInput
+      summary: Goes on with an input that was created again or lost records, and keeps all state.
+      description: >-
+        The position is earliest, latest, or offsets by partition such as 0=120,3=75. Only partitions that are blocked because
+        they were trimmed, truncated or created again are changed, and it is refused if there are none.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/ResetInput"}
+            example: {stage: metering, to: earliest, confirm: true}
+      responses:
+        "200": {$ref: "#/components/responses/Remedy"}
+        "409": {$ref: "#/components/responses/Refused"}
   /v1/skip-record:
     post:
       operationId: skipRecord

@@ -52,6 +52,7 @@ final class BrokerReads {
 
     private final Endpoint broker;
     private final Offsets offsets;
+    private final ReadEpochs epochs;
     private final Connections connections;
     private final Timers timers;
     private final Deque<Read> waiting = new ArrayDeque<>();
@@ -64,9 +65,10 @@ final class BrokerReads {
 
     private long heldSinceMillis = NOT_HELD;
 
-    BrokerReads(Endpoint broker, Offsets offsets, Connections connections, Timers timers) {
+    BrokerReads(Endpoint broker, Offsets offsets, ReadEpochs epochs, Connections connections, Timers timers) {
         this.broker = broker;
         this.offsets = offsets;
+        this.epochs = epochs;
         this.connections = connections;
         this.timers = timers;
     }
@@ -116,7 +118,9 @@ final class BrokerReads {
         List<Read> sent = new ArrayList<>();
         for (int left = waiting.size(); left > 0; left--) {
             Read read = waiting.remove();
-            boolean fits = eligible.test(read) && fetch.add(read.leader(), read.offset(), read.maxBytes());
+            boolean fits = eligible.test(read)
+                    && fetch.add(
+                            read.leader(), read.offset(), read.maxBytes(), epochs.before(read.leader(), read.offset()));
             (fits ? sent : waiting).add(read);
         }
         if (sent.isEmpty()) {
@@ -175,8 +179,19 @@ final class BrokerReads {
         if (error != Errors.NONE) {
             return Answers.failure("read " + read.partition(), error);
         }
+        if (FetchResponse.isDivergingEpoch(share)) {
+            epochs.forget(read.leader());
+            return Result.failed(
+                    Result.Fault.TRUNCATED,
+                    read.partition() + " was cut back to offset "
+                            + share.divergingEpoch().endOffset() + " after it had been read up to " + read.offset());
+        }
         stableEnds.put(read.partition(), share.lastStableOffset());
-        return FetchedRecords.decode(read.partition(), share, read.offset(), read.maxBytes());
+        Result<Records> result = FetchedRecords.decode(read.partition(), share, read.offset(), read.maxBytes());
+        if (result instanceof Result.Ok<Records>(Records records)) {
+            epochs.remember(read.leader(), records.nextOffset(), share);
+        }
+        return result;
     }
 
     private static boolean isEmpty(Read read, Result<Records> result) {

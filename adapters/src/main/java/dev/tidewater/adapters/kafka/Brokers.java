@@ -42,6 +42,11 @@ final class Brokers {
         return choices.get(ThreadLocalRandom.current().nextInt(choices.size()));
     }
 
+    /** Empty until some broker has listed them. */
+    List<Endpoint> all() {
+        return members;
+    }
+
     /** Moves on to another member, in case this one's view is stale. */
     void rotate() {
         turn++;

@@ -32,6 +32,11 @@ final class Fetch {
 
     /** Adds a partition, unless the request already has it at another offset. Reads of one offset share the answer. */
     boolean add(Leader leader, long offset, int maxBytes) {
+        return add(leader, offset, maxBytes, Optional.empty());
+    }
+
+    /** @param lastEpoch that of the batch before the offset */
+    boolean add(Leader leader, long offset, int maxBytes, Optional<Integer> lastEpoch) {
         TopicPartition key = new TopicPartition(
                 leader.partition().topic(), leader.partition().index());
         FetchRequest.PartitionData other = wanted.get(key);
@@ -46,7 +51,7 @@ final class Fetch {
         wanted.put(
                 key,
                 new FetchRequest.PartitionData(
-                        leader.topicId(), offset, FetchRequest.INVALID_LOG_START_OFFSET, limit, epoch));
+                        leader.topicId(), offset, FetchRequest.INVALID_LOG_START_OFFSET, limit, epoch, lastEpoch));
         bytes += limit;
         return true;
     }

@@ -36,6 +36,7 @@ public final class KafkaLog implements Log, AutoCloseable {
     private final Writes publishes;
     private final ClusterRequests cluster;
     private final SettingsChecks settings;
+    private final PartitionProbes probes;
     private final IoThread io;
 
     private KafkaLog(AdminClientConfig config, Executor loop, BrokerClock clock) {
@@ -51,6 +52,7 @@ public final class KafkaLog implements Log, AutoCloseable {
         publishes = new Writes(Lane.PUBLISH, routes, connections, timers, clock);
         cluster = new ClusterRequests(brokers, connections, timers);
         settings = new SettingsChecks(brokers, connections);
+        probes = new PartitionProbes(brokers, connections, timers);
         io = new IoThread(loop, timers, connections, this::dispatch);
     }
 
@@ -128,6 +130,11 @@ public final class KafkaLog implements Log, AutoCloseable {
     @Override
     public void checkSettings(String topic, TopicUse use, Consumer<Result<List<String>>> then) {
         io.submit(() -> settings.check(topic, use, io.onLoop(then)));
+    }
+
+    @Override
+    public void exists(Partition partition, Consumer<Result<Boolean>> then) {
+        io.submit(() -> probes.ask(partition, routes.watching(io.onLoop(then))));
     }
 
     @Override

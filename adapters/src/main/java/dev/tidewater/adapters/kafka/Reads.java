@@ -13,6 +13,7 @@ final class Reads {
     private final Offsets offsets;
     private final Connections connections;
     private final Timers timers;
+    private final ReadEpochs epochs = new ReadEpochs();
     private final Map<Endpoint, BrokerReads> byBroker = new HashMap<>();
 
     Reads(Routes routes, Offsets offsets, Connections connections, Timers timers) {
@@ -29,7 +30,7 @@ final class Reads {
                         then,
                         leader -> byBroker.computeIfAbsent(
                                         leader.broker(),
-                                        broker -> new BrokerReads(broker, offsets, connections, timers))
+                                        broker -> new BrokerReads(broker, offsets, epochs, connections, timers))
                                 .add(leader, offset, maxBytes, routes.watching(then))));
     }
 

@@ -10,6 +10,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -83,6 +86,36 @@ public record Checkpoint(
 
     public Checkpoint withLineage(List<Layer> newLayers, List<Span> newSpans) {
         return new Checkpoint(epoch, range, offset, watermark, leads, List.copyOf(newLayers), List.copyOf(newSpans));
+    }
+
+    /** Its slice in order, cut wherever the offset or the watermark may differ. */
+    public List<Lead> segments() {
+        TreeSet<Integer> bounds =
+                new TreeSet<>(List.of(range.slice().from(), range.slice().until()));
+        leads.forEach(
+                lead -> bounds.addAll(List.of(lead.slice().from(), lead.slice().until())));
+        return bounds.headSet(range.slice().until()).stream()
+                .map(from -> new Lead(
+                        new Slice(from, Objects.requireNonNull(bounds.higher(from))),
+                        offsetOf(from),
+                        watermarkOf(from)))
+                .toList();
+    }
+
+    /** The same state, with each of its {@link #segments} going on from another offset. No key's watermark falls. */
+    public Checkpoint withOffsets(LongUnaryOperator change) {
+        List<Lead> moved = segments().stream()
+                .map(segment -> new Lead(segment.slice(), change.applyAsLong(segment.offset()), segment.watermark()))
+                .toList();
+        long lowest = moved.stream().mapToLong(Lead::offset).min().orElseThrow();
+        long highestThere = moved.stream()
+                .filter(segment -> segment.offset() == lowest)
+                .mapToLong(Lead::watermark)
+                .max()
+                .orElseThrow();
+        List<Lead> ahead =
+                moved.stream().filter(segment -> segment.offset() > lowest).toList();
+        return new Checkpoint(epoch, range, lowest, highestThere, ahead, layers, spans);
     }
 
     /** The next input offset for one key. */

@@ -8,6 +8,7 @@ import dev.tidewater.engine.control.savepoints.Restoration;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.Topics;
 import java.util.ArrayList;
@@ -16,7 +17,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.ToIntFunction;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,13 +35,13 @@ final class Creation {
         }
         Log log = context.ports().log();
         List<String> topics = context.topics().usedBy(context.job());
-        Creation.<Integer>askEach(
-                context, topics.size(), (i, answer) -> log.countPartitions(topics.get(i), answer), counts -> {
-                    Layout layout = layOut(context, topic -> counts.get(topics.indexOf(topic)));
+        Creation.<Log.TopicInfo>askEach(
+                context, topics.size(), (i, answer) -> log.describeTopic(topics.get(i), answer), found -> {
+                    Layout layout = layOut(context, topic -> found.get(topics.indexOf(topic)));
                     Creation.<Log.Extent>askEach(
                             context,
                             layout.inputPartitions(),
-                            (i, answer) -> log.extent(layout.locate(i), answer),
+                            (i, answer) -> log.extent(layout.source(i), answer),
                             extents -> {
                                 if (origin.isEmpty()) {
                                     create(context, layout, extents);
@@ -52,7 +53,7 @@ final class Creation {
                 });
     }
 
-    private static Layout layOut(LeaderContext context, ToIntFunction<String> partitions) {
+    private static Layout layOut(LeaderContext context, Function<String, Log.TopicInfo> found) {
         Topics topics = context.topics();
         String instance = "%s-%016x"
                 .formatted(
@@ -61,10 +62,12 @@ final class Creation {
         List<Layout.Input> inputs = new ArrayList<>();
         for (Stage<?, ?> stage : context.job().stages()) {
             String topic = topics.inputOf(stage);
-            inputs.add(new Layout.Input(stage.name(), topic, partitions.applyAsInt(topic), stage.onTimer() != null));
+            Log.TopicInfo info = found.apply(topic);
+            inputs.add(new Layout.Input(
+                    stage.name(), topic, info.partitions(), stage.onTimer() != null, InputState.of(info.id())));
         }
         List<Layout.Topic> outputs = topics.outputsOf(context.job()).stream()
-                .map(topic -> new Layout.Topic(topic, partitions.applyAsInt(topic)))
+                .map(topic -> new Layout.Topic(topic, found.apply(topic).partitions()))
                 .toList();
         return new Layout(instance, inputs, outputs);
     }
@@ -81,6 +84,17 @@ final class Creation {
                 .forEach(input -> LOG.info(
                         "Creating {} on {} partitions of {}", layout.instance(), input.partitions(), input.topic()));
         context.decisions().decide(new ControlEvent.Created(layout, offsets));
+        for (int stage = 0; stage < layout.inputs().size(); stage++) {
+            if (!context.job().stages().get(stage).isInternal()) {
+                List<InputState.Position> unread = layout.partitionsOf(stage)
+                        .mapToObj(partition ->
+                                new InputState.Position(layout.locate(partition).index(), offsets.get(partition)))
+                        .toList();
+                context.decisions()
+                        .decide(new ControlEvent.InputChanged(
+                                stage, layout.inputs().get(stage).state().withUnread(unread)));
+            }
+        }
     }
 
     private static <T> void askEach(

@@ -85,8 +85,8 @@ final class Leader implements Exchange.Handler {
         this.savepoints = new SavepointTaker(context, roster, guard);
         this.journal = new JournalWatch(context, roster);
         this.journalReplacer = new JournalReplacer(context, journal, this::endWithoutFence);
-        this.remedies =
-                new Remedies(context, roster, closingTerms, stuck, new StoreAcceptor(guard, markers), journalReplacer);
+        this.remedies = new Remedies(
+                context, roster, planning, closingTerms, stuck, new StoreAcceptor(guard, markers), journalReplacer);
         this.overview = new Overview(context, roster, admissions, closingTerms, stuck, planning);
         this.replies = new DurableReplies(context, overview);
         overview.alsoReport(journalReplacer::problems);
@@ -268,7 +268,7 @@ final class Leader implements Exchange.Handler {
                 .toList();
         if (closings.size() == tenure.predecessors().size()) {
             context.ports().witness().saw(Rare.EPOCH_NEVER_BEGUN);
-            close(Checkpoint.inherit(tenure.epoch(), tenure.range(), closings));
+            close(state.layout().startOf(tenure.epoch(), tenure.range(), closings));
         }
     }
 

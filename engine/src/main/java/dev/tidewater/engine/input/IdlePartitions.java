@@ -35,7 +35,7 @@ final class IdlePartitions {
             return;
         }
         asking.set(partition);
-        log.extent(layout.locate(partition), extent -> {
+        log.extent(layout.source(partition), extent -> {
             asking.clear(partition);
             claims.forEach(claim -> settle(claim, extent));
             onAnswer.run();

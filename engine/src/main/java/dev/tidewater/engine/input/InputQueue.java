@@ -3,6 +3,7 @@ package dev.tidewater.engine.input;
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.time.WatermarkRule;
 import java.util.ArrayDeque;
@@ -45,6 +46,7 @@ public final class InputQueue {
     private static final long UNSEEN = -1;
 
     private final Range range;
+    private final PartitionCheck partitionCheck;
     private final Deque<Share> shares = new ArrayDeque<>();
     private @Nullable Checkpoint start;
     private @Nullable WatermarkRule rule;
@@ -64,6 +66,8 @@ public final class InputQueue {
 
     long retryAtNanos = Long.MIN_VALUE;
 
+    RangeStatus.Reading reading = RangeStatus.Reading.UNKNOWN;
+
     /** Whether a read of its partition has been answered since {@link Inputs#watchEnds} last looked. */
     boolean offered = true;
 
@@ -71,7 +75,8 @@ public final class InputQueue {
     long watchedEnd = UNSEEN;
 
     /** Reading begins at a guess, or not at all if that is negative, until {@link #start} gives the true offset. */
-    InputQueue(Range range, long offsetHint) {
+    InputQueue(Range range, long offsetHint, PartitionCheck partitionCheck) {
+        this.partitionCheck = partitionCheck;
         this.range = range;
         this.readOffset = offsetHint;
     }
@@ -85,6 +90,7 @@ public final class InputQueue {
         readWatermark = checkpoint.watermark();
         problem = "";
         retryAtNanos = Long.MIN_VALUE;
+        reading = RangeStatus.Reading.UNKNOWN;
         readEarly.forEach(this::offer);
     }
 
@@ -155,7 +161,24 @@ public final class InputQueue {
         return reportedLag() == 0 ? Optional.empty() : Optional.of(heldBack ? Wait.TRANSACTION : Wait.INPUT);
     }
 
+    /** Whether its topic has gained partitions, so that its range may apply no event and fire no timer. */
+    public boolean isBlocked() {
+        return partitionCheck.hasGrown();
+    }
+
+    public PartitionCheck partitionCheck() {
+        return partitionCheck;
+    }
+
+    public RangeStatus.Reading reading() {
+        return reading;
+    }
+
     public Optional<String> problem() {
+        return isBlocked() ? partitionCheck.problem() : readProblem().or(partitionCheck::problem);
+    }
+
+    private Optional<String> readProblem() {
         return Optional.of(problem.isEmpty() ? idleProblem : problem).filter(text -> !text.isEmpty());
     }
 
@@ -191,6 +214,15 @@ public final class InputQueue {
         return readOffset;
     }
 
+    /** Until then its offset is only a guess. */
+    boolean hasStarted() {
+        return start != null;
+    }
+
+    boolean isAtStart() {
+        return start != null && readOffset == start.offset() && start.leads().isEmpty();
+    }
+
     long queuedBytes() {
         return queuedBytes;
     }
@@ -211,9 +243,12 @@ public final class InputQueue {
         endOffset = Math.max(endOffset, records.endOffset());
         offered = true;
         watchedEnd = UNSEEN;
-        if (readOffset < batch.fromOffset() || readOffset > records.nextOffset()) {
+        if (readOffset < batch.fromOffset()
+                || readOffset > records.nextOffset()
+                || reading == RangeStatus.Reading.TRUNCATED) {
             return;
         }
+        reading = RangeStatus.Reading.WELL;
         problem = "";
         heldBack = batch.fromOffset() == records.nextOffset() && readOffset < records.endOffset();
         if (readOffset < records.nextOffset()) {

@@ -10,6 +10,7 @@ import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.TopicUse;
 import dev.tidewater.engine.protocol.Layout;
+import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Topics;
 import java.time.Duration;
@@ -19,7 +20,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Fills one term's input queues. Each answer is offered to every range of its partition, and a range that is just ahead
@@ -27,6 +31,7 @@ import java.util.function.LongSupplier;
  * or full, reads on its own and holds nobody up.
  */
 public final class Inputs {
+    private static final Logger LOG = LoggerFactory.getLogger(Inputs.class);
     private static final long NEAR_OFFSETS = 4096;
     private static final int PARTITIONS_THAT_COVER_A_READ = 4;
     private static final int SAMPLE_READS = 8;
@@ -35,7 +40,8 @@ public final class Inputs {
 
     private final Ports ports;
     private final Topics topics;
-    private final Layout layout;
+
+    private final IntFunction<PartitionCheck.Stake> stakes;
     private final Runnable onInput;
     private final int queueBytes;
     private final LongSupplier roundNanos;
@@ -43,8 +49,9 @@ public final class Inputs {
     private final long retryNanos;
     private final Map<Integer, List<InputQueue>> queues = new TreeMap<>();
     private final Map<Integer, List<Long>> readsInFlight = new HashMap<>();
-    private final List<PartitionCheck> partitionChecks;
+    private final List<PartitionCheck> partitionChecks = new ArrayList<>();
     private final IdlePartitions idlePartitions;
+    private Layout layout;
     private long serial;
     private long lastRoundNanos;
     private long lastWatchNanos;
@@ -55,6 +62,7 @@ public final class Inputs {
     private int sampled = -1;
 
     /**
+     * @param stakes for each stage, what is at stake if its input grows
      * @param roundNanos the time between reads at the end of the log
      * @param earliestMillis a time of day that has surely passed
      */
@@ -63,6 +71,7 @@ public final class Inputs {
             Settings settings,
             Topics topics,
             Layout layout,
+            IntFunction<PartitionCheck.Stake> stakes,
             LongSupplier roundNanos,
             LongSupplier earliestMillis,
             Runnable onInput) {
@@ -74,16 +83,35 @@ public final class Inputs {
         this.roundNanos = roundNanos;
         this.earliestMillis = earliestMillis;
         this.retryNanos = settings.heartbeatInterval().toNanos();
-        this.partitionChecks = layout.inputs().stream()
-                .map(input -> new PartitionCheck(ports, input.topic(), input.partitions(), () -> serial, onInput))
-                .toList();
+        this.stakes = stakes;
+        layout.inputs().forEach(_ -> partitionChecks.add(newCheck(partitionChecks.size())));
         this.idlePartitions = new IdlePartitions(ports.log(), onInput);
         this.lastRoundNanos = ports.loop().nanos();
         this.lastWatchNanos = lastRoundNanos;
     }
 
+    /** Takes in a later layout. The ranges that were reading a topic which it replaces have all been succeeded. */
+    public void update(Layout next) {
+        Layout before = layout;
+        layout = next;
+        for (int stage = 0; stage < partitionChecks.size(); stage++) {
+            int first = layout.firstPartitionOf(stage);
+            if (!layout.source(first).equals(before.source(first))) {
+                partitionChecks.set(stage, newCheck(stage));
+                layout.partitionsOf(stage).forEach(readsInFlight::remove);
+            }
+        }
+    }
+
+    /** The latest that this term has been told. */
+    public Layout layout() {
+        return layout;
+    }
+
     public InputQueue open(Range range, long offsetHint) {
-        InputQueue queue = new InputQueue(range, offsetHint);
+        PartitionCheck check = partitionCheck(range.partition());
+        check.lookIfDue();
+        InputQueue queue = new InputQueue(range, offsetHint, check);
         queues.computeIfAbsent(range.partition(), partition -> new ArrayList<>())
                 .add(queue);
         return queue;
@@ -95,7 +123,11 @@ public final class Inputs {
         queue.clear();
     }
 
-    public PartitionCheck partitionCheck(int partition) {
+    private PartitionCheck newCheck(int stage) {
+        return new PartitionCheck(ports, layout.inputs().get(stage), stakes.apply(stage), () -> serial, onInput);
+    }
+
+    private PartitionCheck partitionCheck(int partition) {
         return partitionChecks.get(layout.stageOf(partition));
     }
 
@@ -152,6 +184,7 @@ public final class Inputs {
         lastWatchNanos = now;
         for (List<InputQueue> open : queues.values()) {
             for (InputQueue queue : open) {
+                queue.partitionCheck().lookIfDue();
                 if (!queue.offered && queue.readOffset() >= 0) {
                     watchEnd(queue);
                 }
@@ -162,7 +195,7 @@ public final class Inputs {
 
     private void watchEnd(InputQueue queue) {
         watchesInFlight++;
-        ports.log().estimateExtent(layout.locate(queue.partition()), result -> {
+        ports.log().estimateExtent(layout.source(queue.partition()), result -> {
             watchesInFlight--;
             if (result instanceof Result.Ok<Log.Extent>(Log.Extent extent)) {
                 queue.watchedEnd = extent.end();
@@ -196,6 +229,9 @@ public final class Inputs {
     }
 
     private boolean wantsRead(InputQueue queue, long now) {
+        if (queue.isBlocked() || isTruncated(queue)) {
+            return false;
+        }
         if (queue.readOffset() < 0 || queue.queuedBytes() >= readAheadBytes() || now < queue.retryAtNanos) {
             return false;
         }
@@ -205,6 +241,18 @@ public final class Inputs {
             }
         }
         return true;
+    }
+
+    /** What one worker found is in the layout for all later owners, since the log soon grows over the loss. */
+    private boolean isTruncated(InputQueue queue) {
+        Layout.Input input = layout.inputs().get(layout.stageOf(queue.partition()));
+        List<Integer> logged = input.state().truncated();
+        if (!logged.isEmpty()
+                && logged.contains(layout.locate(queue.partition()).index())) {
+            queue.reading = RangeStatus.Reading.TRUNCATED;
+            queue.problem = InputProblems.truncated(input.stage(), layout.locate(queue.partition()));
+        }
+        return queue.reading == RangeStatus.Reading.TRUNCATED;
     }
 
     /**
@@ -224,26 +272,22 @@ public final class Inputs {
         long round = lastRoundNanos;
         roundReadsLeft++;
         long askedMillis = earliestMillis.getAsLong();
-        ports.log().read(layout.locate(partition), offset, Math.max(1, queueBytes / 2), result -> {
-            inFlight.remove(Long.valueOf(offset));
-            roundReadsLeft -= round == lastRoundNanos ? 1 : 0;
-            List<InputQueue> open = queues.getOrDefault(partition, List.of());
-            switch (withoutLosses(layout.locate(partition), offset, result)) {
-                case Result.Ok<Records>(Records records) -> {
-                    InputBatch batch = InputBatch.of(++serial, askedMillis, ports.loop(), offset, records);
-                    for (InputQueue queue : open) {
-                        if (queue.queuedBytes() < 2L * queueBytes) {
-                            queue.offer(batch);
-                        }
-                    }
-                    idlePartitions.confirm(layout, partition, open);
+        Partition source = layout.source(partition);
+        PartitionCheck check = partitionCheck(partition);
+        ports.log().read(source, offset, Math.max(1, queueBytes / 2), result -> {
+            Runnable use = () -> {
+                inFlight.remove(Long.valueOf(offset));
+                roundReadsLeft -= round == lastRoundNanos ? 1 : 0;
+                if (source.equals(layout.source(partition))) {
+                    onRead(partition, offset, askedMillis, withoutLosses(source, offset, result));
                 }
-                case Result.Failed<Records> failed ->
-                    open.stream()
-                            .filter(queue -> queue.readOffset() == offset)
-                            .forEach(queue -> onFailure(queue, failed));
+                onInput.run();
+            };
+            if (result instanceof Result.Ok) {
+                check.admit(use);
+            } else {
+                use.run();
             }
-            onInput.run();
         });
     }
 
@@ -252,15 +296,58 @@ public final class Inputs {
         return topics.useOf(partition.topic()) == TopicUse.EXTERNAL ? read : Gaps.stopAtFirst(partition, offset, read);
     }
 
+    private void onRead(int partition, long offset, long askedMillis, Result<Records> result) {
+        List<InputQueue> open = queues.getOrDefault(partition, List.of());
+        switch (result) {
+            case Result.Ok<Records>(Records records) -> {
+                InputBatch batch = InputBatch.of(++serial, askedMillis, ports.loop(), offset, records);
+                for (InputQueue queue : open) {
+                    if (queue.queuedBytes() < 2L * queueBytes) {
+                        queue.offer(batch);
+                    }
+                }
+                idlePartitions.confirm(layout, partition, open);
+            }
+            case Result.Failed<Records> failed ->
+                open.stream().filter(queue -> queue.readOffset() == offset).forEach(queue -> onFailure(queue, failed));
+        }
+    }
+
     private void onFailure(InputQueue queue, Result.Failed<Records> failed) {
-        Partition partition = layout.locate(queue.partition());
-        boolean passing = failed.fault() == Result.Fault.UNAVAILABLE;
-        long pauseNanos = passing ? retryNanos / 8 : retryNanos;
-        queue.problem = failed.fault() == Result.Fault.TRIMMED
-                ? "input was deleted before it was read: " + partition + " no longer has offset " + queue.readOffset()
-                        + ". Nothing is skipped; restore the topic, or start a new job"
-                : "cannot read " + partition + " at offset " + queue.readOffset() + ": " + failed.detail();
+        if (queue.reading == RangeStatus.Reading.TRUNCATED) {
+            return;
+        }
+        String stage = layout.inputs().get(layout.stageOf(queue.partition())).stage();
+        queue.problem = InputProblems.of(failed, stage, layout.locate(queue.partition()), queue.readOffset());
+        queue.reading = switch (failed.fault()) {
+            case TRIMMED -> queue.isAtStart() ? RangeStatus.Reading.TRIMMED_AT_START : RangeStatus.Reading.TRIMMED;
+            case TRUNCATED -> RangeStatus.Reading.TRUNCATED;
+            default -> RangeStatus.Reading.UNKNOWN;
+        };
+        if (failed.fault() == Result.Fault.TRUNCATED) {
+            LOG.error("{}", failed.detail());
+        } else if (failed.fault() == Result.Fault.REFUSED && queue.hasStarted()) {
+            checkEnd(queue);
+        }
+        long pauseNanos = failed.fault() == Result.Fault.UNAVAILABLE ? retryNanos / 8 : retryNanos;
         queue.retryAtNanos = ports.loop().nanos() + pauseNanos;
         ports.loop().schedule(pauseNanos, this::refill);
+    }
+
+    /** An offset past the end must not come right merely because the log grows past it again. */
+    private void checkEnd(InputQueue queue) {
+        Partition source = layout.source(queue.partition());
+        long offset = queue.readOffset();
+        ports.log().extent(source, result -> {
+            if (result instanceof Result.Ok<Log.Extent>(Log.Extent extent)
+                    && extent.end() < offset
+                    && queue.readOffset() == offset) {
+                onFailure(
+                        queue,
+                        new Result.Failed<>(
+                                Result.Fault.TRUNCATED,
+                                source + " ends at offset " + extent.end() + ", but had been read up to " + offset));
+            }
+        });
     }
 }

@@ -125,6 +125,11 @@ public class MemoryLog implements Log {
     }
 
     @Override
+    public void exists(Partition partition, Consumer<Result<Boolean>> then) {
+        answer(then, partition.index() < partitionCounts.getOrDefault(partition.topic(), partitionsOfNewTopics));
+    }
+
+    @Override
     public void growTopic(String topic, int partitions, Consumer<Result<Result.Done>> then) {
         partitionCounts.merge(topic, Math.max(partitions, partitionsOfNewTopics), Math::max);
         answer(then, Result.Done.DONE);

@@ -176,6 +176,11 @@ public final class Lifetime {
         }
 
         @Override
+        public void exists(Partition partition, Consumer<Result<Boolean>> then) {
+            outer.log().exists(partition, whileAlive(then));
+        }
+
+        @Override
         public void growTopic(String topic, int partitions, Consumer<Result<Result.Done>> then) {
             outer.log().growTopic(topic, partitions, whileAlive(then));
         }

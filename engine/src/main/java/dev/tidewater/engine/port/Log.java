@@ -80,6 +80,12 @@ public interface Log {
         then.accept(Result.ok(List.of()));
     }
 
+    /**
+     * Whether any broker knows of a partition. "No" is the word of all brokers but one, so it shows that the partition had
+     * acknowledged no record on two replicas before this call, however far behind some broker is.
+     */
+    void exists(Partition partition, Consumer<Result<Boolean>> then);
+
     /** Adds partitions to a topic unless it has this many already. */
     void growTopic(String topic, int partitions, Consumer<Result<Result.Done>> then);
 

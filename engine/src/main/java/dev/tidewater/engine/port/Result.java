@@ -21,6 +21,8 @@ public sealed interface Result<T> {
         UNAVAILABLE,
         /** The offset is before the log's start. */
         TRIMMED,
+        /** The partition has lost records that this client had read, and may have others in their place. It is said once. */
+        TRUNCATED,
         /** The broker expects another sequence number from this producer. */
         OUT_OF_SEQUENCE,
         /** The topic of this name has another id than the call named. A broker that is behind may say so wrongly. */

@@ -1,8 +1,13 @@
 package dev.tidewater.engine.protocol;
 
 import dev.tidewater.api.Job;
+import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.wire.Field;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
@@ -32,13 +37,16 @@ public record Layout(
             @Field(1) String stage,
             @Field(2) String topic,
             @Field(3) int partitions,
-            @Field(4) boolean timers) {}
+            @Field(4) boolean timers,
+            @Field(5) InputState state) {
+        /** On whichever topic has the name. */
+        public Input(String stage, String topic, int partitions, boolean timers) {
+            this(stage, topic, partitions, timers, InputState.of(TopicId.UNKNOWN));
+        }
 
-    /** What to tell an operator whose input topic has grown. */
-    public static String repartitioned(String topic, int was, int now) {
-        return "topic " + topic + " has " + now + " partitions but had " + was
-                + " when the job began, so keys now go elsewhere"
-                + " and their order is unknown. The job is held; start a new one on the topic as it is";
+        public Input with(InputState newState) {
+            return new Input(stage, topic, partitions, timers, newState);
+        }
     }
 
     /** The stage that a read goes to: the first that has a view. */
@@ -63,6 +71,25 @@ public record Layout(
                 instance,
                 inputs,
                 Stream.concat(outputs.stream(), Stream.of(output)).toList());
+    }
+
+    public Layout with(int stage, InputState state) {
+        List<Input> changed = new ArrayList<>(inputs);
+        changed.set(stage, inputs.get(stage).with(state));
+        return new Layout(instance, List.copyOf(changed), outputs);
+    }
+
+    /** Where an epoch starts: where its predecessors closed, unless its input has been reset in between. */
+    public Checkpoint startOf(Epoch epoch, Range range, List<Checkpoint> closings) {
+        int index = locate(range.partition()).index();
+        List<Checkpoint> carried = new ArrayList<>(closings);
+        for (InputState.Reset reset :
+                inputs.get(stageOf(range.partition())).state().resets()) {
+            carried.replaceAll(closing -> reset.partition() == index && reset.liesBetween(closing.epoch(), epoch)
+                    ? closing.withOffsets(reset::apply)
+                    : closing);
+        }
+        return Checkpoint.inherit(epoch, range, carried);
     }
 
     /** Of all stages together. */
@@ -92,6 +119,15 @@ public record Layout(
 
     public boolean hasTimers(int partition) {
         return inputs.get(stageOf(partition)).timers();
+    }
+
+    /** The partition to read: that of the very topic which the job's offsets belong to. */
+    public Partition source(int partition) {
+        Partition named = locate(partition);
+        return new Partition(
+                named.topic(),
+                named.index(),
+                inputs.get(stageOf(partition)).state().topicId());
     }
 
     /** The partition as Kafka knows it. */

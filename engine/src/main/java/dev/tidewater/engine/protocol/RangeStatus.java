@@ -36,7 +36,30 @@ public record RangeStatus(
         @Field(10) Optional<String> problem,
         @Field(11) Optional<CallSite> blockedOn,
         @Field(12) Optional<Wait> waitsFor,
-        @Field(13) long stalledMillis) {
+        @Field(13) long stalledMillis,
+        @Field(15) Reading reading) {
+
+    /** How its reads of its input go. */
+    public enum Reading {
+        /** None has been answered yet, or the last one failed for some other reason than those below. */
+        @Case(1)
+        UNKNOWN,
+        @Case(2)
+        WELL,
+        /** Its next record has been deleted. */
+        @Case(3)
+        TRIMMED,
+        /** The partition has lost records that the range had read. */
+        @Case(4)
+        TRUNCATED,
+        /** The record at which its epoch began has been deleted, and it has read nothing. */
+        @Case(5)
+        TRIMMED_AT_START;
+
+        public boolean isTrimmed() {
+            return this == TRIMMED || this == TRIMMED_AT_START;
+        }
+    }
 
     /** For an offset or a lag. */
     public static final long UNKNOWN = -1;
@@ -66,7 +89,8 @@ public record RangeStatus(
                 problem,
                 Optional.empty(),
                 Optional.empty(),
-                0);
+                0,
+                Reading.UNKNOWN);
     }
 
     /** How far a range is through a move. */
@@ -110,7 +134,8 @@ public record RangeStatus(
                 problem,
                 blockedOn,
                 wait,
-                stalledMillis);
+                stalledMillis,
+                reading);
     }
 
     /** This range when it is known not to be moving, so with no rate. */
@@ -128,7 +153,8 @@ public record RangeStatus(
                 problem,
                 blockedOn,
                 Optional.of(wait),
-                stallMillis);
+                stallMillis,
+                reading);
     }
 
     public boolean isStalled() {

@@ -3,6 +3,7 @@ package dev.tidewater.engine.protocol;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.wire.Case;
 import dev.tidewater.engine.wire.Field;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -48,4 +49,16 @@ public sealed interface Remedy {
             return blocked.topic().equals(topic) && partition.orElse(blocked.index()) == blocked.index();
         }
     }
+    /**
+     * Has a stage go on reading a topic that was created again, or partitions that have lost records.
+     *
+     * @param stage may be empty if the job has only one
+     * @param latest whether to go on at the end of each partition, rather than at its start
+     * @param offsets if there are any, where to go on instead
+     */
+    @Case(20)
+    record ResetInput(
+            @Field(1) String stage,
+            @Field(2) boolean latest,
+            @Field(3) List<InputState.Position> offsets) implements Remedy {}
 }

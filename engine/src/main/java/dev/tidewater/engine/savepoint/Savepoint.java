@@ -1,13 +1,16 @@
 package dev.tidewater.engine.savepoint;
 
 import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.run.Layer;
 import dev.tidewater.engine.run.Run;
 import dev.tidewater.engine.schema.JobSchema;
 import dev.tidewater.engine.wire.Field;
 import dev.tidewater.engine.wire.WireFormat;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * A savepoint's manifest. Every build reads the manifests of all earlier ones, so a field that is added here, or to a
@@ -29,12 +32,22 @@ public record Savepoint(
     public static final WireFormat<Savepoint> FORMAT =
             new WireFormat<>(Savepoint.class, 2, Map.of(ManifestV1.VERSION, ManifestV1::upgrade));
 
-    /** What one stage read. */
+    /**
+     * What one stage read.
+     *
+     * @param topicId that of the topic which the parts' offsets belong to; version 0.1 did not keep it
+     */
     public record Input(
             @Field(1) String stage,
             @Field(2) String topic,
             @Field(3) boolean isInternal,
-            @Field(4) int partitions) {}
+            @Field(4) int partitions,
+            @Field(5) Optional<TopicId> topicId) {
+        /** Of an unknown topic of that name. */
+        public Input(String stage, String topic, boolean isInternal, int partitions) {
+            this(stage, topic, isInternal, partitions, Optional.empty());
+        }
+    }
 
     /** One partition of a stage's input. */
     public record Place(Input input, int partition) {}
@@ -48,6 +61,16 @@ public record Savepoint(
             partition -= input.partitions();
         }
         throw new IllegalArgumentException("savepoint " + id + " has no input for " + part.range());
+    }
+
+    /** The parts of one partition of a stage's input, in the order of their slices. */
+    public List<Checkpoint> partsOf(int stage, int partition) {
+        int number =
+                inputs.subList(0, stage).stream().mapToInt(Input::partitions).sum() + partition;
+        return parts.stream()
+                .filter(part -> part.range().partition() == number)
+                .sorted(Comparator.comparing(Checkpoint::range))
+                .toList();
     }
 
     public List<Run> runs() {

@@ -4,6 +4,7 @@ import dev.tidewater.api.Codec;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.ListSpec;
 import dev.tidewater.api.MapSpec;
+import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.ValueSpec;
@@ -12,6 +13,8 @@ import dev.tidewater.engine.wire.Field;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * The parts of a job's code that its stored state depends on.
@@ -20,6 +23,7 @@ import java.util.Optional;
  */
 public record JobSchema(
         @Field(1) List<StageSchema> stages, @Field(2) List<String> abandoned) {
+    private static final Pattern SOURCE = Pattern.compile("reads (\\S+) partitioned by (\\w+)");
     private static final String WITH_TIMERS = " and with onTimer(...)";
     private static final String WITHOUT_TIMERS = " and without onTimer(...)";
     /**
@@ -32,6 +36,14 @@ public record JobSchema(
             @Field(3) String keyFormat,
             @Field(4) Optional<Formats> records,
             @Field(5) List<StateSchema> states) {
+
+        /** What it would have been on another topic. */
+        StageSchema reading(Optional<String> topic) {
+            String moved = topic.map(
+                            other -> SOURCE.matcher(wiring).replaceFirst("reads " + other + " partitioned by $2"))
+                    .orElse(wiring);
+            return new StageSchema(name, moved, keyFormat, records, states);
+        }
 
         /** What it would have been with an onTimer(...) that it never used. */
         StageSchema withTimers() {
@@ -80,8 +92,26 @@ public record JobSchema(
         return new JobSchema(
                 stages.stream()
                         .map(stage -> heir.hasTimersIn(stage.name()) ? stage.withTimers() : stage)
+                        .map(stage -> stage.reading(heir.topicOf(stage.name())))
                         .toList(),
                 abandoned);
+    }
+
+    /** How a stage divides its keys among partitions, unless it reads an internal topic. */
+    public Optional<Partitioner> partitionerOf(String name) {
+        return sourceOf(name).map(source -> Partitioner.valueOf(source.group(2)));
+    }
+
+    private Optional<String> topicOf(String name) {
+        return sourceOf(name).map(source -> source.group(1));
+    }
+
+    private Optional<Matcher> sourceOf(String name) {
+        return stages.stream()
+                .filter(stage -> stage.name().equals(name))
+                .map(stage -> SOURCE.matcher(stage.wiring()))
+                .filter(Matcher::lookingAt)
+                .findFirst();
     }
 
     private boolean hasTimersIn(String name) {

@@ -28,6 +28,11 @@ public final class BoundedLateness<V> implements WatermarkRule {
     @Override
     public long after(Records records, int index) {
         quiet = false;
+        return behind(timeOf(records, index));
+    }
+
+    /** A record's event time, or {@link #NONE} if it is a bad record. */
+    public long timeOf(Records records, int index) {
         ToLongFunction<V> timestamp = time.timestamp();
         int length = records.valueLengths()[index];
         if (timestamp != null && length < 0 && !takesTombstones) {
@@ -35,11 +40,11 @@ public final class BoundedLateness<V> implements WatermarkRule {
             return NONE;
         }
         if (timestamp == null || length < 0) {
-            return behind(records.timestamps()[index]);
+            return records.timestamps()[index];
         }
         try {
             V event = codec.decode(records.data(), records.valueStarts()[index], length);
-            return behind(time.millisOf(event, records.timestamps()[index]));
+            return time.millisOf(event, records.timestamps()[index]);
         } catch (Exception | AssertionError | LinkageError | StackOverflowError _) {
             // The range that owns the record meets the same error, and rejects it or holds at it.
             return NONE;

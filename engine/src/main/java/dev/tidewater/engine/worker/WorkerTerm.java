@@ -3,6 +3,7 @@ package dev.tidewater.engine.worker;
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.input.Inputs;
+import dev.tidewater.engine.input.PartitionCheck;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.migration.Departures;
 import dev.tidewater.engine.migration.Facilities;
@@ -115,7 +116,14 @@ final class WorkerTerm implements Exchange.Handler {
         Committer committer =
                 new Committer(facilities, pulse, topics, draft, ranges.values(), this::wake, () -> end(Ending.FENCED));
         Inputs inputs = new Inputs(
-                ports, settings, topics, layout, committer::roundNanos, committer::earliestMillis, this::wake);
+                ports,
+                settings,
+                topics,
+                layout,
+                stage -> PartitionCheck.Stake.of(job.stages().get(stage)),
+                committer::roundNanos,
+                committer::earliestMillis,
+                this::wake);
         Stages stages = new Stages(job, layout, ports.loop(), draft::maxRecordBytes);
         this.workshop = new Workshop(
                 facilities,
@@ -253,6 +261,7 @@ final class WorkerTerm implements Exchange.Handler {
         }
         workshop.skips().update(assignment.remedies());
         waiver.update(assignment.remedies());
+        workshop.inputs().update(assignment.layout());
         Set<Epoch> granted = assignment.grants().stream().map(Grant::epoch).collect(Collectors.toSet());
         for (Epoch epoch : List.copyOf(ranges.keySet())) {
             if (!granted.contains(epoch)) {

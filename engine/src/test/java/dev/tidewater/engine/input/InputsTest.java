@@ -23,8 +23,15 @@ class InputsTest {
     private final ManualLoop loop = new ManualLoop();
     private final MemoryLog log = new MemoryLog(loop, 1, _ -> false);
     private final Ports ports = new Ports(loop, log, null, null, null, null, new Random(1));
-    private final Inputs inputs =
-            new Inputs(ports, Settings.DEFAULTS, new Topics("test"), LAYOUT, () -> 0, () -> 0, () -> {});
+    private final Inputs inputs = new Inputs(
+            ports,
+            Settings.DEFAULTS,
+            new Topics("test"),
+            LAYOUT,
+            _ -> PartitionCheck.Stake.NOTHING,
+            () -> 0,
+            () -> 0,
+            () -> {});
 
     @Test
     void theLagOfAHeldRangeGoesOnGrowingOnceItsQueueIsFull() {

@@ -48,8 +48,15 @@ class UntrustedReadsTest {
         }
     };
     private final Ports ports = new Ports(loop, log, null, null, null, null, new Random(1));
-    private final Inputs inputs =
-            new Inputs(ports, Settings.DEFAULTS, new Topics("job"), LAYOUT, () -> 0, () -> 0, () -> {});
+    private final Inputs inputs = new Inputs(
+            ports,
+            Settings.DEFAULTS,
+            new Topics("job"),
+            LAYOUT,
+            _ -> PartitionCheck.Stake.NOTHING,
+            () -> 0,
+            () -> 0,
+            () -> {});
 
     @Test
     void anIdleWatermarkWaitsUntilTheEndIsConfirmedAndSaysWhy() {

@@ -172,6 +172,20 @@ public abstract class LogContract extends LogCalls {
     }
 
     @Test
+    void aPartitionExistsFromWhenItHasTakenARecord() {
+        String topic = newPartitions(2).getFirst().topic();
+        Partition added = new Partition(topic, 2);
+        assertThat(valueOf(this.<Boolean>settle(then -> log().exists(added, then))))
+                .isFalse();
+
+        valueOf(this.<Result.Done>settle(then -> log().growTopic(topic, 3, then)));
+        valueOf(this.<Long>settle(then -> log().append(added, new byte[1], then)));
+
+        assertThat(valueOf(this.<Boolean>settle(then -> log().exists(added, then))))
+                .isTrue();
+    }
+
+    @Test
     void whatDoesNotExistIsRefused() {
         Partition noTopic = new Partition("no-such-topic", 0);
         Partition noPartition = new Partition(newPartition().topic(), 1);

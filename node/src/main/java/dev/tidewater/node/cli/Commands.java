@@ -52,6 +52,7 @@ public final class Commands {
             "accept-store",
             "replace-journal",
             "resume-output",
+            "reset-input",
             "savepoint",
             "upgrade",
             "worker",
@@ -133,6 +134,7 @@ public final class Commands {
             case "accept-store" -> new AcceptStoreCommand();
             case "replace-journal" -> new ReplaceJournalCommand();
             case "resume-output" -> new ResumeOutputCommand();
+            case "reset-input" -> new ResetInputCommand();
             case "savepoint" -> new SavepointCommand();
             case "upgrade" -> new UpgradeCommand();
             case "worker" -> new WorkerCommand();

@@ -1,5 +1,6 @@
 package dev.tidewater.node.cli;
 
+import dev.tidewater.adapters.kafka.KafkaSetupException;
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.savepoint.SavepointId;
 import dev.tidewater.node.document.SavepointInfo;
@@ -7,6 +8,8 @@ import dev.tidewater.node.host.Services;
 import dev.tidewater.node.problem.ProblemException;
 import dev.tidewater.node.remote.Poll;
 import dev.tidewater.node.remote.RemoteSavepoints;
+import dev.tidewater.node.security.KafkaAccess;
+import dev.tidewater.node.setup.Endpoint;
 import dev.tidewater.node.setup.Inheritance;
 import dev.tidewater.node.setup.Jobs;
 import dev.tidewater.node.state.StoredSavepoints;
@@ -29,7 +32,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         synopsisSubcommandLabel = "ACTION",
         description = {
-            "Takes, lists, deletes and exports savepoints.",
+            "Takes, lists, deletes and exports savepoints, and copies what one has not read.",
             "'tidewater up --from-savepoint' starts a job from one."
         })
 final class SavepointCommand {
@@ -130,6 +133,49 @@ final class SavepointCommand {
             throw new ProblemException("cannot delete " + id + ": " + e.getMessage(), e);
         }
         output.print(new SavepointInfo.Deleted(id), () -> "Deleted " + id + ".\n");
+    }
+
+    @Command(
+            name = "copy-unread",
+            sortOptions = false,
+            description = {
+                "Copies the input that a savepoint has not read to an empty topic, each record to its key's partition there.",
+                "Stop the input's producers first. A job can then start on that topic with --fresh-input."
+            })
+    void copyUnread(
+            @Parameters(paramLabel = "ID") String id,
+            @Option(names = "--to", required = true, paramLabel = "TOPIC", description = "The empty topic.") String to,
+            @Option(
+                            names = "--stage",
+                            paramLabel = "STAGE",
+                            description = "Whose input to copy, if the job has several.")
+                    Optional<String> stage,
+            @Option(
+                            names = "--store",
+                            required = true,
+                            paramLabel = "LOCATION",
+                            description = "The store that has the savepoint.")
+                    String store,
+            @Option(
+                            names = "--bootstrap",
+                            required = true,
+                            split = ",",
+                            paramLabel = "HOST:PORT",
+                            description = "Kafka.")
+                    List<Endpoint> bootstrap,
+            @Option(names = "--kafka-config", paramLabel = "FILE", description = SecurityOptions.KAFKA_CONFIG)
+                    Optional<Path> kafkaConfig) {
+        try {
+            long copied = Services.savepointsIn(store)
+                    .copyUnread(
+                            JobOptions.savepointId(id),
+                            stage,
+                            new KafkaAccess(bootstrap, kafkaConfig).clientConfig(),
+                            to);
+            System.out.println("Copied " + copied + " records to " + to + ".");
+        } catch (IOException | KafkaSetupException e) {
+            throw new ProblemException(String.valueOf(e.getMessage()), e);
+        }
     }
 
     @Command(

@@ -155,7 +155,7 @@ public final class Node {
                 Services.kafkaClusterId(config, api::waitsFor),
                 config.loaded().choice().inheritance().abandonedJobs());
         TcpNetwork network = bindNetwork();
-        Ports ports = ports(network, new NoDisk());
+        Ports ports = ports(network, new ScratchDisk());
         LOG.info(
                 "A controller of {} listens at {}, with its API at {}", config.jobName(), network.address(), api.url());
         run(() -> true, () -> {

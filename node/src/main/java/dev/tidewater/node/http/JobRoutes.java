@@ -24,6 +24,7 @@ import dev.tidewater.node.document.RemedyResult;
 import dev.tidewater.node.document.Repartition;
 import dev.tidewater.node.document.ReplaceJournal;
 import dev.tidewater.node.document.Rescale;
+import dev.tidewater.node.document.ResetInput;
 import dev.tidewater.node.document.ResumeOutput;
 import dev.tidewater.node.document.SkipRecord;
 import dev.tidewater.node.document.Status;
@@ -52,6 +53,7 @@ final class JobRoutes {
                 Route.post(AcceptStore.PATH, OPERATE, request -> remedy(request.bodyAs(AcceptStore.class))),
                 Route.post(ReplaceJournal.PATH, OPERATE, request -> remedy(request.bodyAs(ReplaceJournal.class))),
                 Route.post(ResumeOutput.PATH, OPERATE, request -> remedy(request.bodyAs(ResumeOutput.class))),
+                Route.post(ResetInput.PATH, OPERATE, request -> remedy(request.bodyAs(ResetInput.class))),
                 Route.post("/v1/rescale", OPERATE, this::rescale),
                 Route.post("/v1/repartition", OPERATE, this::repartition));
     }

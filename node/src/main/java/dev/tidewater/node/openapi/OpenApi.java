@@ -11,6 +11,7 @@ import dev.tidewater.node.document.RemedyResult;
 import dev.tidewater.node.document.Repartition;
 import dev.tidewater.node.document.ReplaceJournal;
 import dev.tidewater.node.document.Rescale;
+import dev.tidewater.node.document.ResetInput;
 import dev.tidewater.node.document.ResumeOutput;
 import dev.tidewater.node.document.SavepointInfo;
 import dev.tidewater.node.document.SkipRecord;
@@ -47,6 +48,7 @@ public final class OpenApi {
             Scene.class,
             Scene.Trends.class,
             SkipRecord.class,
+            ResetInput.class,
             Status.class);
 
     private OpenApi() {}

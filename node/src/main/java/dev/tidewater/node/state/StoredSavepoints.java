@@ -1,8 +1,11 @@
 package dev.tidewater.node.state;
 
+import dev.tidewater.adapters.kafka.UnreadCopy;
 import dev.tidewater.api.Job;
+import dev.tidewater.api.Partitioner;
 import dev.tidewater.engine.port.Store;
 import dev.tidewater.engine.savepoint.Catalog;
+import dev.tidewater.engine.savepoint.SavedPositions;
 import dev.tidewater.engine.savepoint.Savepoint;
 import dev.tidewater.engine.savepoint.SavepointId;
 import dev.tidewater.node.document.SavepointInfo;
@@ -12,6 +15,7 @@ import java.io.OutputStream;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 
 /** What can be done with savepoints given only the store, so also when their job is gone. Every call blocks. */
@@ -57,6 +61,26 @@ public final class StoredSavepoints {
     public Lines export(SavepointId id, Optional<Job> job) throws IOException {
         Savepoint savepoint = manifest(id);
         return out -> Export.write(savepoint, store, job, out);
+    }
+
+    /** Returns how many records it copied. See {@link UnreadCopy}. */
+    public long copyUnread(SavepointId id, Optional<String> stage, Map<String, String> kafkaConfig, String target)
+            throws IOException {
+        Savepoint savepoint = manifest(id);
+        List<Savepoint.Input> inputs =
+                savepoint.inputs().stream().filter(input -> !input.isInternal()).toList();
+        List<Savepoint.Input> named = inputs.stream()
+                .filter(input -> stage.map(input.stage()::equals).orElse(true))
+                .toList();
+        if (named.size() != 1) {
+            throw new ProblemException("give --stage, with one of "
+                    + inputs.stream().map(Savepoint.Input::stage).toList());
+        }
+        Savepoint.Input input = named.getFirst();
+        Partitioner partitioner =
+                savepoint.writers().getLast().partitionerOf(input.stage()).orElseThrow();
+        SavedPositions saved = new SavedPositions(savepoint, savepoint.inputs().indexOf(input));
+        return UnreadCopy.run(kafkaConfig, input, saved, partitioner, target);
     }
 
     private Catalog.Entry entryOf(SavepointId id) throws IOException {

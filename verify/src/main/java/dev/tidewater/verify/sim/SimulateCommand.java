@@ -2,6 +2,7 @@ package dev.tidewater.verify.sim;
 
 import dev.tidewater.verify.sim.fleet.FleetSimulation;
 import dev.tidewater.verify.sim.fleet.FleetStage;
+import dev.tidewater.verify.sim.world.InputSituation;
 import dev.tidewater.verify.sim.world.SaveSituation;
 import dev.tidewater.verify.sim.world.Trace;
 import dev.tidewater.verify.sim.world.Violation;
@@ -31,7 +32,7 @@ public final class SimulateCommand implements Callable<Integer> {
             names = "--job",
             paramLabel = "JOB",
             description =
-                    "LEDGER (the default), ALARMS for timers, windows and stages, POISON for skips and stalls, or SAVED_LEDGER or SAVED_ALARMS for savepoints.")
+                    "LEDGER (the default), ALARMS for timers, windows and stages, INPUTS for inputs that change, POISON for skips and stalls, or SAVED_LEDGER or SAVED_ALARMS for savepoints.")
     private SimulatedJob job = SimulatedJob.LEDGER;
 
     @Option(names = "--from", paramLabel = "S", description = "The first of them (default: ${DEFAULT-VALUE}).")
@@ -110,7 +111,8 @@ public final class SimulateCommand implements Callable<Integer> {
             out.printf("seed %d FAILED: %s%n", failed.seed(), reason);
         });
         if (coverage) {
-            Stream<Enum<?>> saving = Stream.<Enum<?>>of(SaveSituation.values())
+            Stream<Enum<?>> saving = Stream.<Enum<?>>concat(
+                            Stream.of(SaveSituation.values()), Stream.of(InputSituation.values()))
                     .filter(mark -> campaign.coverage().count(mark) > 0);
             for (Enum<?> mark : Stream.concat(Campaign.MARKS.stream(), saving).toList()) {
                 String kind = mark.getDeclaringClass().getSimpleName();

@@ -14,7 +14,9 @@ enum SimulatedJob {
     /** The ledger is saved, upgraded and read by name, and a second job starts from a savepoint. */
     SAVED_LEDGER(SavedLedgerSimulation::new),
     /** The four stages are saved, and a second job starts from a savepoint. */
-    SAVED_ALARMS(SavedAlarmsSimulation::new);
+    SAVED_ALARMS(SavedAlarmsSimulation::new),
+    /** A counting job whose input expires, loses its tail, is created again or gains partitions. */
+    INPUTS(InputSimulation::new);
 
     private final LongFunction<Simulation> ofSeed;
 

@@ -3,6 +3,7 @@ package dev.tidewater.verify.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.verify.Main;
+import dev.tidewater.verify.sim.world.InputSituation;
 import dev.tidewater.verify.sim.world.SaveSituation;
 import dev.tidewater.verify.sim.world.Trace;
 import java.io.IOException;
@@ -40,6 +41,17 @@ class SimulationTest {
         assertThat(campaign.failures())
                 .extracting(failed -> "seed " + failed.seed() + ": " + failed.failure())
                 .isEmpty();
+    }
+
+    @Test
+    void anInputThatChangesGivesNoWrongResultAndAlwaysHasAWayOut() {
+        Campaign campaign = Campaign.run(SimulatedJob.INPUTS, 1, 300, CORES, _ -> {});
+
+        assertThat(campaign.failures())
+                .extracting(failed -> "seed " + failed.seed() + ": " + failed.failure())
+                .isEmpty();
+        assertThat(InputSituation.values())
+                .allMatch(situation -> campaign.coverage().count(situation) > 0);
     }
 
     @Test

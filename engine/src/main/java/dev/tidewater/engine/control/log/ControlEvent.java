@@ -8,6 +8,7 @@ import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.protocol.Admission;
 import dev.tidewater.engine.protocol.AppliedRemedy;
+import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.PastPlan;
 import dev.tidewater.engine.protocol.Resumption;
@@ -35,6 +36,10 @@ public sealed interface ControlEvent {
     /** Newer code writes one more topic. */
     @Case(3)
     record OutputAdded(@Field(1) Layout.Topic topic) implements ControlEvent {}
+
+    /** What is known about the topic that the stage with this number reads has changed. */
+    @Case(30)
+    record InputChanged(@Field(1) int stage, @Field(2) InputState state) implements ControlEvent {}
 
     /** A term begins, as a spare. */
     @Case(4)

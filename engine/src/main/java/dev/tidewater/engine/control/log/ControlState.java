@@ -8,6 +8,7 @@ import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.protocol.Admission;
 import dev.tidewater.engine.protocol.AppliedRemedy;
+import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.JobStatus.Role;
 import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.PastPlan;
@@ -67,6 +68,8 @@ public final class ControlState {
                 journalId = topic;
                 journalEnds.clear();
             }
+            case ControlEvent.InputChanged(int stage, InputState input) ->
+                layout = Optional.of(layout().with(stage, input));
             case ControlEvent.OfSavepoint step -> LoggedSavepoint.apply(step, savings);
             case ControlEvent.Admitted(Admission admission, Code code) -> {
                 add(new Member(admission, code, Role.SPARE, new RecoveryPoint(1, admission.startOffset())));

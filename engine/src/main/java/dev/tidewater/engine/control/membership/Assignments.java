@@ -11,6 +11,7 @@ import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.protocol.Grant;
+import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.RangeStatus;
 import java.util.ArrayList;
@@ -57,6 +58,9 @@ public final class Assignments {
                         .map(Member::term)
                         .filter(roster::isAlive)
                         .forEach(this::changed);
+            case ControlEvent.InputChanged(int stage, InputState input) ->
+                input.truncated()
+                        .forEach(partition -> changed(Range.whole(state.layout().firstPartitionOf(stage) + partition)));
             case ControlEvent.Created _,
                     ControlEvent.Restored _,
                     ControlEvent.OutputAdded _,

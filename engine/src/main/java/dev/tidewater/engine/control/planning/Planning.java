@@ -2,6 +2,7 @@ package dev.tidewater.engine.control.planning;
 
 import dev.tidewater.engine.control.log.LeaderContext;
 import dev.tidewater.engine.control.log.Member;
+import dev.tidewater.engine.control.log.Tenure;
 import dev.tidewater.engine.control.membership.Admissions;
 import dev.tidewater.engine.control.membership.Roster;
 import dev.tidewater.engine.protocol.Command;
@@ -9,6 +10,7 @@ import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Verdict;
 import dev.tidewater.engine.scaling.Scaling;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -45,6 +47,11 @@ public final class Planning {
 
     public void take(Request.Order order, Consumer<Verdict> then) {
         orders.take(order, then);
+    }
+
+    /** Gives each of these current epochs a successor with the same keys and the same owner. */
+    public void renew(List<Tenure> tenures, String reason) {
+        plans.renew(tenures, reason);
     }
 
     public Verdict preview(Command command) {

@@ -3,6 +3,7 @@ package dev.tidewater.engine.control.planning;
 import dev.tidewater.engine.control.log.ControlEvent;
 import dev.tidewater.engine.control.log.ControlState;
 import dev.tidewater.engine.control.log.LeaderContext;
+import dev.tidewater.engine.control.log.Tenure;
 import dev.tidewater.engine.control.membership.Roster;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Term;
@@ -120,6 +121,21 @@ final class Plans {
             case Proposal.Change safe -> log(safe);
             case Proposal.Impossible(String reason) -> new Verdict.Refused(reason);
         };
+    }
+
+    void renew(List<Tenure> tenures, String reason) {
+        List<ControlEvent.Move> moves = new ArrayList<>();
+        for (Tenure tenure : tenures) {
+            moves.add(
+                    new ControlEvent.Move(new Epoch(state.nextEpoch() + moves.size()), tenure.range(), tenure.owner()));
+            holdings.expect(moves.getLast());
+        }
+        ControlEvent.Plan last = state.plan();
+        long nowMillis = context.ports().loop().wallMillis();
+        ControlEvent.Plan plan = new ControlEvent.Plan(
+                last.number() + 1, reason, nowMillis, last.wantedWorkers(), last.sizedMillis(), lastOrder);
+        LOG.info("Plan {} ({}): {} ranges begin new epochs on the same workers", plan.number(), reason, moves.size());
+        context.decisions().decide(new ControlEvent.Planned(plan, List.of(), List.of(), moves));
     }
 
     private Verdict log(Proposal.Change change) {

@@ -6,6 +6,7 @@ import dev.tidewater.engine.control.log.LeaderContext;
 import dev.tidewater.engine.control.membership.ClosingTerms;
 import dev.tidewater.engine.control.membership.Roster;
 import dev.tidewater.engine.control.membership.StuckWorkers;
+import dev.tidewater.engine.control.planning.Planning;
 import dev.tidewater.engine.protocol.AppliedRemedy;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.RemedyAnswer;
@@ -26,12 +27,15 @@ public final class Remedies {
     private final ControlState state;
     private final RecordSkipper skipper;
     private final OutputResumer resumer;
+    private final InputResetter resetter;
+    private final InputWatch inputWatch;
     private final StoreAcceptor storeAcceptor;
     private final JournalReplacer journalReplacer;
 
     public Remedies(
             LeaderContext context,
             Roster roster,
+            Planning planning,
             ClosingTerms closingTerms,
             StuckWorkers stuck,
             StoreAcceptor storeAcceptor,
@@ -42,6 +46,10 @@ public final class Remedies {
         this.state = context.state();
         this.skipper = new RecordSkipper(context, roster, stuck);
         this.resumer = new OutputResumer(context, roster, closingTerms);
+
+        InputResets resets = new InputResets(context, roster, planning);
+        this.resetter = new InputResetter(context, resets);
+        this.inputWatch = new InputWatch(context, resets);
     }
 
     /** The caller must hold the answer back until all that has been decided is durable. */
@@ -57,6 +65,7 @@ public final class Remedies {
     }
 
     public void tick() {
+        inputWatch.tick();
         for (AppliedRemedy applied : state.remedies().standing()) {
             if (isSpent(applied)) {
                 context.decisions().decide(new ControlEvent.RemedySpent(applied.nonce()));
@@ -71,6 +80,7 @@ public final class Remedies {
             case Remedy.AcceptStore _ -> then.accept(storeAcceptor.assess());
             case Remedy.ReplaceJournal _ -> then.accept(journalReplacer.assess());
             case Remedy.ResumeOutput resume -> resumer.assess(resume, then);
+            case Remedy.ResetInput reset -> resetter.assess(reset, then);
         }
     }
 
@@ -81,6 +91,7 @@ public final class Remedies {
             case Remedy.AcceptStore _ -> true;
             case Remedy.ReplaceJournal _ -> journalReplacer.completeIfReady();
             case Remedy.ResumeOutput _ -> true;
+            case Remedy.ResetInput _ -> true;
         };
     }
 

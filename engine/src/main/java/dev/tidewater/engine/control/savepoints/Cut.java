@@ -94,7 +94,7 @@ final class Cut {
                         context.ports()
                                 .log()
                                 .extent(
-                                        state.layout().locate(partition),
+                                        state.layout().source(partition),
                                         extent -> answer.accept(extent.map(Log.Extent::end)));
                     } else {
                         answer.accept(Result.ok(0L));

@@ -3,7 +3,6 @@ package dev.tidewater.engine.control.savepoints;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.checkpoint.Checkpoint;
-import dev.tidewater.engine.checkpoint.Lead;
 import dev.tidewater.engine.control.log.ControlEvent;
 import dev.tidewater.engine.control.log.ControlState;
 import dev.tidewater.engine.control.log.LeaderContext;
@@ -50,7 +49,8 @@ public final class Restoration {
                             stage.name(),
                             stage.input(),
                             stage.isInternal(),
-                            layout.inputs().get(i).partitions());
+                            layout.inputs().get(i).partitions(),
+                            Optional.of(layout.inputs().get(i).state().topicId()));
                 })
                 .toList();
     }
@@ -76,27 +76,29 @@ public final class Restoration {
                                 return;
                             }
                             Savepoint savepoint = entry.get().manifest().orElseThrow();
-                            obstacle(context.job(), origin, savepoint, layout, extents)
-                                    .ifPresentOrElse(refuse, () -> {
-                                        decide(context, origin, savepoint, layout, extents);
-                                        then.run();
-                                    });
+                            Consumer<List<Checkpoint>> begin = parts -> {
+                                decide(context, origin, savepoint, layout, parts);
+                                then.run();
+                            };
+                            obstacle(context.job(), origin, savepoint)
+                                    .ifPresentOrElse(
+                                            refuse,
+                                            () -> Starts.find(
+                                                    context,
+                                                    savepoint,
+                                                    origin.freshInput(),
+                                                    layout,
+                                                    extents,
+                                                    refuse,
+                                                    begin));
                         });
     }
 
     private static void decide(
-            LeaderContext context, Origin origin, Savepoint savepoint, Layout layout, List<Log.Extent> extents) {
+            LeaderContext context, Origin origin, Savepoint savepoint, Layout layout, List<Checkpoint> parts) {
         List<Checkpoint> starts = new ArrayList<>();
-        for (Checkpoint part : cutBetweenGrains(savepoint.parts(), layout)) {
-            Checkpoint start = Checkpoint.inherit(new Epoch(starts.size() + 1L), part.range(), List.of(part));
-            Log.Extent extent = extents.get(part.range().partition());
-            if (savepoint.placeOf(part).input().isInternal()) {
-                // Nothing was in flight at the cut, and whatever this topic holds was written by another job.
-                start = movedTo(extent.end(), start);
-            } else if (origin.freshInput()) {
-                start = movedTo(extent.start(), start);
-            }
-            starts.add(start);
+        for (Checkpoint part : cutBetweenGrains(parts, layout)) {
+            starts.add(Checkpoint.inherit(new Epoch(starts.size() + 1L), part.range(), List.of(part)));
         }
         LOG.info("Creating {} from savepoint {}", layout.instance(), savepoint.id());
         context.decisions()
@@ -171,50 +173,15 @@ public final class Restoration {
                                                 origin.map(Origin::onRefused).orElse(LOG::error), then)));
     }
 
-    private static Checkpoint movedTo(long offset, Checkpoint start) {
-        return new Checkpoint(
-                start.epoch(),
-                start.range(),
-                offset,
-                start.watermarkAt(Long.MAX_VALUE),
-                List.of(),
-                start.layers(),
-                List.of());
-    }
-
-    private static Optional<String> obstacle(
-            Job job, Origin origin, Savepoint savepoint, Layout layout, List<Log.Extent> extents) {
-        List<Savepoint.Input> inputs = inputsOf(job, layout);
-        Optional<String> unreadable = Compatibility.ofState(origin.schema(), writersOf(savepoint, origin));
-        if (unreadable.isPresent()) {
-            return unreadable;
+    private static Optional<String> obstacle(Job job, Origin origin, Savepoint savepoint) {
+        List<String> stages = job.stages().stream().map(Stage::name).toList();
+        List<String> saved =
+                savepoint.inputs().stream().map(Savepoint.Input::stage).toList();
+        if (!stages.equals(saved)) {
+            return Optional.of(
+                    "it has the stages %s, but the savepoint has %s. A stage that is to read another topic must keep its name, with named(...)"
+                            .formatted(stages, saved));
         }
-        if (!inputs.equals(savepoint.inputs())) {
-            return Optional.of("it has %s, but the savepoint has %s, and keys cannot change partition"
-                    .formatted(describe(inputs), describe(savepoint.inputs())));
-        }
-        for (Checkpoint part : savepoint.parts()) {
-            Log.Extent extent = extents.get(part.range().partition());
-            long furthest = part.leads().stream().mapToLong(Lead::offset).max().orElse(part.offset());
-            boolean resumes =
-                    !origin.freshInput() && !savepoint.placeOf(part).input().isInternal();
-            if (resumes && (part.offset() < extent.start() || furthest > extent.end())) {
-                return Optional.of(
-                        "it would resume %s at offset %d, but that partition runs from %d to %d. If this is another log, or the gap does not matter, give --fresh-input"
-                                .formatted(
-                                        layout.locate(part.range().partition()),
-                                        part.offset(),
-                                        extent.start(),
-                                        extent.end()));
-            }
-        }
-        return Optional.empty();
-    }
-
-    private static String describe(List<Savepoint.Input> inputs) {
-        return inputs.stream()
-                .map(input ->
-                        "stage %s on %d partitions of %s".formatted(input.stage(), input.partitions(), input.topic()))
-                .collect(Collectors.joining(" and "));
+        return Compatibility.ofState(origin.schema(), writersOf(savepoint, origin));
     }
 }

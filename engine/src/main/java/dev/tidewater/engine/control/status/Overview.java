@@ -16,7 +16,6 @@ import dev.tidewater.engine.control.planning.Planning;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Term;
-import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Counters;
 import dev.tidewater.engine.protocol.Grant;
 import dev.tidewater.engine.protocol.JobStatus;
@@ -30,9 +29,7 @@ import dev.tidewater.engine.protocol.Vitals;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -54,9 +51,6 @@ public final class Overview {
     private final Trends trends;
     private final SettingsWatch topicSettings;
     private final List<Supplier<List<String>>> causes = new ArrayList<>();
-
-    /** What to say of each input that has gained partitions. */
-    private final Map<String, String> grownInputs = new TreeMap<>();
 
     public Overview(
             LeaderContext context,
@@ -84,7 +78,7 @@ public final class Overview {
     }
 
     public void start() {
-        state.layout().inputs().forEach(this::watch);
+
         progress.start();
         trends.start();
         topicSettings.start(context.topics().usedBy(context.job()));
@@ -103,16 +97,6 @@ public final class Overview {
     /** @param lastMillis how far back samples are wanted */
     public Observation observe(long lastMillis) {
         return trends.observe(status(), progress.moves(), lastMillis);
-    }
-
-    /** Records in partitions that were added later are never read, and no worker would notice. */
-    private void watch(Layout.Input input) {
-        context.ports().log().countPartitions(input.topic(), result -> {
-            if (result instanceof Result.Ok<Integer>(Integer count) && count > input.partitions()) {
-                grownInputs.put(input.topic(), Layout.repartitioned(input.topic(), input.partitions(), count));
-            }
-            context.ports().loop().schedule(context.settings().collectionInterval(), () -> watch(input));
-        });
     }
 
     public Response locate(String stageName, byte[] key) {
@@ -238,7 +222,7 @@ public final class Overview {
 
     /** Causes come first, and then what follows from them. */
     private List<String> problems(List<JobStatus.Worker> workers, List<RangeStatus> unowned) {
-        List<String> problems = new ArrayList<>(grownInputs.values());
+        List<String> problems = new ArrayList<>();
         causes.forEach(source -> problems.addAll(source.get()));
         context.decisions().problem().ifPresent(why -> problems.add("the controller " + why));
         List<String> obstacles = obstaclesToNewWorkers(workers, unowned);

@@ -63,6 +63,10 @@ public final class HeldRange implements Participant {
             newGrant.successors().forEach(successor -> successor.address().ifPresent(network::connect));
         }
         grant = newGrant;
+        if (phase == Phase.WAITING && !grant.successors().isEmpty()) {
+            // It will process nothing, and after a reset its offsets are not even those of the topic that is read.
+            workshop.inputs().close(input);
+        }
         if (processor != null) {
             processor.state().update(grant);
         }
@@ -84,7 +88,7 @@ public final class HeldRange implements Participant {
             if (grant.sources().stream().anyMatch(source -> !handovers.containsKey(source.epoch()))) {
                 witness(Rare.CLOSING_CAME_BY_CONTROLLER);
             }
-            begin(Checkpoint.inherit(grant.epoch(), grant.range(), closings));
+            begin(workshop.inputs().layout().startOf(grant.epoch(), grant.range(), closings));
         }
     }
 

@@ -5,7 +5,6 @@ import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.commit.JournalRecord;
 import dev.tidewater.engine.input.InputBatch;
 import dev.tidewater.engine.input.InputQueue;
-import dev.tidewater.engine.input.PartitionCheck;
 import dev.tidewater.engine.lineage.Lineage;
 import dev.tidewater.engine.migration.RangeState;
 import dev.tidewater.engine.port.Loop;
@@ -111,6 +110,9 @@ public final class Processor {
 
     /** Returns whether it could go on at once. */
     boolean process(long deadlineNanos) {
+        if (input.isBlocked()) {
+            return false;
+        }
         if (!input.isEmpty()) {
             InputBatch batch = input.headBatch();
             long ageMillis = loop.wallMillis() - batch.records().timestamps()[input.headIndex()];
@@ -193,7 +195,8 @@ public final class Processor {
                 (hold.isEmpty() ? input.problem() : Optional.of(hold)).or(state::problem),
                 hold.isEmpty() ? Optional.empty() : blockedOn,
                 waitsFor(),
-                0);
+                0,
+                input.reading());
     }
 
     private Optional<Wait> waitsFor() {
@@ -219,6 +222,7 @@ public final class Processor {
     }
 
     private boolean applyEvents(long deadlineNanos) {
+
         if (!hold.isEmpty() && loop.nanos() < holdUntilNanos) {
             return false;
         }
@@ -300,10 +304,7 @@ public final class Processor {
     }
 
     private boolean onMisplaced(InputBatch batch, int index) {
-        PartitionCheck check = workshop.inputs().partitionCheck(sealed.range().partition());
-        blockedOn = Optional.empty();
-        hold = check.problem().orElse("");
-        return check.isUnchangedAfter(batch) && reject(batch.records(), index, rejects.misplaced());
+        return input.partitionCheck().isUnchangedAfter(batch) && reject(batch.records(), index, rejects.misplaced());
     }
 
     private boolean isMisplaced(Records records, int index) {

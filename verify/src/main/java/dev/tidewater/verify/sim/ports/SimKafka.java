@@ -4,6 +4,7 @@ import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.TopicId;
+import dev.tidewater.verify.sim.world.InputSituation;
 import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.World;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ public final class SimKafka {
     private final Map<String, List<SimPartition>> topics = new HashMap<>();
     private final Map<String, TopicId> ids = new HashMap<>();
     private final Map<String, Integer> maxMessageBytes = new HashMap<>();
+    private final Map<String, Integer> outdatedCounts = new HashMap<>();
     private final List<Broker> brokers = new ArrayList<>();
     private final List<SimPartition.Observer> observers = new ArrayList<>();
     private final int firstSequence;
@@ -49,6 +51,23 @@ public final class SimKafka {
         }
     }
 
+    /** One broker in three goes on giving the old number of partitions for a while. */
+    public void growUnevenly(String topic, int count, long lagNanos) {
+        outdatedCounts.put(topic, partitions(topic).size());
+        world.timeline().after(lagNanos, () -> outdatedCounts.remove(topic));
+        grow(topic, count);
+    }
+
+    /** What some broker says. */
+    int countPartitions(String topic) {
+        Integer outdated = outdatedCounts.get(topic);
+        if (outdated != null && world.dice().below(BROKERS) == 0) {
+            world.coverage().reached(InputSituation.GROWTH_UNKNOWN_TO_A_BROKER);
+            return outdated;
+        }
+        return partitions(topic).size();
+    }
+
     /** Deletes a topic that nobody is using, and creates it again with one partition. */
     public void empty(String topic) {
         recreate(topic, 1);
@@ -60,6 +79,7 @@ public final class SimKafka {
         brokers.forEach(broker -> broker.led.removeAll(old));
         topics.remove(topic);
         ids.remove(topic);
+        outdatedCounts.remove(topic);
         grow(topic, count);
     }
 

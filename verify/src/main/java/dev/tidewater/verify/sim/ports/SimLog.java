@@ -119,9 +119,17 @@ public final class SimLog implements Log {
     @Override
     public void describeTopic(String topic, Consumer<Result<TopicInfo>> then) {
         call(then, answer -> {
-            int count = kafka.partitions(topic).size();
+            int count = kafka.countPartitions(topic);
             answer.accept(count == 0 ? noSuchTopic(topic) : Result.ok(new TopicInfo(kafka.idOf(topic), count)));
         });
+    }
+
+    @Override
+    public void exists(Partition partition, Consumer<Result<Boolean>> then) {
+        call(
+                then,
+                answer -> answer.accept(Result.ok(
+                        partition.index() < kafka.partitions(partition.topic()).size())));
     }
 
     @Override

@@ -308,6 +308,12 @@ public final class SimPartition {
         return endOf(batches.size());
     }
 
+    /** As after an unclean election: it loses the batches that end after an offset, replicated though they were. */
+    public void truncate(long offset) {
+        batches.subList(firstEndingAfter(offset), batches.size()).clear();
+        replicatedBatches = Math.min(replicatedBatches, batches.size());
+    }
+
     public Result<Result.Done> trim(long offset) {
         if (offset > extent().end()) {
             return Result.failed(Result.Fault.REFUSED, name + " ends before " + offset);

@@ -1,0 +1,132 @@
+package dev.tidewater.adapters.kafka;
+
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Result;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.ListOffsetsResponse;
+
+/**
+ * Asks every broker whether it knows of a partition. Each learns of new partitions in its own time, and one that is cut off
+ * from the cluster's controller never does. But a record that is on two replicas has two brokers that know, so one broker
+ * need not answer, and a single slow or dead one delays nothing.
+ *
+ * <p>The question is a ListOffsets, whose answer, unlike that to Metadata, does not grow with the topic.
+ */
+final class PartitionProbes {
+    /** In a large cluster the questions are spaced out, to a thousand requests a second. */
+    private static final long MILLIS_PER_BROKER = 1;
+
+    private static final class Question {
+        final Partition partition;
+        final Consumer<Result<Boolean>> then;
+        int denialsNeeded;
+        int failuresAllowed;
+        boolean answered;
+
+        Question(Partition partition, Consumer<Result<Boolean>> then, int brokers) {
+            this.partition = partition;
+            this.then = then;
+            this.failuresAllowed = brokers > 2 ? 1 : 0;
+            this.denialsNeeded = brokers - failuresAllowed;
+        }
+
+        void hear(Result<Boolean> result) {
+            boolean decides = switch (result) {
+                case Result.Ok<Boolean>(Boolean known) -> known || --denialsNeeded == 0;
+                case Result.Failed<Boolean> _ -> --failuresAllowed < 0;
+            };
+            if (decides && !answered) {
+                answered = true;
+                then.accept(result);
+            }
+        }
+    }
+
+    private final Brokers brokers;
+    private final Connections connections;
+    private final Timers timers;
+
+    /** For each broker that is being asked, the questions that are still to be put to it. */
+    private final Map<Endpoint, Deque<Question>> backlogs = new HashMap<>();
+
+    private long nextMillis;
+
+    PartitionProbes(Brokers brokers, Connections connections, Timers timers) {
+        this.brokers = brokers;
+        this.connections = connections;
+        this.timers = timers;
+        this.nextMillis = timers.nowMillis();
+    }
+
+    void ask(Partition partition, Consumer<Result<Boolean>> then) {
+        long now = timers.nowMillis();
+        long waitMillis = Math.max(0, nextMillis - now);
+        nextMillis = now + waitMillis + MILLIS_PER_BROKER * brokers.all().size();
+        if (waitMillis == 0) {
+            askAll(partition, then);
+        } else {
+            timers.after(waitMillis, () -> askAll(partition, then));
+        }
+    }
+
+    private void askAll(Partition partition, Consumer<Result<Boolean>> then) {
+        List<Endpoint> members = brokers.all();
+        if (members.isEmpty()) {
+            then.accept(Answers.unavailable("no broker has listed the cluster's members yet"));
+        }
+        Question question = new Question(partition, then, members.size());
+        for (Endpoint broker : members) {
+            Deque<Question> backlog = backlogs.get(broker);
+            if (backlog == null) {
+                backlogs.put(broker, new ArrayDeque<>());
+                send(broker, question);
+            } else {
+                backlog.removeIf(earlier -> earlier.answered);
+                backlog.add(question);
+            }
+        }
+    }
+
+    private void send(Endpoint broker, Question question) {
+        ListOffsetsPartition target = new ListOffsetsPartition()
+                .setPartitionIndex(question.partition.index())
+                .setTimestamp(ListOffsetsRequest.EARLIEST_TIMESTAMP);
+        ListOffsetsRequest.Builder request = ListOffsetsRequest.Builder.forConsumer(
+                        true, IsolationLevel.READ_UNCOMMITTED)
+                .setTargetTimes(List.of(new ListOffsetsTopic()
+                        .setName(question.partition.topic())
+                        .setPartitions(List.of(target))));
+        connections.send(broker, Lane.QUERY, request, Connections.TIMEOUT_MILLIS, ListOffsetsResponse.class, result -> {
+            Deque<Question> backlog = Objects.requireNonNull(backlogs.get(broker));
+            backlog.removeIf(later -> later.answered);
+            Question next = backlog.poll();
+            if (next == null) {
+                backlogs.remove(broker);
+            } else {
+                send(broker, next);
+            }
+            question.hear(Answers.derive(result, response -> isKnown(question.partition, response)));
+        });
+    }
+
+    private static Result<Boolean> isKnown(Partition partition, ListOffsetsResponse response) {
+        Errors error = Errors.forCode(
+                response.topics().getFirst().partitions().getFirst().errorCode());
+        return switch (error) {
+            case UNKNOWN_TOPIC_OR_PARTITION -> Result.ok(false);
+            case NONE, NOT_LEADER_OR_FOLLOWER, OFFSET_NOT_AVAILABLE, LEADER_NOT_AVAILABLE -> Result.ok(true);
+            default -> Answers.failure("say whether it has " + partition, error);
+        };
+    }
+}

@@ -1,0 +1,69 @@
+package dev.tidewater.adapters.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.port.Result;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A broker that comes back without the end of a log stands in for an unclean election. */
+@Timeout(120)
+class TruncationIT {
+    @Test
+    void aReaderIsToldThatWhatItReadIsGoneEvenOnceTheLogHasGrownPastIt(@TempDir Path directory) throws IOException {
+        try (KafkaFixture kafka = new KafkaFixture(directory, 1)) {
+            Partition partition = new Partition(kafka.createTopic(1), 0);
+            append(kafka, partition, 2);
+            Path segment = segmentOf(partition, directory);
+            long keptBytes = Files.size(segment);
+            append(kafka, partition, 3);
+            assertThat(read(kafka, partition, 0).map(Records::nextOffset)).isEqualTo(Result.ok(5L));
+
+            kafka.brokers.getFirst().kill();
+            try (FileChannel file = FileChannel.open(segment, StandardOpenOption.WRITE)) {
+                file.truncate(keptBytes);
+            }
+            kafka.brokers.getFirst().restart();
+            append(kafka, partition, 6);
+
+            assertThat(read(kafka, partition, 5))
+                    .isEqualTo(Result.failed(
+                            Result.Fault.TRUNCATED,
+                            partition + " was cut back to offset 2 after it had been read up to 5"));
+        }
+    }
+
+    private static void append(KafkaFixture kafka, Partition partition, int records) {
+        for (int i = 0; i < records; i++) {
+            await().atMost(Duration.ofMinutes(1))
+                    .until(() -> kafka.<Long>call(then -> kafka.log.append(partition, new byte[1], then))
+                            instanceof Result.Ok);
+        }
+    }
+
+    private static Result<Records> read(KafkaFixture kafka, Partition partition, long offset) {
+        return await().until(
+                        () -> kafka.<Records>call(then -> kafka.log.read(partition, offset, 1 << 20, then)),
+                        result -> !(result instanceof Result.Failed<Records> failed
+                                && failed.fault() == Result.Fault.UNAVAILABLE));
+    }
+
+    private static Path segmentOf(Partition partition, Path directory) throws IOException {
+        try (Stream<Path> files = Files.walk(directory)) {
+            return files.filter(file -> file.endsWith(partition + "/00000000000000000000.log"))
+                    .findFirst()
+                    .orElseThrow();
+        }
+    }
+}

@@ -1,0 +1,302 @@
+package dev.tidewater.engine.control.savepoints;
+
+import dev.tidewater.api.Partitioner;
+import dev.tidewater.api.Stage;
+import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.checkpoint.Lead;
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.TopicId;
+import dev.tidewater.engine.protocol.Layout;
+import dev.tidewater.engine.run.Layer;
+import dev.tidewater.engine.savepoint.SavedPositions;
+import dev.tidewater.engine.savepoint.Savepoint;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** Where one stage of a new job starts, given what a savepoint has of it and the topic that it is to read. */
+final class StageStart {
+    /** How the topic is read. */
+    enum Mode {
+        /** It is the saved topic, and the saved offsets hold. */
+        RESUME,
+        /** It is another topic, read from its start. */
+        OTHER_TOPIC,
+        /** It is or may be the saved topic, but the operator wants it read from its start. */
+        REPLAY,
+        /** Nothing was in flight at the cut, and whatever this topic holds was written by another job. */
+        INTERNAL
+    }
+
+    private final Savepoint savepoint;
+    private final int number;
+    private final Stage<?, ?> stage;
+    private final Layout layout;
+    private final Mode mode;
+    private final List<Log.Extent> extents;
+    private final SavedPositions saved;
+
+    /** By partition of another topic, and by the hash at which a watermark begins, the first record of those keys. */
+    private final Map<Integer, Map<Integer, Long>> firstOffsets = new HashMap<>();
+
+    private final Map<Integer, NavigableSet<Integer>> watermarkBounds = new HashMap<>();
+
+    /** @param extents of this stage's partitions */
+    StageStart(Savepoint savepoint, int number, Stage<?, ?> stage, Layout layout, Mode mode, List<Log.Extent> extents) {
+        this.savepoint = savepoint;
+        this.number = number;
+        this.stage = stage;
+        this.layout = layout;
+        this.mode = mode;
+        this.extents = extents;
+        this.saved = new SavedPositions(savepoint, number);
+    }
+
+    static boolean isOtherTopic(Savepoint.Input saved, Layout.Input now) {
+        return !saved.isInternal()
+                && (!saved.topic().equals(now.topic())
+                        || saved.topicId()
+                                .filter(now.state().topicId()::contradicts)
+                                .isPresent());
+    }
+
+    Stage<?, ?> stage() {
+        return stage;
+    }
+
+    Mode mode() {
+        return mode;
+    }
+
+    SavedPositions saved() {
+        return saved;
+    }
+
+    int partitions() {
+        return extents.size();
+    }
+
+    Log.Extent extentOf(int partition) {
+        return extents.get(partition);
+    }
+
+    Partition sourceOf(int partition) {
+        return layout.source(layout.firstPartitionOf(number) + partition);
+    }
+
+    boolean isRepartitioned() {
+        return partitions() != saved.partitions();
+    }
+
+    /** What can be told without reading any record. */
+    Optional<String> obstacle() {
+        if (mode != Mode.RESUME) {
+            return Optional.empty();
+        }
+        Savepoint.Input was = savepoint.inputs().get(number);
+        Layout.Input now = layout.inputs().get(number);
+        if (isOtherTopic(was, now) || partitions() < saved.partitions()) {
+            return Optional.of(
+                    "its offsets are those of topic %s (id %s, %d partitions), but stage %s would read another: %s (id %s, %d partitions). To read that from its start, give --fresh-input"
+                            .formatted(
+                                    was.topic(),
+                                    was.topicId().map(TopicId::toString).orElse("unknown"),
+                                    was.partitions(),
+                                    now.stage(),
+                                    now.topic(),
+                                    now.state().topicId(),
+                                    now.partitions()));
+        }
+        for (int partition = 0; partition < partitions(); partition++) {
+            Log.Extent extent = extents.get(partition);
+            long first = saved.firstUnread(partition);
+            long furthest = partition < saved.partitions()
+                    ? saved.segmentsOf(partition).stream()
+                            .mapToLong(Lead::offset)
+                            .max()
+                            .orElseThrow()
+                    : first;
+            if (first < extent.start() || furthest > extent.end()) {
+                return Optional.of(
+                        "it would resume %s at offset %d, but that partition runs from %d to %d. If this is another log, or the gap does not matter, give --fresh-input"
+                                .formatted(sourceOf(partition), first, extent.start(), extent.end()));
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** All of the stage's saved runs. */
+    List<Layer> savedLayers() {
+        return savedParts().flatMap(part -> part.layers().stream()).toList();
+    }
+
+    /** The stage's parts as they were saved, which is right only if it has as many partitions as it had. */
+    List<Checkpoint> keptParts() {
+        if (mode == Mode.OTHER_TOPIC) {
+            return IntStream.range(0, partitions())
+                    .boxed()
+                    .flatMap(partition -> newParts(
+                            partition,
+                            savepoint.partsOf(number, partition).stream()
+                                    .flatMap(part -> part.layers().stream())
+                                    .toList())
+                            .stream())
+                    .toList();
+        }
+        return savedParts()
+                .map(part -> {
+                    int partition = savepoint.placeOf(part).partition();
+                    Checkpoint placed = new Checkpoint(
+                            part.epoch(),
+                            rangeOf(partition, part.range().slice()),
+                            part.offset(),
+                            part.watermark(),
+                            part.leads(),
+                            part.layers(),
+                            List.of());
+                    return mode == Mode.RESUME ? placed : placed.withOffsets(_ -> offsetOf(partition, 0));
+                })
+                .toList();
+    }
+
+    /** A new partition's parts, over the runs that hold its keys. It is cut only where offsets or watermarks differ. */
+    List<Checkpoint> newParts(int partition, List<Layer> layers) {
+
+        List<Checkpoint> parts = new ArrayList<>();
+        int from = 0;
+        for (int until : boundsOf(partition)) {
+            long offset = offsetOf(partition, from);
+            long watermark = watermarkOf(partition, from);
+            if (until == Keys.HASH_LIMIT
+                    || offset != offsetOf(partition, until)
+                    || watermark != watermarkOf(partition, until)) {
+                Slice slice = new Slice(from, until);
+                List<Layer> within = layers.stream()
+                        .filter(layer -> layer.slice().overlaps(slice))
+                        .map(layer -> new Layer(layer.run(), layer.slice().intersect(slice)))
+                        .toList();
+                parts.add(new Checkpoint(
+                        new Epoch(0), rangeOf(partition, slice), offset, watermark, List.of(), within, List.of()));
+                from = until;
+            }
+        }
+        return parts;
+    }
+
+    /**
+     * The highest among the partitions that keys may come from, since a lower one would open some key's closed windows again.
+     * A stage without keys has no windows, so it takes the lowest, which makes no event late.
+     */
+    private long watermarkOf(int partition, int hash) {
+        LongStream watermarks =
+                originsOf(partition).mapToLong(origin -> saved.at(origin, hash).watermark());
+        return (stage.partitioner() == Partitioner.NONE ? watermarks.min() : watermarks.max()).orElseThrow();
+    }
+
+    long highestWatermarkOf(int partition) {
+        return watermarkBoundsOf(partition).stream()
+                .mapToLong(hash -> watermarkOf(partition, hash))
+                .max()
+                .orElseThrow();
+    }
+
+    /**
+     * Whether it is still of use to be shown the records of a partition of another topic. Ranges that are joined at one offset
+     * take the higher watermark, which would make the unread records of the one that was behind late. So keys with different
+     * watermarks each start at their own first record, and a joined range takes up the higher one only there.
+     */
+    boolean seeksFirstRecords(int partition) {
+        int watermarks = watermarkBoundsOf(partition).size();
+        return mode == Mode.OTHER_TOPIC
+                && watermarks > 1
+                && firstOffsets.getOrDefault(partition, Map.of()).size() < watermarks;
+    }
+
+    /** Must be shown a partition's records in order, from its start, for as long as it {@link #seeksFirstRecords}. */
+    void see(int partition, int hash, long offset) {
+        firstOffsets
+                .computeIfAbsent(partition, _ -> new HashMap<>())
+                .putIfAbsent(watermarkBoundsOf(partition).floor(hash), offset);
+    }
+
+    /** The hashes at which its keys' watermark changes, and 0. */
+    private NavigableSet<Integer> watermarkBoundsOf(int partition) {
+        return watermarkBounds.computeIfAbsent(partition, _ -> {
+            NavigableSet<Integer> changes = new TreeSet<>(List.of(0));
+            for (int bound : boundsOf(partition).headSet(Keys.HASH_LIMIT)) {
+                if (watermarkOf(partition, bound) != watermarkOf(partition, bound - 1)) {
+                    changes.add(bound);
+                }
+            }
+            return changes;
+        });
+    }
+
+    /** Where the saved segments that its keys come from end. */
+    private SortedSet<Integer> boundsOf(int partition) {
+        SortedSet<Integer> bounds = new TreeSet<>();
+        originsOf(partition)
+                .forEach(origin -> saved.segmentsOf(origin)
+                        .forEach(segment -> bounds.add(segment.slice().until())));
+        return bounds;
+    }
+
+    /** Whether keys from several partitions, each with a watermark of its own, come together in one. */
+    boolean mixesPartitions() {
+        return partitions() % saved.partitions() != 0;
+    }
+
+    /** A partitioner takes a remainder, so a key's old and new partitions are equal modulo any divisor of both counts. */
+    private IntStream originsOf(int partition) {
+        if (stage.partitioner() == Partitioner.NONE) {
+            return (mode == Mode.RESUME || !isRepartitioned()) && partition < saved.partitions()
+                    ? IntStream.of(partition)
+                    : IntStream.range(0, saved.partitions());
+        }
+        int step = BigInteger.valueOf(partitions())
+                .gcd(BigInteger.valueOf(saved.partitions()))
+                .intValue();
+        return IntStream.iterate(partition % step, origin -> origin < saved.partitions(), origin -> origin + step);
+    }
+
+    private long offsetOf(int partition, int hash) {
+        return switch (mode) {
+            case RESUME ->
+                partition < saved.partitions() ? saved.at(partition, hash).offset() : 0;
+            case OTHER_TOPIC ->
+                firstOffsets.containsKey(partition)
+                        ? firstOffsets
+                                .get(partition)
+                                .getOrDefault(
+                                        watermarkBoundsOf(partition).floor(hash),
+                                        extents.get(partition).end())
+                        : extents.get(partition).start();
+            case REPLAY -> extents.get(partition).start();
+            case INTERNAL -> extents.get(partition).end();
+        };
+    }
+
+    private Stream<Checkpoint> savedParts() {
+        return IntStream.range(0, saved.partitions())
+                .boxed()
+                .flatMap(partition -> savepoint.partsOf(number, partition).stream());
+    }
+
+    private Range rangeOf(int partition, Slice slice) {
+        return new Range(layout.firstPartitionOf(number) + partition, slice);
+    }
+}

@@ -1,0 +1,33 @@
+package dev.tidewater.engine.input;
+
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Result;
+
+/** What an operator is told about an input that cannot be read. */
+final class InputProblems {
+    private InputProblems() {}
+
+    static String of(Result.Failed<?> failed, String stage, Partition partition, long offset) {
+        return switch (failed.fault()) {
+            case TRIMMED ->
+                "input was deleted before it was read: " + partition + " no longer has offset " + offset
+                        + ". Nothing is skipped. To go on without it, run " + reset(stage, "earliest");
+            case RECREATED ->
+                failed.detail() + ". The job's offsets mean nothing in the new topic. To go on with it, run "
+                        + reset(stage, "earliest");
+            case TRUNCATED -> truncated(stage, partition);
+            default -> "cannot read " + partition + " at offset " + offset + ": " + failed.detail();
+        };
+    }
+
+    static String truncated(String stage, Partition partition) {
+        return partition + " has lost records that the job had read, as after an unclean leader election, and may have"
+                + " others at their offsets. The log of the worker that found it says from where. To go on, run "
+                + reset(stage, partition.index() + "=OFFSET");
+    }
+
+    private static String reset(String stage, String position) {
+        String quoted = stage.matches("[\\w.-]+") ? stage : '"' + stage + '"';
+        return "'tidewater reset-input --stage " + quoted + " --to " + position + "'";
+    }
+}

@@ -1,0 +1,54 @@
+package dev.tidewater.engine.protocol;
+
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.port.TopicId;
+import dev.tidewater.engine.wire.Field;
+import java.util.List;
+
+/**
+ * What the control log says about the topic that one stage reads. Partitions are numbered as Kafka numbers them.
+ *
+ * @param topicId the topic that the offsets of current epochs belong to
+ * @param unread the partitions from which a new job has consumed nothing, with the offsets that it is to start at
+ * @param truncated the partitions that have lost records which the job had read; nobody reads them until they are reset
+ * @param resets oldest first, for as long as an epoch from before one is remembered
+ */
+public record InputState(
+        @Field(1) TopicId topicId,
+        @Field(2) List<Position> unread,
+        @Field(3) List<Integer> truncated,
+        @Field(4) List<Reset> resets) {
+
+    /** An offset in one partition. */
+    public record Position(
+            @Field(1) int partition, @Field(2) long offset) {}
+
+    /**
+     * Keys of a partition whose next offset is at least {@code from}, and below {@code until}, go on at {@code to} instead.
+     *
+     * @param firstEpoch it applies where an epoch before this hands over to one that is not. Its plan gave every range of
+     *     the partition a new epoch, so each key passes that point exactly once, however its range is later cut or joined.
+     */
+    public record Reset(
+            @Field(1) int partition,
+            @Field(2) Epoch firstEpoch,
+            @Field(3) long from,
+            @Field(4) long until,
+            @Field(5) long to) {
+        boolean liesBetween(Epoch predecessor, Epoch successor) {
+            return predecessor.compareTo(firstEpoch) < 0 && successor.compareTo(firstEpoch) >= 0;
+        }
+
+        long apply(long offset) {
+            return offset >= from && offset < until ? to : offset;
+        }
+    }
+
+    public static InputState of(TopicId topicId) {
+        return new InputState(topicId, List.of(), List.of(), List.of());
+    }
+
+    public InputState withUnread(List<Position> positions) {
+        return new InputState(topicId, List.copyOf(positions), truncated, resets);
+    }
+}

@@ -1,0 +1,49 @@
+package dev.tidewater.engine.savepoint;
+
+import dev.tidewater.engine.checkpoint.Lead;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** How far each key of one stage had come when a savepoint was cut. */
+public final class SavedPositions {
+    private final List<NavigableMap<Integer, Lead>> partitions = new ArrayList<>();
+
+    public SavedPositions(Savepoint savepoint, int stage) {
+        for (int partition = 0; partition < savepoint.inputs().get(stage).partitions(); partition++) {
+            NavigableMap<Integer, Lead> byHash = new TreeMap<>();
+            savepoint.partsOf(stage, partition).stream()
+                    .flatMap(part -> part.segments().stream())
+                    .forEach(segment -> byHash.put(segment.slice().from(), segment));
+            partitions.add(byHash);
+        }
+    }
+
+    /** How many the stage had. */
+    public int partitions() {
+        return partitions.size();
+    }
+
+    /** They cover all hashes, in order. */
+    public Collection<Lead> segmentsOf(int partition) {
+        return partitions.get(partition).values();
+    }
+
+    public Lead at(int partition, int hash) {
+        return partitions.get(partition).floorEntry(hash).getValue();
+    }
+
+    /** Whether a record's effects are in the savepoint. Nothing of a partition that was added since is. */
+    public boolean hasRead(int partition, int hash, long offset) {
+        return partition < partitions() && offset < at(partition, hash).offset();
+    }
+
+    /** The first offset that some key has not passed. */
+    public long firstUnread(int partition) {
+        return partition < partitions()
+                ? segmentsOf(partition).stream().mapToLong(Lead::offset).min().orElseThrow()
+                : 0;
+    }
+}

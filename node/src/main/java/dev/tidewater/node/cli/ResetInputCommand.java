@@ -1,0 +1,40 @@
+package dev.tidewater.node.cli;
+
+import dev.tidewater.node.document.ResetInput;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        sortOptions = false,
+        description = {
+            "Goes on with an input that was created again or lost records, and keeps all state.",
+            "It changes only the partitions that are blocked for that reason."
+        })
+final class ResetInputCommand implements Callable<Integer> {
+    @Option(names = "--stage", paramLabel = "STAGE", description = "The stage that reads it, if the job has several.")
+    private @Nullable String stage;
+
+    @Option(
+            names = "--to",
+            required = true,
+            paramLabel = "POSITION",
+            description = "earliest, latest, or offsets by partition such as 0=120,3=75.")
+    private String to;
+
+    @ArgGroup(multiplicity = "1")
+    private Target target;
+
+    @Mixin
+    private Confirmation confirmation;
+
+    @Override
+    public Integer call() {
+        return confirmation.send(
+                target, ResetInput.PATH, new ResetInput(Optional.ofNullable(stage), to, confirmation.given()));
+    }
+}

@@ -1,0 +1,257 @@
+package dev.tidewater.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.tidewater.api.JobProvider;
+import dev.tidewater.api.Partitioner;
+import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.node.document.Status;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One windowed job's life, while its input is created again, loses unread records, and doubles its partitions. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class ChangingInputIT {
+    private static final int KEYS = 40;
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    static Path directory;
+
+    private static Path jar;
+    private static TestCluster cluster;
+    private static StockKafka kafka;
+    private static Admin admin;
+
+    @BeforeAll
+    static void up() throws IOException {
+        jar = directory.resolve("seconds.jar");
+        try (JarOutputStream out = new JarOutputStream(Files.newOutputStream(jar))) {
+            String name = SecondCounts.class.getName().replace('.', '/') + ".class";
+            out.putNextEntry(new JarEntry(name));
+            try (InputStream in = SecondCounts.class.getResourceAsStream("/" + name)) {
+                in.transferTo(out);
+            }
+            out.putNextEntry(new JarEntry("META-INF/services/" + JobProvider.class.getName()));
+            out.write(SecondCounts.class.getName().getBytes(UTF_8));
+        }
+        cluster = new TestCluster(directory.resolve("first"));
+        cluster.upCold("--jar", jar, "--workers=2", "--partitions=2", "--unflushed", "--worker-heap=256m")
+                .succeeds();
+        kafka = new StockKafka(cluster.status().bootstrap());
+        admin = kafka.admin();
+    }
+
+    @AfterAll
+    static void down() {
+        admin.close();
+        cluster.close();
+    }
+
+    @Test
+    @Order(1)
+    void anInputThatIsCreatedAgainBlocksTheJobUntilItIsAccepted() throws Exception {
+        send("ticks", 2, 1, 2);
+        awaitCountsThrough(1);
+        cluster.run("repartition", "split", "p0").succeeds();
+        awaitCaughtUp();
+
+        admin.deleteTopics(List.of("ticks")).all().get();
+        create("ticks", 2);
+        send("ticks", 2, 3, 9);
+        awaitAllBlocked("created again");
+
+        Run unconfirmed = cluster.run("reset-input", "--stage=ticks", "--to=earliest");
+        assertThat(unconfirmed.exitCode()).isEqualTo(7);
+        assertThat(unconfirmed.output())
+                .contains("ticks-0: whatever the deleted topic had", "ticks-1: ", "Nothing has been changed");
+        assertThat(counts()).hasSize(1);
+
+        cluster.run("reset-input", "--stage=ticks", "--to=earliest", "--yes").succeeds();
+        awaitCountsThrough(8);
+        assertThat(cluster.run("reset-input", "--stage=ticks", "--to=latest", "--yes")
+                        .failsInOneLine())
+                .contains("no range is blocked");
+    }
+
+    @Test
+    @Order(2)
+    void inputThatIsDeletedUnreadIsSkippedOnlyWhenAnOperatorSaysSo() throws Exception {
+        awaitCaughtUp();
+        cluster.kill("w1");
+        cluster.kill("w2");
+        long read = kafka.read("ticks").stream()
+                .filter(record -> record.partition() == 1)
+                .count();
+        try (var producer = kafka.producer()) {
+            IntStream.range(0, 5)
+                    .forEach(_ -> producer.send(new ProducerRecord<>("ticks", 1, null, "lost".getBytes(UTF_8))));
+        }
+        admin.deleteRecords(Map.of(new TopicPartition("ticks", 1), RecordsToDelete.beforeOffset(read + 5)))
+                .all()
+                .get();
+        send("ticks", 2, 10, 11);
+        try (Run _ = cluster.upCold()) {
+            cluster.awaitStatus(status ->
+                    status.problems().stream().anyMatch(problem -> problem.contains("deleted before it was read")));
+
+            assertThat(cluster.run("reset-input", "--stage=ticks", "--to=1=" + (read + 5), "--yes")
+                            .succeeds())
+                    .contains("ticks-1: offsets " + read + " to " + (read + 4) + " are never processed")
+                    .doesNotContain("ticks-0");
+            awaitCountsThrough(10);
+        }
+    }
+
+    @Test
+    @Order(3)
+    void afterGrowthNothingWrongComesOutAndANewJobGoesOnWithTheState() throws Exception {
+        admin.createPartitions(Map.of("ticks", NewPartitions.increaseTo(4)))
+                .all()
+                .get();
+        await().atMost(Run.PATIENCE).until(() -> partitionsOf("ticks") == 4);
+        send("ticks", 4, 12, 13);
+        // A producer that has not heard of the growth yet.
+        send("ticks", 2, 14, 14);
+        awaitAllBlocked("has 4 partitions but had 2");
+        assertThat(counts()).hasSize(10);
+        String savepoint =
+                cluster.run("savepoint", "take").succeeds().lines().toList().getLast();
+        Path store = cluster.directory().resolve("store");
+        List<Object> restore = List.of(
+                "--jar",
+                jar,
+                "--from-savepoint",
+                savepoint,
+                "--store",
+                store,
+                "--bootstrap",
+                kafka.bootstrap(),
+                "--partitions=3",
+                "--workers=1",
+                "--worker-heap=256m");
+
+        try (TestCluster refused = new TestCluster(directory.resolve("refused"))) {
+            Run run = refused.upCold(
+                    Stream.concat(restore.stream(), Stream.of("--name=refused")).toArray());
+            assertThat(run.exitCode()).isNotZero();
+            assertThat(run.output()).contains("is unread, and with 4 partitions its key belongs in", "copy-unread");
+        }
+
+        create("more-ticks", 6);
+        assertThat(Run.tidewater(
+                                "savepoint",
+                                "copy-unread",
+                                savepoint,
+                                "--to=more-ticks",
+                                "--store",
+                                store,
+                                "--bootstrap",
+                                kafka.bootstrap())
+                        .succeeds())
+                .contains("Copied " + 3 * KEYS + " records");
+        send("more-ticks", 6, 15, 16);
+        try (TestCluster second = new TestCluster(directory.resolve("second"))) {
+            second.upCold(Stream.concat(
+                                    restore.stream(),
+                                    Stream.of("--name=second", "--param=input=more-ticks", "--fresh-input"))
+                            .toArray())
+                    .succeeds();
+            awaitCountsThrough(15);
+        }
+    }
+
+    /** Every key once for each second, to where it belongs among so many partitions. */
+    private static void send(String topic, int partitions, int firstSecond, int lastSecond) throws Exception {
+        try (var producer = kafka.producer()) {
+            for (int second = firstSecond; second <= lastSecond; second++) {
+                for (int i = 0; i < KEYS; i++) {
+                    byte[] key = ("k" + i).getBytes(UTF_8);
+                    int partition = Keys.partition(Partitioner.MURMUR2, key, 0, key.length, partitions);
+                    producer.send(new ProducerRecord<>(
+                                    topic,
+                                    partition,
+                                    key,
+                                    Integer.toString(second).getBytes(UTF_8)))
+                            .get();
+                }
+            }
+        }
+    }
+
+    private static void create(String topic, int partitions) {
+        await().atMost(Run.PATIENCE)
+                .ignoreExceptions()
+                .until(() -> admin.createTopics(List.of(new NewTopic(topic, partitions, (short) 1)))
+                                .all()
+                                .get()
+                        == null);
+        await().atMost(Run.PATIENCE).ignoreExceptions().until(() -> partitionsOf(topic) == partitions);
+    }
+
+    private static int partitionsOf(String topic) throws Exception {
+        return admin.describeTopics(List.of(topic))
+                .allTopicNames()
+                .get()
+                .get(topic)
+                .partitions()
+                .size();
+    }
+
+    private static List<String> counts() {
+        return kafka.read("counts").stream()
+                .map(record -> new String(record.value(), UTF_8))
+                .toList();
+    }
+
+    private static void awaitCountsThrough(int lastSecond) {
+        assertThat(await().atMost(Run.PATIENCE).until(ChangingInputIT::counts, counts -> counts.size() >= lastSecond))
+                .containsExactlyElementsOf(IntStream.rangeClosed(1, lastSecond)
+                        .mapToObj(second -> second + ":" + KEYS)
+                        .toList());
+        assertThat(kafka.read("rejects")).isEmpty();
+    }
+
+    private static void awaitCaughtUp() {
+        List<Integer> partitions =
+                kafka.read("ticks").stream().map(ConsumerRecord::partition).toList();
+        cluster.awaitStatus(status -> firstStageOf(status)
+                .allMatch(range -> range.offset() == Collections.frequency(partitions, range.partition())));
+    }
+
+    private static void awaitAllBlocked(String cause) {
+        cluster.awaitStatus(status -> firstStageOf(status)
+                .allMatch(range -> range.problem().orElse("").contains(cause)));
+    }
+
+    private static Stream<Status.Range> firstStageOf(Status status) {
+        return status.workers().stream()
+                .flatMap(worker -> worker.ranges().stream())
+                .filter(range -> range.partition() < 2);
+    }
+}

@@ -1,0 +1,18 @@
+package dev.tidewater.verify.sim.world;
+
+/** What the runs in which the input changes must get into, or they would prove little. */
+public enum InputSituation {
+    NEW_JOB_OVERTAKEN_BY_RETENTION,
+    RESET_AFTER_RETENTION,
+    RESET_AFTER_RECREATION,
+    RESET_AFTER_TRUNCATION,
+    RESET_OF_A_CUT_PARTITION,
+    RANGES_JOINED_AROUND_A_RESET,
+    GREW_BY_A_MULTIPLE,
+    GREW_BY_ANOTHER_NUMBER,
+    GROWTH_UNKNOWN_TO_A_BROKER,
+    RESTORED_ON_THE_GROWN_TOPIC,
+    RESTORE_REFUSED_FOR_A_MISPLACED_RECORD,
+    RESTORE_REFUSED_FOR_A_WATERMARK,
+    RESTORED_ON_A_COPY
+}
