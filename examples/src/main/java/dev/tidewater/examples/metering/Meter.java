@@ -4,9 +4,8 @@ import dev.tidewater.api.Codec;
 import dev.tidewater.api.CopyingCodec;
 import org.jspecify.annotations.Nullable;
 
-/** All that an ordinary reading reads or writes, in about 45 bytes. */
-final class Meter implements Cloneable {
-    static final long NOT_LOOKED_UP = -1;
+/** A meter's counters and sums. Its history is in a map beside it. */
+final class Meter {
     static final Codec<Meter> CODEC = new MeterCodec();
 
     long events;
@@ -20,33 +19,15 @@ final class Meter implements Cloneable {
     long dayWh;
     long monthWh;
 
-    /** The number of the open slot. Only earlier slots are in the map. */
+    /** The number of its newest slot. */
     long newest;
 
-    /** No slot before this one is kept, so none need be looked for. */
-    long oldest;
-
-    /** Null until the meter first reports energy. */
+    /** Only in a meter that the {@link FirstVersion} wrote. */
     @Nullable
-    Slot open;
-
-    /** The energy of the slot a week before the open one. */
-    long weekAgoWh = NOT_LOOKED_UP;
-
-    /** The {@link Outlook} holds what the slots after the open one and before this one need. */
-    long outlookUntil;
+    Slot slotToMigrate;
 
     void absorb(long value) {
         digest = mix(digest, value);
-    }
-
-    @Override
-    public Meter clone() {
-        try {
-            return (Meter) super.clone();
-        } catch (CloneNotSupportedException e) {
-            throw new AssertionError(e);
-        }
     }
 
     /** SplitMix64's step, over a hash and the next value. */
@@ -57,42 +38,31 @@ final class Meter implements Cloneable {
         return z ^ (z >>> 31);
     }
 
-    private static final class MeterCodec implements CopyingCodec<Meter> {
-        private static final int NUMBERS = 15;
+    private static final class MeterCodec implements Codec<Meter> {
+        private static final int NUMBERS = 10;
 
         @Override
-        public Meter copy(Meter meter) {
-            return meter.clone();
-        }
-
-        @Override
-        public int maxBytes() {
-            return NUMBERS * Packer.MAX_NUMBER_BYTES;
+        public String format() {
+            return "meter/2";
         }
 
         @Override
         public byte[] encode(Meter meter) {
-            Packer out = new Packer(NUMBERS)
+            return new Packer(NUMBERS)
                     .varint(meter.events)
                     .varint(meter.late)
                     .varint(meter.voltage)
                     .varint(meter.spike)
                     .fixed(meter.digest)
-                    .varint(meter.lastTs);
-            if (meter.open != null) {
-                out.varint(meter.totalWh)
-                        .varint(meter.dayWh)
-                        .varint(meter.monthWh)
-                        .varint(meter.newest)
-                        .varint(meter.newest - meter.oldest)
-                        .varint(meter.open.wh())
-                        .fixed(meter.open.seal())
-                        .varint(meter.weekAgoWh - NOT_LOOKED_UP)
-                        .varint(Math.max(0, meter.outlookUntil - meter.newest));
-            }
-            return out.finish();
+                    .varint(meter.lastTs)
+                    .varint(meter.totalWh)
+                    .varint(meter.dayWh)
+                    .varint(meter.monthWh)
+                    .varint(meter.newest)
+                    .finish();
         }
 
+        /** The first version left out the sums until there was a slot, and had more after them. */
         @Override
         public Meter decode(byte[] bytes, int offset, int length) {
             Unpacker in = new Unpacker(bytes, offset);
@@ -108,10 +78,9 @@ final class Meter implements Cloneable {
                 meter.dayWh = in.varint();
                 meter.monthWh = in.varint();
                 meter.newest = in.varint();
-                meter.oldest = meter.newest - in.varint();
-                meter.open = new Slot(in.varint(), in.fixed());
-                meter.weekAgoWh = in.varint() + NOT_LOOKED_UP;
-                meter.outlookUntil = meter.newest + in.varint();
+            }
+            if (in.position() < offset + length) {
+                FirstVersion.decodeRest(in, meter);
             }
             return meter;
         }

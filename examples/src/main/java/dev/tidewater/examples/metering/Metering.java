@@ -19,17 +19,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The metering job: events from {@code readings}, results to {@code usage}, anomalies and bills to {@code notices}. */
 public final class Metering implements JobProvider {
-    private static final ValueSpec<Meter> METER = new ValueSpec<>("meter", Meter.CODEC);
-    private static final ValueSpec<List<Outlook.Past>> OUTLOOK = new ValueSpec<>("outlook", Outlook.CODEC);
-    private static final MapSpec<Long, Slot> SLOTS = new MapSpec<>("slots", Codecs.LONG, Slot.CODEC);
-
     private static final Codec<String> METER_ID = new MeterIdCodec();
-    private static final Output<String, Meter> USAGE = Output.upserts("usage", METER_ID, new UsageCodec());
-    private static final Output<String, byte[]> NOTICES = Output.appends("notices", METER_ID, Codecs.BYTES);
 
-    private static final int MIN_VOLTS = 207;
-    private static final int MAX_VOLTS = 253;
-    private static final int SPIKE_FACTOR = 4;
+    static final ValueSpec<Meter> METER = new ValueSpec<>("meter", Meter.CODEC);
+    static final MapSpec<Long, Slot> SLOTS = new MapSpec<>("slots", Codecs.LONG, Slot.CODEC);
+    static final Output<String, Meter> USAGE = Output.upserts("usage", METER_ID, new UsageCodec());
+    static final Output<String, byte[]> NOTICES = Output.appends("notices", METER_ID, Codecs.BYTES);
 
     @Override
     public String name() {
@@ -39,51 +34,12 @@ public final class Metering implements JobProvider {
     @Override
     public Job job(Parameters parameters) {
         return Job.reading("readings", METER_ID, new EventCodec())
-                .keeping(METER, OUTLOOK, SLOTS)
+                .keeping(METER, SLOTS, FirstVersion.OUTLOOK)
                 .writing(USAGE, NOTICES)
                 .deadLetters("rejects")
                 .answering(Metering::read)
                 .warmingUpOn(Samples::number)
-                .process(Metering::process);
-    }
-
-    private static void process(String id, Event event, Context context) {
-        ValueState<Meter> state = context.state(METER);
-        Meter meter = Objects.requireNonNullElseGet(state.get(), Meter::new);
-        History history = new History(id, meter, context.state(SLOTS), context.state(OUTLOOK));
-
-        meter.events++;
-        meter.absorb(event.ts());
-        if (event instanceof Reading reading) {
-            onReading(id, reading, meter, history, context);
-        } else if (event instanceof Profile profile) {
-            history.addAll(Slot.of(profile.ts()), profile.wh());
-        } else {
-            context.emit(NOTICES, id, Notices.bill(meter, history.kept()));
-        }
-        state.set(meter);
-        context.emit(USAGE, id, meter);
-    }
-
-    private static void onReading(String id, Reading reading, Meter meter, History history, Context context) {
-        long slot = Slot.of(reading.ts());
-        long before = history.add(slot, reading.wh());
-        long spikeWh = SPIKE_FACTOR * history.weekBefore(slot);
-
-        history.lookAhead(reading.ts());
-        if (reading.ts() < meter.lastTs) {
-            meter.late++;
-            context.emit(NOTICES, id, Notices.anomaly("late", meter));
-        }
-        meter.lastTs = Math.max(meter.lastTs, reading.ts());
-        if (reading.volts() < MIN_VOLTS || reading.volts() > MAX_VOLTS) {
-            meter.voltage++;
-            context.emit(NOTICES, id, Notices.anomaly("voltage", meter));
-        }
-        if (spikeWh > 0 && before <= spikeWh && spikeWh < before + reading.wh()) {
-            meter.spike++;
-            context.emit(NOTICES, id, Notices.anomaly("spike", meter));
-        }
+                .process(new MeteringFunction());
     }
 
     private static byte @Nullable [] read(String id, KeyState state) {

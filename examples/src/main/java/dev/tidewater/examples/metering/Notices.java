@@ -1,5 +1,6 @@
 package dev.tidewater.examples.metering;
 
+import java.util.Map;
 import dev.tidewater.api.Codecs;
 import java.util.HexFormat;
 import java.util.List;
@@ -14,10 +15,10 @@ final class Notices {
         return Codecs.STRING.encode("{\"kind\":\"" + kind + "\",\"event\":" + meter.events + "}");
     }
 
-    static byte[] bill(Meter meter, List<Slot> slots) {
+    static byte[] bill(Meter meter, List<Map.Entry<Long, Slot>> slots) {
         long seal = 0;
-        for (Slot slot : slots) {
-            seal ^= slot.seal();
+        for (Map.Entry<Long, Slot> slot : slots) {
+            seal ^= slot.getValue().seal();
         }
         return Codecs.STRING.encode("{\"kind\":\"bill\",\"event\":" + meter.events
                 + ",\"slots\":" + slots.size()

@@ -1,10 +1,11 @@
 package dev.tidewater.examples.metering;
 
+import dev.tidewater.api.Codec;
 import dev.tidewater.api.CopyingCodec;
 import dev.tidewater.examples.metering.JsonObject.Name;
 
 /** Writes a meter as its usage result. */
-final class UsageCodec implements CopyingCodec<Meter> {
+final class UsageCodec implements Codec<Meter> {
     private static final Name EVENTS = Name.of("events");
     private static final Name TOTAL_WH = Name.of("total_wh");
     private static final Name DAY_WH = Name.of("day_wh");
@@ -31,15 +32,5 @@ final class UsageCodec implements CopyingCodec<Meter> {
     @Override
     public Meter decode(byte[] bytes, int offset, int length) {
         throw new UnsupportedOperationException("a usage result is only part of a meter, and is never read back");
-    }
-
-    @Override
-    public Meter copy(Meter meter) {
-        return meter.clone();
-    }
-
-    @Override
-    public int maxBytes() {
-        return JsonObject.MOST_BYTES;
     }
 }

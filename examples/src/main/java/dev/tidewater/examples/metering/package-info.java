@@ -1,7 +1,7 @@
 /**
  * Rolling usage totals and anomaly counters for power meters. Start with {@link Metering}.
  *
- * <p>It shows how to shape large state: a meter's 35 days take about 50 KB, but all that an ordinary reading needs is
- * in one small value, the {@link Meter}. The rest is a map, which {@link History} touches as little as it can.
+ * <p>It is the job of the benchmarks, and is written as anybody would write it: one value and one map, with no caching or
+ * reading ahead of its own. A meter's 35 days take about 50 KB.
  */
 package dev.tidewater.examples.metering;

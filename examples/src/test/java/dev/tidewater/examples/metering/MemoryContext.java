@@ -33,8 +33,6 @@ final class MemoryContext implements Context {
 
     final NavigableMap<byte[], byte[]> map = new TreeMap<>(Arrays::compareUnsigned);
     final Map<String, byte[]> values = new HashMap<>();
-    int mapReads;
-    int mapWrites;
 
     private final Stage<?, ?> job = new Metering().jobWith(Map.of()).stages().get(0);
     private final Map<String, List<JsonNode>> emitted = new HashMap<>();
@@ -46,8 +44,6 @@ final class MemoryContext implements Context {
 
     void send(String event) throws Exception {
         emitted.clear();
-        mapReads = 0;
-        mapWrites = 0;
         process(job, Codecs.STRING.encode(event));
     }
 
@@ -94,19 +90,16 @@ final class MemoryContext implements Context {
         return new MapState<>() {
             @Override
             public V get(K entryKey) {
-                mapReads++;
                 return decode(spec.valueCodec(), map.get(keys.encode(entryKey)));
             }
 
             @Override
             public void put(K entryKey, V entryValue) {
-                mapWrites++;
                 map.put(keys.encode(entryKey), spec.valueCodec().encode(entryValue));
             }
 
             @Override
             public void remove(K entryKey) {
-                mapWrites++;
                 map.remove(keys.encode(entryKey));
             }
 
@@ -122,12 +115,10 @@ final class MemoryContext implements Context {
 
             @Override
             public void clear() {
-                mapWrites++;
                 map.clear();
             }
 
             private List<Map.Entry<K, V>> read(Map<byte[], byte[]> part) {
-                mapReads++;
                 return part.entrySet().stream()
                         .map(e -> Map.entry(decode(keys, e.getKey()), decode(spec.valueCodec(), e.getValue())))
                         .toList();

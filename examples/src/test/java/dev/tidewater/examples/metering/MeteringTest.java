@@ -82,7 +82,7 @@ class MeteringTest {
                 String where = "seed " + seed + ", event " + i;
                 assertThat(actual.emitted("usage")).as(where).containsExactly(expected.usage());
                 assertThat(actual.emitted("notices")).as(where).isEqualTo(expected.notices);
-                assertThat(actual.map.size()).as(where).isEqualTo(Math.max(0, expected.slots.size() - 1));
+                assertThat(actual.map.size()).as(where).isEqualTo(expected.slots.size());
             }
             spikes += expected.spike;
         }
@@ -97,92 +97,19 @@ class MeteringTest {
     }
 
     @Test
-    void aShortHistoryIsNeverRead() throws Exception {
-        send(meter, new Profile(NOW - 24 * SLOT_MILLIS, new int[24]));
-        assertThat(meter.mapReads).isZero();
-        send(meter, new Reading(NOW, 5, 230));
-        assertThat(meter.mapReads).isZero();
-    }
+    void takesOverAMeterThatTheFirstVersionWrote() throws Exception {
+        LiteralMeter expected = new LiteralMeter();
+        expected.apply(new Reading(NOW, 5, 230));
+        meter.values.put("meter", HexFormat.of().parseHex("01000000c81c6c04265ae13380a8aff4ac34050505a0fe7900053a9c5c7e86418d900100"));
+        meter.values.put("outlook", new byte[] {1, 2, 3});
 
-    @Test
-    void noReadingReadsAHistoryThatHasJustBeenLoaded() throws Exception {
-        int[] day = new int[96];
-        Arrays.fill(day, 300);
-        for (int daysAgo = 35; daysAgo > 0; daysAgo--) {
-            send(meter, new Profile(NOW - daysAgo * 96 * SLOT_MILLIS, day));
+        for (Event event : List.of(new Bill(NOW), new Reading(NOW + 1, 7, 230), new Bill(NOW + 2))) {
+            expected.apply(event);
+            send(meter, event);
+            assertThat(meter.emitted("usage")).containsExactly(expected.usage());
+            assertThat(meter.emitted("notices")).isEqualTo(expected.notices);
         }
-        assertThat(meter.mapReads).as("by the profile that filled the month").isEqualTo(3);
-
-        send(meter, new Reading(NOW, 5, 230));
-        assertThat(meter.mapReads).isZero();
-        assertThat(meter.mapWrites).isEqualTo(2);
-
-        send(meter, new Reading(NOW + 1, 5, 230));
-        assertThat(meter.mapReads + meter.mapWrites).isZero();
-        assertThat(meter.values.get("meter")).hasSizeLessThanOrEqualTo(46);
-    }
-
-    @Test
-    void metersTakeTurnsToReadTheirHistory() throws Exception {
-        int[] readers = new int[2 * Outlook.SLOTS];
-        int meters = 320;
-        for (int id = 0; id < meters; id++) {
-            MemoryContext context = new MemoryContext(Codecs.STRING.encode("m" + id));
-            send(context, new Profile(NOW - 200 * SLOT_MILLIS, new int[96]));
-            send(context, new Reading(NOW - 2 * SLOT_MILLIS, 5, 230));
-            send(context, new Reading(NOW - SLOT_MILLIS, 5, 230));
-            for (int slot = 0; slot < readers.length; slot++) {
-                send(context, new Reading(NOW + slot * SLOT_MILLIS, 5, 230));
-                readers[slot] += context.mapReads > 0 ? 1 : 0;
-            }
-        }
-        assertThat(Arrays.stream(readers).sum()).isEqualTo(2 * meters);
-        assertThat(Arrays.stream(readers).max().orElseThrow()).isLessThan(meters / 10);
-    }
-
-    @Test
-    void aMeterThatReportsLateInEachQuarterHourReadsNothingAsTheNextBegins() throws Exception {
-        send(meter, new Profile(NOW - 200 * SLOT_MILLIS, new int[96]));
-        send(meter, new Reading(NOW - SLOT_MILLIS, 5, 230));
-        for (int slot = 0; slot < 2 * Outlook.SLOTS; slot++) {
-            send(meter, new Reading(NOW + slot * SLOT_MILLIS - 1, 5, 230));
-            send(meter, new Reading(NOW + slot * SLOT_MILLIS, 5, 230));
-            assertThat(meter.mapReads).isZero();
-        }
-    }
-
-    @Test
-    void agreesWithTheLiteralSpecificationWhenLateEventsChangeWhatWasReadAhead() throws Exception {
-        for (int seed = 0; seed < 10; seed++) {
-            Random random = new Random(seed);
-            MemoryContext actual = new MemoryContext(new byte[] {(byte) ('a' + seed)});
-            LiteralMeter expected = new LiteralMeter();
-            for (int i = 0; i < 1000; i++) {
-                Event event = i < 35
-                        ? new Profile(
-                                NOW + i * 96 * SLOT_MILLIS,
-                                random.ints(96, 0, 4).toArray())
-                        : new Reading(
-                                nearTheOutlook(random, expected.newest) * SLOT_MILLIS + random.nextInt(900_000),
-                                random.nextInt(12),
-                                230);
-                expected.apply(event);
-                send(actual, event);
-                assertThat(actual.emitted("usage"))
-                        .as("seed %d, event %d", seed, i)
-                        .containsExactly(expected.usage());
-                assertThat(actual.map.size()).isEqualTo(expected.slots.size() - 1);
-            }
-        }
-    }
-
-    private static long nearTheOutlook(Random random, long newest) {
-        int age = List.of(Slot.PER_DAY, Slot.PER_WEEK, Slot.PER_MONTH).get(random.nextInt(3));
-        return switch (random.nextInt(20)) {
-            case 0 -> newest + random.nextInt(Outlook.SLOTS + 3);
-            case 1, 2, 3 -> newest - age + random.nextInt(-1, Outlook.SLOTS + 2);
-            default -> newest + random.nextInt(2);
-        };
+        assertThat(meter.values).containsOnlyKeys("meter");
     }
 
     private static Event randomEvent(Random random, long newest) {
