@@ -13,6 +13,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,9 @@ public final class Lineage {
     private List<Layer> readable = List.of();
     private List<List<Layer>> byFamily = List.of();
 
+    /** While a working set is being saved: the layers that have been added since that began, and will lie above it. */
+    private @Nullable List<Layer> aboveNextWorkingSet;
+
     public Lineage(Checkpoint start, Admission admission, RunShelf shelf) {
         this.epoch = start.epoch();
         this.slice = start.range().slice();
@@ -66,6 +70,40 @@ public final class Lineage {
 
     public List<Layer> layers(Family family) {
         return byFamily.get(family.ordinal());
+    }
+
+    /** The layers of entries that are newer than some key's working set. None, if no working set is saved. */
+    public List<Layer> entriesAboveWorkingSet() {
+        List<Layer> files = layers(Family.WORKING_SET);
+        return files.isEmpty()
+                ? List.of()
+                : layers.subList(0, layers.indexOf(files.getLast())).stream()
+                        .filter(layer -> layer.run().family() == Family.ENTRIES
+                                && files.stream().anyMatch(file -> isAbove(layer, file)))
+                        .toList();
+    }
+
+    /** Fixes the place of the next working set: above all that the lineage has now. */
+    public void reserveWorkingSet() {
+        aboveNextWorkingSet = new ArrayList<>();
+    }
+
+    public void releaseWorkingSet() {
+        aboveNextWorkingSet = null;
+    }
+
+    /**
+     * Whether a layer of entries may be merged with the next newer one. A working set must stay between the entries that it
+     * stands for and those that change it. Otherwise a merge could drop a deletion, and the working set bring the cell back.
+     */
+    boolean mayMergeWithNewer(Layer older) {
+        int index = layers.indexOf(older) - 1;
+        while (index >= 0 && layers.get(index).run().family() == Family.VALUES) {
+            index--;
+        }
+        return index >= 0
+                && layers.get(index).run().family() == Family.ENTRIES
+                && (aboveNextWorkingSet == null || !aboveNextWorkingSet.contains(layers.get(index)));
     }
 
     public List<Span> spans() {
@@ -124,7 +162,7 @@ public final class Lineage {
         return recent.peekFirst();
     }
 
-    boolean hasInheritedSpans() {
+    public boolean hasInheritedSpans() {
         return !inherited.isEmpty();
     }
 
@@ -141,7 +179,36 @@ public final class Lineage {
         while (!recent.isEmpty() && recent.getFirst().commit() <= throughCommit) {
             recentBytes -= recent.removeFirst().groups().length;
         }
+        if (aboveNextWorkingSet != null) {
+            aboveNextWorkingSet.addAll(runs);
+        }
         update(folded, stack(runs, layers));
+    }
+
+    void dropWorkingSets() {
+        update(folded, layers.stream().filter(layer -> layer.run().family() != Family.WORKING_SET).toList());
+    }
+
+    void workingSetSaved(List<Layer> runs) {
+        List<Layer> newer = Objects.requireNonNull(aboveNextWorkingSet);
+        List<Layer> all = new ArrayList<>(layers);
+        all.removeAll(layers(Family.WORKING_SET));
+        int index = all.size();
+        while (index > 0
+                && !(all.get(index - 1).run().family() == Family.ENTRIES && newer.contains(all.get(index - 1)))) {
+            index--;
+        }
+        all.addAll(index, runs);
+        update(folded, List.copyOf(all));
+    }
+
+    /** Whether some layers of one family are the oldest that hold any of their cells. */
+    boolean hasNothingBeneath(List<Layer> inputs) {
+        Layer oldest = inputs.getLast();
+        Family family = oldest.run().family();
+        return layers.subList(layers.indexOf(oldest) + 1, layers.size()).stream()
+                .map(layer -> layer.run().family())
+                .noneMatch(beneath -> beneath == family || (family == Family.ENTRIES && beneath == Family.WORKING_SET));
     }
 
     void mergeSaved(List<Layer> inputs, List<Layer> runs) {
@@ -164,6 +231,10 @@ public final class Lineage {
         readable = newFolded == null ? newLayers : stack(newFolded, newLayers);
         readable.forEach(layer -> shelf.hold(layer.run().name()));
         before.forEach(layer -> shelf.release(layer.run().name()));
+    }
+
+    private boolean isAbove(Layer layer, Layer other) {
+        return layer.slice().overlaps(other.slice()) && layers.indexOf(layer) < layers.indexOf(other);
     }
 
     private static List<Layer> stack(List<Layer> newer, List<Layer> older) {

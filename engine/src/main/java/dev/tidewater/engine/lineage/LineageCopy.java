@@ -8,7 +8,6 @@ import dev.tidewater.engine.run.Family;
 import dev.tidewater.engine.run.Layer;
 import dev.tidewater.engine.run.Run;
 import java.io.IOException;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -44,7 +43,7 @@ public final class LineageCopy {
         if (cancelled) {
             return;
         }
-        shelf.draft(instance, EnumSet.allOf(Family.class), Tasks.Kind.LONG_MERGE, backoff, () -> !cancelled)
+        shelf.draft(instance, Family.ofState(), Tasks.Kind.LONG_MERGE, backoff, () -> !cancelled)
                 .onSaved(layers -> {
                     letGo();
                     then.accept(source.withLineage(layers, List.of()));

@@ -61,13 +61,13 @@ final class Merges {
         List<Layer> layers = lineage.layers(family);
         if (inLongMerge.isEmpty()) {
             toRewrite(layers)
-                    .or(() -> MergePolicy.choose(layers, shelf.files()::isLocal))
+                    .or(() -> MergePolicy.choose(layers, shelf.files()::isLocal, this::mayJoinNewer))
                     .ifPresentOrElse(this::merge, backoff::succeeded);
         } else {
             List<Layer> above = layers.subList(0, Collections.indexOfSubList(layers, inLongMerge));
             MergePolicy.choose(
                             above,
-                            layer -> layer.bytes() < longBytes && shelf.files().isLocal(layer))
+                            layer -> layer.bytes() < longBytes && shelf.files().isLocal(layer), this::mayJoinNewer)
                     .ifPresent(this::merge);
         }
     }
@@ -92,9 +92,13 @@ final class Merges {
                 .findFirst();
     }
 
+    private boolean mayJoinNewer(Layer layer) {
+        return family == Family.VALUES || lineage.mayMergeWithNewer(layer);
+    }
+
     private void merge(MergePolicy.Choice choice) {
         List<Layer> inputs = lineage.layers(family).subList(choice.from(), choice.until());
-        boolean nothingBeneath = choice.until() == lineage.layers(family).size();
+        boolean nothingBeneath = lineage.hasNothingBeneath(inputs);
         boolean isLong =
                 inLongMerge.isEmpty() && inputs.stream().mapToLong(Layer::bytes).sum() >= longBytes;
         Runnable ended = isLong ? () -> inLongMerge = List.of() : () -> shortIsRunning = false;

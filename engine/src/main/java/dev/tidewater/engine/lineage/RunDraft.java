@@ -34,7 +34,7 @@ final class RunDraft {
     private final Map<Family, File> files;
     private final Backoff backoff;
     private final BooleanSupplier wanted;
-    private final Runnable settle;
+    private Runnable settle;
     private Consumer<List<Layer>> onWritten = _ -> {};
     private Consumer<List<Layer>> onSaved = _ -> {};
     private Runnable onFailed = () -> {};
@@ -68,6 +68,16 @@ final class RunDraft {
     /** Runs after a pause, if the run has to be made again from the start. */
     RunDraft onFailed(Runnable action) {
         onFailed = action;
+        return this;
+    }
+
+    /** Runs however it ends. */
+    RunDraft onSettled(Runnable action) {
+        Runnable before = settle;
+        settle = () -> {
+            before.run();
+            action.run();
+        };
         return this;
     }
 

@@ -10,7 +10,6 @@ import dev.tidewater.engine.run.RunFiles;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -21,7 +20,7 @@ public final class RunLoads {
     /** Small, because a batch's reads follow one another, and a disk needs many at once to be quick. */
     private static final int BATCH = 8;
 
-    private record Load(List<Layer> layers, PageQuery query, Consumer<Result<Page>> then) {}
+    private record Load(List<Layer> layers, PageQuery query, Consumer<Result<List<Page>>> then) {}
 
     private final Ports ports;
     private final RunFiles files;
@@ -33,7 +32,7 @@ public final class RunLoads {
         this.files = files;
     }
 
-    public void read(List<Layer> layers, PageQuery query, Consumer<Result<Page>> then) {
+    public void read(List<Layer> layers, PageQuery query, Consumer<Result<List<Page>>> then) {
         gathered.add(new Load(layers, query, then));
         if (gathered.size() == BATCH) {
             flush();
@@ -55,9 +54,9 @@ public final class RunLoads {
         ports.tasks().submit(Tasks.Kind.LOCAL_READ, () -> readNearby(loads), results -> {
             for (int i = 0; i < loads.size(); i++) {
                 Load load = loads.get(i);
-                if (results instanceof Result.Ok<List<Optional<Page>>>(List<Optional<Page>> pages)
-                        && pages.get(i).isPresent()) {
-                    load.then().accept(Result.ok(pages.get(i).get()));
+                if (results instanceof Result.Ok<List<List<Page>>>(List<List<Page>> pages)
+                        && !pages.get(i).isEmpty()) {
+                    load.then().accept(Result.ok(pages.get(i)));
                 } else {
                     readAnywhere(load);
                 }
@@ -68,16 +67,16 @@ public final class RunLoads {
     /** A read that fails is made again by itself, so that its failure is its own. */
     private void readAnywhere(Load load) {
         waitingForStore++;
-        ports.tasks().submit(Tasks.Kind.REMOTE_READ, () -> files.read(load.layers(), load.query()), result -> {
+        ports.tasks().submit(Tasks.Kind.REMOTE_READ, () -> files.load(load.layers(), load.query(), false), result -> {
             waitingForStore--;
             load.then().accept(result);
         });
     }
 
-    private List<Optional<Page>> readNearby(List<Load> loads) throws IOException {
-        List<Optional<Page>> pages = new ArrayList<>();
+    private List<List<Page>> readNearby(List<Load> loads) throws IOException {
+        List<List<Page>> pages = new ArrayList<>();
         for (Load load : loads) {
-            pages.add(files.readNearby(load.layers(), load.query()));
+            pages.add(files.load(load.layers(), load.query(), true));
         }
         return pages;
     }

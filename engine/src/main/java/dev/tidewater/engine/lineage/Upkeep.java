@@ -9,9 +9,9 @@ import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Tally;
 import dev.tidewater.engine.run.Family;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Keeps one lineage short: folds what it inherited, takes its snapshots and merges its runs. */
@@ -48,7 +48,7 @@ public final class Upkeep {
         this.tally = tally;
         this.listener = listener;
         this.snapshotBackoff = new Backoff(ports.loop());
-        this.merges = Stream.of(Family.values())
+        this.merges = Family.ofState().stream()
                 .map(family -> new Merges(family, ports.loop(), settings, lineage, shelf, () -> frozen, () -> {
                     tally.merges++;
                     listener.onLineageChanged();
@@ -61,7 +61,7 @@ public final class Upkeep {
         if (closed) {
             return;
         }
-        shelf.draft(EnumSet.allOf(Family.class), kind, snapshotBackoff, () -> !frozen)
+        shelf.draft(Family.ofState(), kind, snapshotBackoff, () -> !frozen)
                 .onWritten(runs -> {
                     if (!closed) {
                         lineage.inheritanceFolded(runs);
@@ -111,7 +111,28 @@ public final class Upkeep {
         return true;
     }
 
+    /** Replaces the lineage's working set, or with no sections drops it. The sections must hold only writes that count. */
+    public void saveWorkingSet(List<byte[]> sections, Runnable ended) {
+        shelf.draft(Set.of(Family.WORKING_SET), Tasks.Kind.UPKEEP, new Backoff(ports.loop()), () -> !frozen)
+                .onSaved(runs -> {
+                    runs.forEach(_ -> ports.witness().saw(Rare.WORKING_SET_SAVED));
+                    lineage.workingSetSaved(runs);
+                    listener.onLineageChanged();
+                })
+                .onSettled(ended)
+                .write((name, family) -> shelf.files().fold(name, family, lineage.slice(), sections));
+    }
+
+    /** For a working set that cannot be had, or that the store has lost. It is only a copy. */
+    public void dropWorkingSets() {
+        lineage.dropWorkingSets();
+        listener.onLineageChanged();
+    }
+
     public void mergeIfDue() {
+        if (lineage.layers(Family.WORKING_SET).stream().anyMatch(file -> shelf.toRewrite().contains(file.run().name()))) {
+            dropWorkingSets();
+        }
         merges.forEach(Merges::startIfDue);
     }
 
@@ -149,7 +170,7 @@ public final class Upkeep {
                 .map(Lineage.Change::groups)
                 .toList();
         snapshotting = true;
-        shelf.draft(EnumSet.allOf(Family.class), Tasks.Kind.UPKEEP, snapshotBackoff, () -> !frozen)
+        shelf.draft(Family.ofState(), Tasks.Kind.UPKEEP, snapshotBackoff, () -> !frozen)
                 .onSaved(runs -> {
                     snapshotting = false;
                     tally.snapshots++;

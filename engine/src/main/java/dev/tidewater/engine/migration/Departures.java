@@ -130,6 +130,7 @@ public final class Departures {
                         Math.max(0, read.position()),
                         facilities.settings().transferChunkBytes(),
                         WORKING_SET_BYTES_PER_KEY,
+                        true,
                         keys);
         return new Response.WorkingSet(keys, next);
     }

@@ -103,6 +103,11 @@ public final class RangeState {
         return local || sources.predecessors().findAny().isPresent();
     }
 
+    /** Whether its misses go to its own disk. */
+    public boolean isLocal() {
+        return local;
+    }
+
     public long bytesLeft() {
         return runs.bytesLeft();
     }
@@ -130,6 +135,9 @@ public final class RangeState {
         parkedLoads = new ArrayList<>();
         parked.forEach(Runnable::run);
         if (!frozen) {
+            if (runs.isStuckOnWorkingSet()) {
+                upkeep.dropWorkingSets();
+            }
             runs.resume();
             if (!facilities.pacer().isStandingAside()) {
                 upkeep.mergeIfDue();
@@ -176,7 +184,7 @@ public final class RangeState {
                 facilities.ports().witness().saw(Rare.FETCH_FORWARDED);
             }
             firstTouch.fetch(source.get(), new Request.Touch(query, first), loaded, again);
-        } else if (lineage.isReadable() && !(cache.loadsInFlight() >= MANY_LOADS && runs.isAboutToHaveValues())) {
+        } else if (lineage.isReadable() && !(cache.loadsInFlight() >= MANY_LOADS && runs.isAboutToHaveWorkingSet())) {
             readRuns(query, loaded, again);
         } else {
             parkedLoads.add(again);
@@ -196,8 +204,13 @@ public final class RangeState {
     private void readRuns(PageQuery query, Consumer<List<Page>> then, Runnable again) {
         facilities.runLoads().read(lineage.readableLayers(), query, result -> {
             switch (result) {
-                case Result.Ok<Page>(Page page) -> then.accept(List.of(page));
-                case Result.Failed<Page> failed -> readBackoff.retry(failed.detail(), again);
+                case Result.Ok<List<Page>>(List<Page> pages) -> {
+                    if (pages.size() > 1) {
+                        facilities.ports().witness().saw(Rare.WORKING_SET_READ);
+                    }
+                    then.accept(pages);
+                }
+                case Result.Failed<List<Page>> failed -> readBackoff.retry(failed.detail(), again);
             }
         });
     }

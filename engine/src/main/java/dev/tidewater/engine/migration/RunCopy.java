@@ -79,13 +79,22 @@ final class RunCopy {
         }
     }
 
-    /** Whether it is bringing so small a run of values from the store that a read of that run does better to wait. */
-    boolean isAboutToHaveValues() {
+    /** Whether it is bringing from the store so small a part of the working set that a read does better to wait. */
+    boolean isAboutToHaveWorkingSet() {
         return current != null
-                && current.layer.run().family() == Family.VALUES
-                && current.layer.bytes() <= facilities.settings().snapshotJournalBytes() / 2
-                && current.holder().isEmpty()
+                && current.isLostWorkingSet()
+                && (current.layer.run().family() == Family.WORKING_SET
+                        || current.layer.bytes() <= facilities.settings().snapshotJournalBytes() / 2)
+                && (current.layer.run().family() != Family.ENTRIES
+                        || lineage.entriesAboveWorkingSet().contains(current.layer))
                 && problem().isEmpty();
+    }
+
+    boolean isStuckOnWorkingSet() {
+        return current != null
+                && current.layer.run().family() == Family.WORKING_SET
+                && problem().isPresent()
+                && isInLineage(current.layer);
     }
 
     long bytesLeft() {
@@ -97,8 +106,11 @@ final class RunCopy {
     }
 
     private Stream<Layer> missing() {
-        return Stream.of(Family.values())
-                .flatMap(family -> lineage.layers(family).stream())
+        return Stream.of(
+                        lineage.layers(Family.VALUES),
+                        lineage.layers(Family.WORKING_SET),
+                        lineage.layers(Family.ENTRIES))
+                .flatMap(List::stream)
                 .filter(this::isMissing)
                 .flatMap(this::parts)
                 .filter(this::isMissing);
@@ -192,10 +204,13 @@ final class RunCopy {
             return isLostWorkingSet() ? Pacer.LOST_WORKING_SET : Pacer.rankOf(layer);
         }
 
-        /** Events will ask for their keys' values, and for entries that were written lately. */
+        /** Events will ask for their keys' values, and for entries that were read or written lately. */
         private boolean isLostWorkingSet() {
             long snapshotBytes = facilities.settings().snapshotJournalBytes();
-            long mostBytes = layer.run().family() == Family.VALUES ? 4 * snapshotBytes : snapshotBytes / 8;
+            long mostBytes = layer.run().family() != Family.ENTRIES
+                            || lineage.entriesAboveWorkingSet().contains(layer)
+                    ? 4 * snapshotBytes
+                    : snapshotBytes / 8;
             return layer.bytes() <= mostBytes && holder().isEmpty();
         }
 

@@ -2,6 +2,8 @@ package dev.tidewater.engine.run;
 
 import dev.tidewater.engine.cell.CellReader;
 import dev.tidewater.engine.wire.Case;
+import java.util.EnumSet;
+import java.util.Set;
 
 /**
  * Which cells a run holds. Nearly every event reads its key's values, while its collections are most of the bytes. Kept
@@ -16,9 +18,18 @@ public enum Family {
 
     /** Cells that have a sub-key. */
     @Case(2)
-    ENTRIES;
+    ENTRIES,
 
-    public static Family of(CellReader cell) {
-        return cell.isWholeState() ? VALUES : ENTRIES;
+    /** A copy of the entries that are in use, which only speeds up a failover. See {@link WorkingSetFile}. */
+    @Case(3)
+    WORKING_SET;
+
+    /** The families that together are the state. */
+    public static Set<Family> ofState() {
+        return EnumSet.of(VALUES, ENTRIES);
+    }
+
+    boolean holds(CellReader cell) {
+        return this == WORKING_SET || cell.isWholeState() == (this == VALUES);
     }
 }

@@ -39,7 +39,7 @@ final class Fold {
 
     private static boolean holds(Groups group, Family family, CellReader cell) {
         for (cell.reset(group); cell.next(); ) {
-            if (Family.of(cell) == family) {
+            if (family.holds(cell)) {
                 return true;
             }
         }

@@ -32,13 +32,22 @@ public final class MergePolicy {
 
     /** Which neighbouring local layers to merge next, if any. */
     public static Optional<Choice> choose(List<Layer> newestFirst, Predicate<Layer> isLocal) {
+        return choose(newestFirst, isLocal, _ -> true);
+    }
+
+    /** @param mayJoinNewer whether a layer may be in one merge with the layer before it */
+    public static Optional<Choice> choose(
+            List<Layer> newestFirst, Predicate<Layer> isLocal, Predicate<Layer> mayJoinNewer) {
         Optional<Choice> best = Optional.empty();
+        List<Boolean> joins = newestFirst.stream().map(mayJoinNewer::test).toList();
         boolean forced = depthOf(newestFirst) > MOST_LAYERS_PER_HASH;
         double bestScore = forced ? 0 : GOOD_FAN_IN;
         for (int from = 0; from < newestFirst.size(); from++) {
             Candidate candidate = new Candidate();
             int end = Math.min(newestFirst.size(), from + MOST_INPUTS);
-            for (int last = from; last < end && isLocal.test(newestFirst.get(last)); last++) {
+            for (int last = from;
+                    last < end && (last == from || joins.get(last)) && isLocal.test(newestFirst.get(last));
+                    last++) {
                 double fanIn = candidate.add(newestFirst.get(last));
                 double score = forced ? fanIn / StrictMath.pow(candidate.totalBytes, SIZE_PENALTY) : fanIn;
                 if (last > from && score > bestScore) {

@@ -87,18 +87,43 @@ public final class RunFiles {
         return read(newestFirst, query, false);
     }
 
-    /** As {@link #read}, but empty if the answer needs a block that is neither on the disk nor in the cache. */
-    public Optional<Page> readNearby(List<Layer> newestFirst, PageQuery query) throws IOException {
+    /**
+     * Answers a query for a range's cache: with a page that holds its start, and perhaps other pages of the key. While some
+     * layers are only in the store, the saved working set is tried first.
+     *
+     * @param nearby whether to give no pages rather than read a block that is neither on the disk nor in the cache
+     */
+    public List<Page> load(List<Layer> newestFirst, PageQuery query, boolean nearby) throws IOException {
         try {
-            return Optional.of(read(newestFirst, query, true));
+            List<Page> pages = new ArrayList<>();
+            if (!newestFirst.stream().allMatch(copies::isLocal)) {
+                pages.addAll(
+                        checked(newestFirst, () -> WorkingSetFile.read(readersOf(newestFirst, nearby), query.key())));
+            }
+            Optional<Page> saved =
+                    pages.stream().filter(page -> page.covers(query.from())).findFirst();
+            saved.ifPresent(pages::remove);
+            pages.addFirst(saved.isPresent() ? saved.get() : read(newestFirst, query, nearby));
+            return pages;
         } catch (LayerReader.NotCached e) {
-            return Optional.empty();
+            return List.of();
+        }
+    }
+
+    /** The other layers have all that a working set has, so one that cannot be read holds nothing up. */
+    private List<Page> savedPages(List<Layer> newestFirst, byte[] key, boolean nearby) {
+        try {
+            return WorkingSetFile.read(readersOf(newestFirst, nearby), key);
+        } catch (IOException | MalformedException e) {
+            return List.of();
         }
     }
 
     private Page read(List<Layer> newestFirst, PageQuery query, boolean nearby) throws IOException {
+        List<LayerReader> readers = readersOf(newestFirst, nearby);
+        readers.removeIf(reader -> reader.layer().run().family() == Family.WORKING_SET);
         try {
-            return Lookup.of(query).readFrom(readersOf(newestFirst, nearby));
+return Lookup.of(query).readFrom(readers);
         } catch (MalformedException e) {
             List<String> names = newestFirst.stream().map(it -> it.run().name()).toList();
             throw new IOException("one of the runs " + names + " was written malformed: " + e.getMessage(), e);

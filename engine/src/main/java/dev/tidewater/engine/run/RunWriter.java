@@ -79,7 +79,7 @@ final class RunWriter {
     }
 
     private boolean isUnwanted(CellReader cell) {
-        return (dropDeletions && cell.isDeletion()) || Family.of(cell) != family;
+        return (dropDeletions && cell.isDeletion()) || !family.holds(cell);
     }
 
     private void flush() throws IOException {

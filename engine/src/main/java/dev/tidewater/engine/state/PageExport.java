@@ -40,7 +40,7 @@ final class PageExport {
      * Adds all of a small key. Of a larger one it adds the values, and then what lies ahead of the places where its latest
      * calls looked. Returns about how many bytes that is.
      */
-    int addWorkingSet(CachedKey key, int maxBytes, List<Page> out) {
+    int addWorkingSet(CachedKey key, int maxBytes, boolean withValues, List<Page> out) {
         List<CachedPage> pages = new ArrayList<>();
         long keyBytes = 0;
         for (CachedPage page = key.first(); page != null && !key.hasManyPages(); page = key.ceiling(page.until)) {
@@ -57,7 +57,7 @@ final class PageExport {
         for (CachedPage page : pages) {
             if (keyBytes > maxBytes && !startsWithValue(page)) {
                 walked.add(page);
-            } else if (bytes + page.cells.length + OVERHEAD_BYTES <= maxBytes) {
+            } else if ((withValues || hasEntries(page)) && bytes + page.cells.length + OVERHEAD_BYTES <= maxBytes) {
                 out.add(page.toPage());
                 bytes += page.cells.length + OVERHEAD_BYTES;
             }
@@ -74,12 +74,16 @@ final class PageExport {
         for (int i = 0; i < cursors; i++) {
             int room = (maxBytes - bytes) / (cursors - i) - OVERHEAD_BYTES;
             CachedPage page = pages.get(i);
+            List<Page> row = new ArrayList<>(2);
             if (room > 0) {
-                Page part = excerpt(page, nameAtCursor(page), new PageQuery(key.key, page.from, page.until, room), 0);
-                if (part.cells().length <= maxBytes - bytes) {
-                    out.add(part);
-                    bytes += part.cells().length + OVERHEAD_BYTES;
+                addAnswer(key, LoadedPages.NONE, new PageQuery(key.key, nameAtCursor(page), CellNames.LAST, room), row);
+            }
+            for (Page part : row) {
+                if (part.cells().length > maxBytes - bytes) {
+                    break;
                 }
+                out.add(part);
+                bytes += part.cells().length + OVERHEAD_BYTES;
             }
         }
         return bytes;
@@ -118,5 +122,14 @@ final class PageExport {
     /** Whether a page's first cell is a whole state, as a value is, rather than one entry of a map. */
     private boolean startsWithValue(CachedPage page) {
         return reader.reset(page.cells).next() && reader.isWholeState();
+    }
+
+    private boolean hasEntries(CachedPage page) {
+        for (reader.reset(page.cells); reader.next(); ) {
+            if (!reader.isWholeState()) {
+                return true;
+            }
+        }
+        return page.cells.length == 0;
     }
 }

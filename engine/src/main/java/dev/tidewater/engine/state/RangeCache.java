@@ -23,6 +23,9 @@ public final class RangeCache {
 
     private static final int MAX_LOADS = 512;
 
+    /** Looking at a slot counts as copying this much, so that an export of nothing also ends in time. */
+    private static final int VISIT_BYTES = 16;
+
     private final Memory memory;
     private final PageSource source;
     private final KeyTable table = new KeyTable();
@@ -34,6 +37,7 @@ public final class RangeCache {
     private long usualLoadBytes;
     private long snapshotThrough;
     private long usedBytes;
+    private long loadedBytes;
     private int loadsInFlight;
 
     /** The clock's hand: a slot of the table, and a name among the pages of the key there. */
@@ -103,6 +107,20 @@ public final class RangeCache {
         return loadsInFlight;
     }
 
+    /** How much it has loaded and kept in all its life. */
+    public long loadedBytes() {
+        return loadedBytes;
+    }
+
+    /** Loads the pages that a call's key is about to walk into, if there is time for that. Nothing waits for them. */
+    public void prefetch(CachedKey key, List<byte[]> names) {
+        for (byte[] name : names) {
+            if (hasRoomForLoad() && key.covering(name) == null) {
+                load(key, new PageQuery(key.key, name, CellNames.after(name), 1, 1), () -> {});
+            }
+        }
+    }
+
     public boolean hasRoomForLoad() {
         return loadsInFlight < (usualLoadBytes == 0 ? MAX_LOADS_AT_FIRST : MAX_LOADS);
     }
@@ -144,7 +162,7 @@ public final class RangeCache {
         List<Page> pages = new ArrayList<>();
         memory.export.addAnswer(key, loaded, query, pages);
         if (extraBytes > 0) {
-            memory.export.addWorkingSet(key, extraBytes, pages);
+            memory.export.addWorkingSet(key, extraBytes, true, pages);
         }
         return new KeyPages(key.key, pages);
     }
@@ -153,13 +171,15 @@ public final class RangeCache {
      * Copies out about {@code maxBytes} of a slice's working set, and returns where to go on from, or -1 at the end.
      * Keys that come or go meanwhile may be missed or repeated.
      */
-    public int exportWorkingSet(Slice slice, int position, int maxBytes, int bytesPerKey, List<KeyPages> out) {
+    public int exportWorkingSet(
+            Slice slice, int position, int maxBytes, int bytesPerKey, boolean withValues, List<KeyPages> out) {
         int slot = position;
         for (int bytes = 0; slot < table.capacity() && bytes < maxBytes; slot++) {
             CachedKey key = table.at(slot);
+            bytes += VISIT_BYTES;
             if (key != null && slice.contains(key.hash)) {
                 List<Page> pages = new ArrayList<>(1);
-                bytes += memory.export.addWorkingSet(key, bytesPerKey, pages);
+                bytes += memory.export.addWorkingSet(key, bytesPerKey, withValues, pages);
                 if (!pages.isEmpty()) {
                     bytes += key.key.length;
                     out.add(new KeyPages(key.key, pages));
@@ -241,6 +261,7 @@ public final class RangeCache {
         // It rises at once and falls slowly, since too low a guess costs memory and too high a one only a little time.
         usualLoadBytes = Math.max(usualLoadBytes + (bytes - usualLoadBytes) / 16, bytes / 2 + 1);
         boolean keep = readAhead.onLoaded(key.hash, query, pages.get(row - 1), bytes) || load.mustCache;
+        loadedBytes += keep ? bytes : 0;
         List<CachedPage> pieces = new ArrayList<>(2);
         for (Page page : pages.subList(0, row)) {
             account(memory.editor.fillGaps(key, page, keep, pieces));

@@ -14,7 +14,7 @@ import java.util.Arrays;
  * <p>It remembers only the latest loads, in small tables by the key's hash, where a collision costs no more than a load.
  */
 final class ReadAhead {
-    private static final int MIN_BYTES = 64;
+    private static final int MIN_BYTES = 96;
     private static final int SPREAD_BYTES = 640;
     private static final int MAX_BYTES = 256 << 10;
 

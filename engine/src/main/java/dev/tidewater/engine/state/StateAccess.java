@@ -13,7 +13,10 @@ import dev.tidewater.api.ValueState;
 import dev.tidewater.engine.cell.CellNames;
 import dev.tidewater.engine.cell.CellReader;
 import dev.tidewater.engine.cell.PageQuery;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +28,13 @@ public final class StateAccess implements KeyState {
     private static final int OBJECT_BYTES_PER_CELL = 64;
     private static final int SCAN_BYTES = 256 << 10;
     private static final int MAX_LOAD_BYTES = 1 << 20;
+
+    /** The next page is fetched when a key has walked to within this many small cells of a page's end. */
+    private static final int PREFETCH_DISTANCE = 3;
+
+    private static final int MAX_PREFETCHED_CELL_BYTES = 128;
+    private static final int MAX_PREFETCHES = 8;
+
     private static final CachedKey NO_KEY = new CachedKey(CellNames.FIRST, 0);
 
     /** Where a call goes when it reads what memory lacks. */
@@ -50,6 +60,7 @@ public final class StateAccess implements KeyState {
     private final Misses misses;
     private final WriteSet writes = new WriteSet();
     private final CellReader reader = new CellReader();
+    private final List<byte[]> prefetches = new ArrayList<>(0);
     private CachedKey key = NO_KEY;
     private LoadedPages loaded = LoadedPages.NONE;
     private @Nullable PinnedPages pins;
@@ -72,6 +83,7 @@ public final class StateAccess implements KeyState {
         bytesRead = 0;
         walkedBytes = 0;
         dropLoaded();
+        prefetches.clear();
         writes.clear();
     }
 
@@ -92,6 +104,11 @@ public final class StateAccess implements KeyState {
     /** No less than a parked call can have made of what it has read. */
     public long bytesRead() {
         return bytesRead + loaded.bytes();
+    }
+
+    /** The names at which the key is likely to miss in one of its next calls. */
+    public List<byte[]> prefetches() {
+        return prefetches;
     }
 
     public WriteSet writes() {
@@ -140,7 +157,7 @@ public final class StateAccess implements KeyState {
         while (page == null) {
             page = load(name, CellNames.after(name), 1, inMap);
         }
-        if (!seek(page, name) || reader.compareTo(name) != 0) {
+        if (!seek(page, name, inMap) || reader.compareTo(name) != 0) {
             return null;
         }
         if (!inMap && page == cached) {
@@ -165,9 +182,10 @@ public final class StateAccess implements KeyState {
         int write = writes.ceiling(from);
         int writesEnd = writes.ceiling(until);
         long limit = bytesRead + MAX_READ_BYTES;
+        boolean isPlace = CellNames.stateLength(from, from.length) < from.length;
         for (byte[] at = from; CellNames.compare(at, until) < 0; ) {
             CachedPage page = pageAt(at, until);
-            for (boolean more = seek(page, at); more && reader.compareTo(until) < 0; more = reader.next()) {
+            for (boolean more = seek(page, at, isPlace); more && reader.compareTo(until) < 0; more = reader.next()) {
                 int order = 1;
                 while (write < writesEnd && order > 0 && (order = reader.compareTo(writes.name(write))) >= 0) {
                     visitWrite(write++, visitor);
@@ -187,6 +205,7 @@ public final class StateAccess implements KeyState {
                         + "' would take over " + (MAX_READ_BYTES >> 20) + " MiB of memory; read a part at a time");
             }
             at = page.until;
+            isPlace = false;
         }
         while (write < writesEnd) {
             visitWrite(write++, visitor);
@@ -223,13 +242,46 @@ public final class StateAccess implements KeyState {
         return find(from);
     }
 
-    private boolean seek(CachedPage page, byte[] name) {
+    /** @param isPlace whether the name says where in a map the key is at work, as that of a value or a whole scan does not */
+    private boolean seek(CachedPage page, byte[] name, boolean isPlace) {
         use(page);
         boolean found = reader.reset(page.cells).seek(name);
-        page.lastCall = callNumber;
-        page.cursor = reader.passedUntil();
-        walkedBytes += found && !reader.isWholeState() ? reader.end() - reader.passedUntil() : 0;
+        if (isPlace) {
+            int cellBytes = found ? reader.end() - reader.passedUntil() : 0;
+            walkedBytes += cellBytes;
+            if (page.lastCall == 0) {
+                leavePageBefore(page);
+            } else if (page.lastCall != callNumber && reader.passedUntil() >= page.cursor) {
+                prefetchIfNearEnd(page, cellBytes);
+            }
+            page.lastCall = callNumber;
+            page.cursor = reader.passedUntil();
+        }
         return found;
+    }
+
+    /** A key that has walked out of a page seldom goes back. */
+    private void leavePageBefore(CachedPage page) {
+        CachedPage before = key.hasManyPages() ? null : key.lower(page.from);
+        if (before != null && before.lastCall != 0 && Arrays.equals(before.until, page.from)) {
+            before.lastCall = 0;
+            before.usedLately = false;
+        }
+    }
+
+    private void prefetchIfNearEnd(CachedPage page, int cellBytes) {
+        if (cellBytes == 0
+                || cellBytes > MAX_PREFETCHED_CELL_BYTES
+                || page.cells.length - reader.end() > PREFETCH_DISTANCE * cellBytes
+                || prefetches.size() == MAX_PREFETCHES) {
+            return;
+        }
+        int state = CellNames.stateLength(reader.name(), reader.nameLength());
+        boolean stateGoesOn = page.until.length > state && Arrays.equals(page.until, 0, state, reader.name(), 0, state);
+        // A write with no read makes a page that ends right after its own name.
+        if (stateGoesOn && page.until.length != reader.nameLength() + 1) {
+            prefetches.add(page.until);
+        }
     }
 
     private void use(CachedPage page) {

@@ -11,6 +11,7 @@ import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Topics;
+import dev.tidewater.engine.run.Family;
 import dev.tidewater.engine.run.Layer;
 import dev.tidewater.engine.run.RunFiles;
 import dev.tidewater.engine.schema.CellTrial;
@@ -91,6 +92,9 @@ final class Trial {
             }
         }
         for (Layer layer : sample.layers()) {
+            if (layer.run().family() == Family.WORKING_SET) {
+                continue;
+            }
             int[] seen = {0};
             files.scan(layer, next -> {
                 trial.run(next);

@@ -72,6 +72,7 @@ final class WorkerTerm implements Exchange.Handler {
     private final TreeMap<Epoch, HeldRange> ranges = new TreeMap<>();
     private final Workshop workshop;
     private final Snapshots snapshots;
+    private final WorkingSetSaver workingSets;
     private final Departures departures;
     private final Reads reads;
     private final Greetings greetings;
@@ -138,6 +139,7 @@ final class WorkerTerm implements Exchange.Handler {
                 this::wake,
                 link::reportSoon);
         this.snapshots = new Snapshots(facilities, ranges.values());
+        this.workingSets = new WorkingSetSaver(ports.loop(), settings, committer, ranges);
         this.departures = new Departures(
                 facilities, epoch -> Optional.ofNullable(ranges.get(epoch)).flatMap(HeldRange::frozenCopy));
         this.greetings = new Greetings(facilities, layout);
@@ -325,6 +327,7 @@ final class WorkerTerm implements Exchange.Handler {
         workshop.pulse().tick();
         partCopies.tick();
         waiver.tick();
+        workingSets.tick();
         Duration interval = facilities.settings().tickInterval();
         long dueNanos = ports.loop().nanos() + interval.toNanos();
         ports.loop().schedule(interval, () -> {

@@ -57,7 +57,7 @@ class CommitContentsFuzzIT extends FuzzTarget {
 
     private static boolean foldsIntoARun(byte[] input) {
         try {
-            for (Family family : Family.values()) {
+            for (Family family : Family.ofState()) {
                 new RunFiles(new MemoryDisk(), new MemoryStore(), 64, 1 << 20)
                         .fold("run", family, Slice.ALL, List.of(input));
             }

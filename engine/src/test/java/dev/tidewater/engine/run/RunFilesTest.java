@@ -94,9 +94,9 @@ class RunFilesTest {
         assertThat(files.read(layers, Cells.point("new", CellNames.startOf("head"))))
                 .isSameAs(Page.NOTHING);
         files.forget("entries");
-        assertThat(files.readNearby(layers, Cells.point("key", CellNames.startOf("head"))))
-                .isPresent();
-        assertThat(files.readNearby(layers, Cells.point("key", Cells.name("slots", 5))))
+        assertThat(files.load(layers, Cells.point("key", CellNames.startOf("head")), true))
+                .isNotEmpty();
+        assertThat(files.load(layers, Cells.point("key", Cells.name("slots", 5)), true))
                 .isEmpty();
         assertThat(files.storeReads()).isZero();
     }

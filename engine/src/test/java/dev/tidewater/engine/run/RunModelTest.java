@@ -79,7 +79,7 @@ class RunModelTest {
             }
             sections.add(out.toArray());
         }
-        for (Family family : Family.values()) {
+        for (Family family : Family.ofState()) {
             insert(0, files.fold(name + family, family, slice, sections));
         }
     }

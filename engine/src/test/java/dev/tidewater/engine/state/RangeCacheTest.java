@@ -206,7 +206,7 @@ class RangeCacheTest {
         call(0, state -> List.of(state.state(MAP).get(100L), state.state(MAP).get(400L)));
 
         List<KeyPages> exported = new ArrayList<>();
-        cache.exportWorkingSet(Slice.ALL, 0, 1 << 20, 1024, exported);
+        cache.exportWorkingSet(Slice.ALL, 0, 1 << 20, 1024, true, exported);
         RangeCache next = new RangeCache(new Memory(1 << 20), this::load);
         exported.forEach(next::inherit);
         CachedKey moved = next.key(new byte[] {0});

@@ -215,6 +215,10 @@ public final class JobCall<K, V> implements Context {
         return access.writes();
     }
 
+    public List<byte[]> prefetches() {
+        return access.prefetches();
+    }
+
     public List<Emitted> emitted() {
         return emissions.records();
     }

@@ -368,6 +368,9 @@ public final class Processor {
         if (timers != null) {
             timers.write(key, done.timers());
         }
+        if (!done.prefetches().isEmpty() && state.isLocal()) {
+            cache.prefetch(key, done.prefetches());
+        }
         return true;
     }
 

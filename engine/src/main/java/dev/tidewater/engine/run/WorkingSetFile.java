@@ -1,0 +1,135 @@
+package dev.tidewater.engine.run;
+
+import dev.tidewater.engine.cell.CellNames;
+import dev.tidewater.engine.cell.CellReader;
+import dev.tidewater.engine.cell.CellWriter;
+import dev.tidewater.engine.cell.Groups;
+import dev.tidewater.engine.cell.Page;
+import dev.tidewater.engine.cell.PageQuery;
+import dev.tidewater.engine.wire.ByteReader;
+import dev.tidewater.engine.wire.ByteWriter;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The contents of a run of the family {@link Family#WORKING_SET}: for each key one cell, which holds the pages of its maps
+ * and lists that were in use. Within its bounds such a page stands for all older layers of entries, so a worker that has this
+ * small file and the newer layers can answer most reads before it has the large ones.
+ */
+public final class WorkingSetFile {
+    private static final byte[] NAME = CellNames.startOf("\u0001w");
+
+    /** A key that has changed more than this since its pages were saved is read in the ordinary way. */
+    private static final int MAX_CELLS_READ = 2048;
+
+    private static final int MAX_BYTES_READ = 64 << 10;
+
+    private WorkingSetFile() {}
+
+    /** Appends one key's group to a section that is to be folded into the file. */
+    public static void write(ByteWriter section, int hash, byte[] key, List<Page> pages) {
+        ByteWriter value = new ByteWriter(1024);
+        pages.stream()
+                .sorted(Comparator.comparing(Page::from, CellNames::compare))
+                .forEach(page ->
+                        value.writeSized(page.from()).writeSized(page.until()).writeSized(page.cells()));
+        CellWriter cell = new CellWriter();
+        cell.add(NAME, NAME.length, value.array(), 0, value.size());
+        Groups.write(section, hash, key, cell);
+    }
+
+    /** A key's saved pages as they are now, with its values; or none. They may overlap. */
+    static List<Page> read(List<LayerReader> newestFirst, byte[] key) throws IOException {
+        Lookup whole = Lookup.of(new PageQuery(key, CellNames.FIRST, CellNames.LAST, 1));
+        List<LayerReader> current = new ArrayList<>();
+        Optional<LayerReader> file = Optional.empty();
+        for (LayerReader reader : newestFirst) {
+            Family family = reader.layer().run().family();
+            if (!reader.layer().slice().contains(whole.key().hash())) {
+                continue;
+            } else if (family == Family.WORKING_SET) {
+                file = file.or(() -> Optional.of(reader));
+            } else if (family == Family.VALUES || file.isEmpty()) {
+                current.add(reader);
+            }
+        }
+        List<Page> saved = file.isEmpty() ? List.of() : savedPages(file.get(), key);
+        if (saved.isEmpty()) {
+            return saved;
+        }
+        List<Page> values = new ArrayList<>();
+        Optional<byte[]> changes = changes(current, whole, values);
+        if (changes.isEmpty()) {
+            return List.of();
+        }
+        List<Page> pages = new ArrayList<>();
+        for (Page page : saved) {
+            pages.add(update(page, changes.get()));
+        }
+        pages.addAll(values);
+        return pages;
+    }
+
+    private static List<Page> savedPages(LayerReader file, byte[] key) throws IOException {
+        Page found =
+                Lookup.of(new PageQuery(key, NAME, CellNames.after(NAME), 1)).readFrom(List.of(file));
+        CellReader cell = new CellReader().reset(found.cells());
+        List<Page> pages = new ArrayList<>();
+        if (cell.next()) {
+            ByteReader in = new ByteReader(cell.array(), cell.valueStart(), cell.valueLength());
+            while (in.remaining() > 0) {
+                pages.add(new Page(in.readSized(), in.readSized(), in.readSized()));
+            }
+        }
+        return pages;
+    }
+
+    /** All that the layers have of the key, deletions included. Each value is also made a page. */
+    private static Optional<byte[]> changes(List<LayerReader> layers, Lookup whole, List<Page> values)
+            throws IOException {
+        CellMerge merge = new CellMerge();
+        for (int age = 0; age < layers.size(); age++) {
+            KeyScan scan = new KeyScan(layers.get(age), age, whole);
+            if (scan.seek()) {
+                merge.add(scan);
+            }
+        }
+        CellWriter cells = new CellWriter();
+        CellWriter value = new CellWriter();
+        int count = 0;
+        for (CellReader cell = merge.next(); cell != null; cell = merge.next()) {
+            if (++count > MAX_CELLS_READ || cells.size() > MAX_BYTES_READ) {
+                return Optional.empty();
+            }
+            cells.add(cell);
+            if (cell.isWholeState() && !cell.isDeletion()) {
+                value.clear();
+                value.add(cell);
+                byte[] name = cell.copyName();
+                values.add(new Page(name, CellNames.after(name), value.toArray()));
+            }
+        }
+        return Optional.of(cells.toArray());
+    }
+
+    /** The changes hold every value that exists, so a value among the saved cells is ignored. */
+    private static Page update(Page page, byte[] changes) {
+        CellReader old = new CellReader().reset(page.cells());
+        CellReader change = new CellReader().reset(changes);
+        CellWriter out = new CellWriter();
+        boolean hasOld = old.next();
+        boolean hasChange = change.seek(page.from()) && change.compareTo(page.until()) < 0;
+        while (hasOld || hasChange) {
+            int order = !hasChange ? -1 : !hasOld ? 1 : old.compareTo(change);
+            if (order < 0 ? !old.isWholeState() : !change.isDeletion()) {
+                out.add(order < 0 ? old : change);
+            }
+            hasOld = order <= 0 ? old.next() : hasOld;
+            hasChange = order >= 0 ? change.next() && change.compareTo(page.until()) < 0 : hasChange;
+        }
+        return new Page(page.from(), page.until(), out.toArray());
+    }
+}

@@ -1,0 +1,117 @@
+package dev.tidewater.engine.worker;
+
+import dev.tidewater.engine.cell.KeyPages;
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.lineage.Lineage;
+import dev.tidewater.engine.migration.RangeState;
+import dev.tidewater.engine.port.Loop;
+import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.run.Family;
+import dev.tidewater.engine.run.Layer;
+import dev.tidewater.engine.run.WorkingSetFile;
+import dev.tidewater.engine.wire.ByteWriter;
+import dev.tidewater.engine.worker.committing.Committer;
+import dev.tidewater.engine.worker.processing.HeldRange;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Now and then saves what each range's keys are reading of their maps and lists, as a {@link WorkingSetFile}. After a
+ * failover that is what the new owner fetches first. Without it, every event would cost several requests to the store.
+ *
+ * <p>The pages are copied from the cache a little at a time, while events go on. They may hold any writes that came after the
+ * file's place in the lineage, since the layers above it hold those too. They leave the worker only once those writes count.
+ */
+final class WorkingSetSaver {
+    private static final int BYTES_PER_KEY = 768;
+    private static final int BYTES_PER_STEP = 128 << 10;
+    private static final Duration PAUSE = Duration.ofMillis(4);
+
+    /** The file is worth having only if the entries are this many times as large. */
+    private static final int MIN_SAVING = 3;
+
+    /** A range as it was when its working set was last copied, or when it began. */
+    private record Last(long nanos, long fileBytes, long loadedBytes, long entriesBytes) {}
+
+    private final Loop loop;
+    private final Settings settings;
+    private final Committer committer;
+    private final Map<Epoch, HeldRange> ranges;
+    private final Map<Epoch, Last> last = new HashMap<>();
+    private boolean saving;
+
+    WorkingSetSaver(Loop loop, Settings settings, Committer committer, Map<Epoch, HeldRange> ranges) {
+        this.loop = loop;
+        this.settings = settings;
+        this.committer = committer;
+        this.ranges = ranges;
+    }
+
+    void tick() {
+        last.keySet().retainAll(ranges.keySet());
+        for (HeldRange range : ranges.values()) {
+            range.whileOpen().ifPresent(open -> {
+                if (!saving && isDue(range.epoch(), open.state())) {
+                    saving = true;
+                    open.state().lineage().reserveWorkingSet();
+                    copy(range, open.state(), 0, new ArrayList<>(), 0);
+                }
+            });
+        }
+    }
+
+    private boolean isDue(Epoch epoch, RangeState state) {
+        Lineage lineage = state.lineage();
+        List<Layer> files = lineage.layers(Family.WORKING_SET);
+        Last before = last.computeIfAbsent(epoch, _ -> new Last(loop.nanos(), bytesOf(files), 0, 0));
+        if (loop.nanos() - before.nanos() < 2 * settings.snapshotAge().toNanos()
+                || !state.hasLanded()
+                || lineage.hasInheritedSpans()) {
+            return false;
+        }
+        long entriesBytes = bytesOf(lineage.layers(Family.ENTRIES));
+        if (files.isEmpty() && entriesBytes < settings.snapshotJournalBytes() / 4) {
+            return false;
+        }
+        long newerBytes =
+                files.isEmpty() ? entriesBytes - before.entriesBytes() : bytesOf(lineage.entriesAboveWorkingSet());
+        return files.size() > 1
+                || newerBytes > before.fileBytes() / 2
+                || state.cache().loadedBytes() - before.loadedBytes() > before.fileBytes() / 8;
+    }
+
+    private void copy(HeldRange range, RangeState state, int position, List<byte[]> sections, long bytes) {
+        if (range.whileOpen().isEmpty()) {
+            end(state);
+        } else if (position < 0 || bytes > settings.cacheBytes() / 2) {
+            committer.afterNextCommit(() -> save(range, state, sections, bytes));
+        } else {
+            List<KeyPages> keys = new ArrayList<>();
+            int next = state.cache()
+                    .exportWorkingSet(range.range().slice(), position, BYTES_PER_STEP, BYTES_PER_KEY, false, keys);
+            ByteWriter section = new ByteWriter(BYTES_PER_STEP);
+            keys.forEach(key -> WorkingSetFile.write(section, Keys.hash(key.key()), key.key(), key.pages()));
+            sections.add(section.toArray());
+            loop.schedule(PAUSE, () -> copy(range, state, next, sections, bytes + section.size()));
+        }
+    }
+
+    private void save(HeldRange range, RangeState state, List<byte[]> sections, long bytes) {
+        long entriesBytes = bytesOf(state.lineage().layers(Family.ENTRIES));
+        last.put(range.epoch(), new Last(loop.nanos(), bytes, state.cache().loadedBytes(), entriesBytes));
+        state.upkeep().saveWorkingSet(MIN_SAVING * bytes < entriesBytes ? sections : List.of(), () -> end(state));
+    }
+
+    private void end(RangeState state) {
+        state.lineage().releaseWorkingSet();
+        saving = false;
+    }
+
+    private static long bytesOf(List<Layer> layers) {
+        return layers.stream().mapToLong(Layer::bytes).sum();
+    }
+}
