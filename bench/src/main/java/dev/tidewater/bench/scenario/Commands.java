@@ -31,6 +31,7 @@ public final class Commands {
                         new Everyday.HotMeters(),
                         new QuarterHour(),
                         new BillingRun(),
+ new Aged(),
                         new DoubleRescale(),
                         new Busy(),
                         new Faults(),
