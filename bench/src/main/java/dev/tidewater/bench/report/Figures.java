@@ -62,7 +62,9 @@ public final class Figures {
                     "control",
                     recording.worstP99(control) - steadyP99,
                     "ms",
-                    format("%s, over %d s with no rescale", control.name().replace("control", "the same"), control.seconds()));
+                    format(
+                            "%s, over %d s with no rescale",
+                            control.name().replace("control", "the same"), control.seconds()));
         }
         add("steady p99", steadyP99, "ms", format("p50 %.1f ms, over %d s", calm.millisAt(50), steady.seconds()));
         Recording.Second all =

@@ -11,7 +11,8 @@ import picocli.CommandLine.Option;
 /** Reads get dearer as state ages, and a long history is slow to load. So this ages it once, and then tries each hard case. */
 @Command(
         name = "aged",
-        description = "Age the state on a fast clock; then quarter hours, billing runs, rescales and a kill, one after another.")
+        description =
+                "Age the state on a fast clock; then quarter hours, billing runs, rescales and a kill, one after another.")
 final class Aged extends Scenario {
     /** Time to tell whoever runs the machines when to strike. */
     private static final Duration NOTICE = Duration.ofSeconds(30);
@@ -22,7 +23,10 @@ final class Aged extends Scenario {
     @Option(names = "--each", defaultValue = "20s", description = "How long each of those lasts.")
     Duration each;
 
-    @Option(names = "--bills-per-second", defaultValue = "3750", description = "In a billing run, on top of the live traffic.")
+    @Option(
+            names = "--bills-per-second",
+            defaultValue = "3750",
+            description = "In a billing run, on top of the live traffic.")
     int billsPerSecond;
 
     @Option(names = "--billing", defaultValue = "20s", description = "How long each billing run lasts.")

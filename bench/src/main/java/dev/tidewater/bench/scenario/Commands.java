@@ -31,7 +31,7 @@ public final class Commands {
                         new Everyday.HotMeters(),
                         new QuarterHour(),
                         new BillingRun(),
- new Aged(),
+                        new Aged(),
                         new DoubleRescale(),
                         new Busy(),
                         new Faults(),

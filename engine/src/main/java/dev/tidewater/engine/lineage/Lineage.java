@@ -186,7 +186,11 @@ public final class Lineage {
     }
 
     void dropWorkingSets() {
-        update(folded, layers.stream().filter(layer -> layer.run().family() != Family.WORKING_SET).toList());
+        update(
+                folded,
+                layers.stream()
+                        .filter(layer -> layer.run().family() != Family.WORKING_SET)
+                        .toList());
     }
 
     void workingSetSaved(List<Layer> runs) {

@@ -67,7 +67,8 @@ final class Merges {
             List<Layer> above = layers.subList(0, Collections.indexOfSubList(layers, inLongMerge));
             MergePolicy.choose(
                             above,
-                            layer -> layer.bytes() < longBytes && shelf.files().isLocal(layer), this::mayJoinNewer)
+                            layer -> layer.bytes() < longBytes && shelf.files().isLocal(layer),
+                            this::mayJoinNewer)
                     .ifPresent(this::merge);
         }
     }

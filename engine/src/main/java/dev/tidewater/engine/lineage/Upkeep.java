@@ -130,7 +130,8 @@ public final class Upkeep {
     }
 
     public void mergeIfDue() {
-        if (lineage.layers(Family.WORKING_SET).stream().anyMatch(file -> shelf.toRewrite().contains(file.run().name()))) {
+        if (lineage.layers(Family.WORKING_SET).stream()
+                .anyMatch(file -> shelf.toRewrite().contains(file.run().name()))) {
             dropWorkingSets();
         }
         merges.forEach(Merges::startIfDue);

@@ -97,8 +97,7 @@ public final class RunFiles {
         try {
             List<Page> pages = new ArrayList<>();
             if (!newestFirst.stream().allMatch(copies::isLocal)) {
-                pages.addAll(
-                        checked(newestFirst, () -> WorkingSetFile.read(readersOf(newestFirst, nearby), query.key())));
+                pages.addAll(savedPages(newestFirst, query.key(), nearby));
             }
             Optional<Page> saved =
                     pages.stream().filter(page -> page.covers(query.from())).findFirst();
@@ -123,7 +122,7 @@ public final class RunFiles {
         List<LayerReader> readers = readersOf(newestFirst, nearby);
         readers.removeIf(reader -> reader.layer().run().family() == Family.WORKING_SET);
         try {
-return Lookup.of(query).readFrom(readers);
+            return Lookup.of(query).readFrom(readers);
         } catch (MalformedException e) {
             List<String> names = newestFirst.stream().map(it -> it.run().name()).toList();
             throw new IOException("one of the runs " + names + " was written malformed: " + e.getMessage(), e);

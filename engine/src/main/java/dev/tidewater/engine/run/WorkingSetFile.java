@@ -50,7 +50,8 @@ public final class WorkingSetFile {
             Family family = reader.layer().run().family();
             if (!reader.layer().slice().contains(whole.key().hash())) {
                 continue;
-            } else if (family == Family.WORKING_SET) {
+            }
+            if (family == Family.WORKING_SET) {
                 file = file.or(() -> Optional.of(reader));
             } else if (family == Family.VALUES || file.isEmpty()) {
                 current.add(reader);

@@ -1,7 +1,6 @@
 package dev.tidewater.examples.metering;
 
 import dev.tidewater.api.Codec;
-import dev.tidewater.api.CopyingCodec;
 import org.jspecify.annotations.Nullable;
 
 /** A meter's counters and sums. Its history is in a map beside it. */

@@ -2,7 +2,6 @@ package dev.tidewater.examples.metering;
 
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
-import dev.tidewater.api.Context;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.JobProvider;
 import dev.tidewater.api.KeyState;
@@ -10,11 +9,6 @@ import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.Parameters;
 import dev.tidewater.api.ValueSpec;
-import dev.tidewater.api.ValueState;
-import dev.tidewater.examples.metering.Event.Profile;
-import dev.tidewater.examples.metering.Event.Reading;
-import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The metering job: events from {@code readings}, results to {@code usage}, anomalies and bills to {@code notices}. */

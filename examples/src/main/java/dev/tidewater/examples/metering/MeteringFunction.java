@@ -38,10 +38,12 @@ final class MeteringFunction implements KeyedFunction<String, Event> {
         context.emit(USAGE, id, meter);
     }
 
-    private static void onReading(String id, Reading reading, Meter meter, MapState<Long, Slot> slots, Context context) {
+    private static void onReading(
+            String id, Reading reading, Meter meter, MapState<Long, Slot> slots, Context context) {
         long slot = Slot.of(reading.ts());
         long before = add(meter, slots, slot, reading.wh());
-        long spikeWh = SPIKE_FACTOR * slots.getOrDefault(slot - Slot.PER_WEEK, Slot.EMPTY).wh();
+        long spikeWh = SPIKE_FACTOR
+                * slots.getOrDefault(slot - Slot.PER_WEEK, Slot.EMPTY).wh();
         if (reading.ts() < meter.lastTs) {
             meter.late++;
             context.emit(NOTICES, id, Notices.anomaly("late", meter));
@@ -81,7 +83,8 @@ final class MeteringFunction implements KeyedFunction<String, Event> {
         for (Map.Entry<Long, Slot> old : slots.entries(meter.newest - Slot.PER_DAY + 1, newest - Slot.PER_DAY + 1)) {
             meter.dayWh -= old.getValue().wh();
         }
-        for (Map.Entry<Long, Slot> old : slots.entries(meter.newest - Slot.PER_MONTH + 1, newest - Slot.PER_MONTH + 1)) {
+        for (Map.Entry<Long, Slot> old :
+                slots.entries(meter.newest - Slot.PER_MONTH + 1, newest - Slot.PER_MONTH + 1)) {
             meter.monthWh -= old.getValue().wh();
             slots.remove(old.getKey());
         }

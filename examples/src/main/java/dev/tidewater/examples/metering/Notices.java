@@ -1,9 +1,9 @@
 package dev.tidewater.examples.metering;
 
-import java.util.Map;
 import dev.tidewater.api.Codecs;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 
 /** The JSON of notices. Nothing in it needs escaping, and they are rare enough for plain concatenation. */
 final class Notices {

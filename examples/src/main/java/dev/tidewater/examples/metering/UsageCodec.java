@@ -1,7 +1,6 @@
 package dev.tidewater.examples.metering;
 
 import dev.tidewater.api.Codec;
-import dev.tidewater.api.CopyingCodec;
 import dev.tidewater.examples.metering.JsonObject.Name;
 
 /** Writes a meter as its usage result. */

@@ -100,7 +100,9 @@ class MeteringTest {
     void takesOverAMeterThatTheFirstVersionWrote() throws Exception {
         LiteralMeter expected = new LiteralMeter();
         expected.apply(new Reading(NOW, 5, 230));
-        meter.values.put("meter", HexFormat.of().parseHex("01000000c81c6c04265ae13380a8aff4ac34050505a0fe7900053a9c5c7e86418d900100"));
+        meter.values.put(
+                "meter",
+                HexFormat.of().parseHex("01000000c81c6c04265ae13380a8aff4ac34050505a0fe7900053a9c5c7e86418d900100"));
         meter.values.put("outlook", new byte[] {1, 2, 3});
 
         for (Event event : List.of(new Bill(NOW), new Reading(NOW + 1, 7, 230), new Bill(NOW + 2))) {
