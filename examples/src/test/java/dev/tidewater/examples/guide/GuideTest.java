@@ -1,5 +1,6 @@
 package dev.tidewater.examples.guide;
 
+import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
@@ -42,6 +43,19 @@ class GuideTest {
 
         assertThat(snippets).isNotEmpty();
         assertThat(snippets).filteredOn(snippet -> sources.indexOf(snippet) < 0).isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource(Disruption.class)
+    void looksUpEachLoginsCountry(Disruption disruption) {
+        JobHarness job = JobHarness.start(
+                () -> Logins.job(address -> Optional.of("Peru")
+                        .filter(country -> address.startsWith("1"))
+                        .orElseThrow()),
+                disruption);
+        job.input("logins", Codecs.STRING, Codecs.STRING).send("ann", "1.1").send("ann", "2.2");
+
+        assertThat(job.take(Logins.OUT)).extracting(entry -> entry.getValue()).containsExactly("Peru", "unknown");
     }
 
     @ParameterizedTest

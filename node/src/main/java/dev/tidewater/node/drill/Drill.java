@@ -157,7 +157,7 @@ public final class Drill {
             hosts.add(new Host(
                     network,
                     new Lifetime(
-                            new Ports(loop, log, network, tasks, disks.getLast(), store, new SplittableRandom(i)))));
+                            new Ports(loop, log, network, new NoServices(tasks), disks.getLast(), store, new SplittableRandom(i)))));
         }
         List<Address> controllers = List.of(hosts.getFirst().network().address());
         loop.execute(() -> {
