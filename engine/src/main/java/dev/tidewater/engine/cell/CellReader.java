@@ -53,23 +53,87 @@ public final class CellReader {
 
     /** Moves on to the next cell whose name is not before this one, if there is any. */
     public boolean seek(byte[] target) {
-        // What a name shares with the one before need not be compared again, which leaves a byte or two for each cell.
-        int matched = 0;
         passedUntil = in.position();
         passedMatch = 0;
-        while (next()) {
-            int most = Math.min(nameLength, target.length);
-            matched = Math.min(matched, shared);
-            while (matched < most && name[matched] == target[matched]) {
-                matched++;
+        if (nameLength > 0 && compareTo(target) >= 0) {
+            return next();
+        }
+        int matched = matching(name, 0, nameLength, target, 0);
+        while (in.remaining() > 0) {
+            matched = passShortCells(target, matched);
+            if (!next()) {
+                break;
             }
-            if (matched == target.length || (matched < most && (name[matched] & 0xFF) > (target[matched] & 0xFF))) {
+            if (compareTo(target) >= 0) {
                 return true;
             }
+            matched = matching(name, 0, nameLength, target, 0);
             passedUntil = in.position();
             passedMatch = matched;
         }
         return false;
+    }
+
+    /**
+     * Passes the cells before a name, as long as each of their lengths takes one byte. Most of a read's time goes here, so no
+     * name is put together: a cell that shares more with the one before than that did with the target is before it too.
+     *
+     * @param lastMatch how much of the target the name before has
+     * @return the same for the last cell passed. That much of {@link #name} is right, which is all that the next cell uses.
+     */
+    private int passShortCells(byte[] target, int lastMatch) {
+        byte[] bytes = in.array();
+        int start = in.position();
+        int limit = start + in.remaining();
+        int at = start;
+        int matched = lastMatch;
+        int length = nameLength;
+        while (at + 2 < limit) {
+            int common = bytes[at];
+            int suffix = bytes[at + 1];
+            int valueAt = at + 2 + suffix;
+            if ((common | suffix) < 0 || common > length || valueAt >= limit) {
+                break;
+            }
+            int size = bytes[valueAt];
+            int end = valueAt + Math.max(size, 1);
+            if (size < 0 || end > limit) {
+                break;
+            }
+            if (common <= matched) {
+                int same = matching(bytes, at + 2, suffix, target, common);
+                int next = common + same;
+                if (next == target.length || (same < suffix && (bytes[at + 2 + same] & 0xFF) > (target[next] & 0xFF))) {
+                    break;
+                }
+                matched = next;
+            }
+            length = common + suffix;
+            at = end;
+        }
+        if (at > start) {
+            if (name.length < length) {
+                name = new byte[2 * length];
+            }
+            System.arraycopy(target, 0, name, 0, matched);
+            // The next cell may take more of this one's name, but then it is before the target as well, as this makes it look.
+            Arrays.fill(name, matched, length, (byte) 0);
+            nameLength = length;
+            passedUntil = at;
+            passedMatch = matched;
+            in.skip(at - start);
+        }
+        return matched;
+    }
+
+    /** How many of some bytes equal those of a name from a position on. */
+    private static int matching(byte[] bytes, int start, int length, byte[] target, int from) {
+        int most = Math.min(length, target.length - from);
+        int same = 0;
+        while (same < most && bytes[start + same] == target[from + same]) {
+            same++;
+        }
+        return same;
     }
 
     /** Where the cells that the last {@link #seek} passed over end in {@link #array}. */

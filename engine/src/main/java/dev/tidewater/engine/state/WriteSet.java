@@ -101,6 +101,9 @@ public final class WriteSet {
         if (names.isEmpty() || CellNames.compare(name, names.getLast()) > 0) {
             return -1 - names.size();
         }
+        if (CellNames.compare(name, names.getFirst()) < 0) {
+            return -1;
+        }
         return Collections.binarySearch(names, name, CellNames::compare);
     }
 
