@@ -116,7 +116,8 @@ public final class CellReader {
                 name = new byte[2 * length];
             }
             System.arraycopy(target, 0, name, 0, matched);
-            // The next cell may take more of this one's name, but then it is before the target as well, as this makes it look.
+            // The next cell may take more of this one's name, but then it is before the target as well, as this makes
+            // it look.
             Arrays.fill(name, matched, length, (byte) 0);
             nameLength = length;
             passedUntil = at;

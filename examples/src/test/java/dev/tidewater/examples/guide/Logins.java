@@ -16,14 +16,12 @@ final class Logins {
         Service<String, String> country = Service.<String, String>of("country", lookUp)
                 .withTimeout(Duration.ofMillis(200))
                 .withMaxInFlight(500);
-        return Job.reading("logins", Codecs.STRING, Codecs.STRING)
-                .writing(OUT)
-                .process((user, address, context) -> {
-                    try {
-                        context.emit(OUT, user, context.call(country, address));
-                    } catch (ServiceException e) {
-                        context.emit(OUT, user, "unknown");
-                    }
-                });
+        return Job.reading("logins", Codecs.STRING, Codecs.STRING).writing(OUT).process((user, address, context) -> {
+            try {
+                context.emit(OUT, user, context.call(country, address));
+            } catch (ServiceException e) {
+                context.emit(OUT, user, "unknown");
+            }
+        });
     }
 }

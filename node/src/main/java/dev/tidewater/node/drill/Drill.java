@@ -156,8 +156,14 @@ public final class Drill {
             disks.add(new LocalDisk(directory.resolve("disk" + i)));
             hosts.add(new Host(
                     network,
-                    new Lifetime(
-                            new Ports(loop, log, network, new NoServices(tasks), disks.getLast(), store, new SplittableRandom(i)))));
+                    new Lifetime(new Ports(
+                            loop,
+                            log,
+                            network,
+                            new NoServices(tasks),
+                            disks.getLast(),
+                            store,
+                            new SplittableRandom(i)))));
         }
         List<Address> controllers = List.of(hosts.getFirst().network().address());
         loop.execute(() -> {
