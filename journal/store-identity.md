@@ -24,6 +24,9 @@ a standby with an incomplete copy would make that copy the job's store.
 What remains: a node cannot tell the store from a copy that has the last marker it was told of. That is about 5 s while a controller leads, and longer while none does.
 A run that goes astray in that window is reported as lost, and its worker uploads it again.
 
+A worker whose store goes wrong while it has ranges is replaced by a spare. Our first version did that at once. When a test emptied the store itself, the workers noticed one after
+another, and the job made four needless plans to workers that had not noticed yet. Now the leader must first have replaced the marker twice, which shows that its own store is well.
+
 ## Mending
 Uploading the file again was the first plan, and covers only half of the cases. After a split, each worker has just its own part of the file, with holes. Such
 a worker rewrites its part as a new run, by the path that already lets go of a savepoint's runs.
@@ -33,6 +36,8 @@ Deleting old files at start-up turned out to be one of two places that destroyed
 ## An empty control log
 It looks the same for a new job and a lost one, so the evidence must come from elsewhere. Files with the job's name are not enough, because two jobs of one
 name on different Kafka clusters may share a store. The marker's name therefore has a digest of Kafka's cluster id. All local brokers had the same id, so `up` now draws one for each directory.
+
+We first took any journal with records in it for evidence. In 2 of 300 simulator seeds a stranger wrote to the journal before the job was created, and the job never started. Only the job's own records count now.
 
 A plain `--fresh-start` flag would stay in a manifest and allow the next loss too. So would `--from-savepoint`, which silently went back to an old savepoint. The order therefore
 names the lost job's instance, and a savepoint counts as an order only if the lost job did not itself begin from it. It cannot be a logged remedy, since there is no log to put it in.

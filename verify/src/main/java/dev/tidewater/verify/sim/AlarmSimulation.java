@@ -4,6 +4,7 @@ import dev.tidewater.verify.sim.check.AlarmChecker;
 import dev.tidewater.verify.sim.check.FenceChecker;
 import dev.tidewater.verify.sim.check.OwnershipChecker;
 import dev.tidewater.verify.sim.check.Patience;
+import dev.tidewater.verify.sim.check.ProgressChecker;
 import dev.tidewater.verify.sim.check.TwinChecker;
 import dev.tidewater.verify.sim.clients.AlarmSenders;
 import dev.tidewater.verify.sim.clients.Operator;
@@ -14,7 +15,9 @@ import dev.tidewater.verify.sim.faults.Nemesis;
 import dev.tidewater.verify.sim.jobs.Alarms;
 import dev.tidewater.verify.sim.world.Dice;
 import dev.tidewater.verify.sim.world.Timeline;
+import dev.tidewater.verify.sim.world.World;
 import java.util.List;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +33,7 @@ final class AlarmSimulation extends Simulation {
     private final Operator operator;
     private final AlarmChecker checker;
     private final OwnershipChecker ownership;
+    private final TwinChecker twins;
 
     AlarmSimulation(long seed) {
         super(seed);
@@ -44,6 +48,7 @@ final class AlarmSimulation extends Simulation {
         operator = new Operator(world, scenario, cluster, nemesis::lastMove);
         checker = new AlarmChecker(timing);
         ownership = new OwnershipChecker(world.coverage(), nemesis::onMove);
+        twins = new TwinChecker(timeline(), cluster, ownership);
     }
 
     @Override
@@ -67,7 +72,7 @@ final class AlarmSimulation extends Simulation {
                             world.dice().uniform(0, scenario.stormNanos()),
                             () -> nemesis.strikeNow(Fault.DEPOSE_BROKER));
         }
-        new TwinChecker(timeline(), cluster, ownership).start();
+        twins.start();
         timeline().runFor(scenario.stormNanos());
         senders.stop();
         if (timing.idleMillis() == 0 && world.dice().chance(0.5)) {
@@ -91,11 +96,31 @@ final class AlarmSimulation extends Simulation {
                 cluster.boot(machine);
             }
         }
+        if (timing.idleMillis() == 0 && world.dice().chance(0.15)) {
+            loseJournal();
+        }
         // Where partitions go idle, that alone must bring everything to an end.
         if (timing.idleMillis() == 0) {
             senders.endTime();
         }
         awaitResults(senders.sent());
+    }
+
+    /** The journal goes while all that is pending falls due, and records are on their way between the stages. */
+    private void loseJournal() {
+        ProgressChecker progress = new ProgressChecker(world, scenario, cluster, operator::status);
+        timeline().runFor(2 * World.LONGEST_DELAY_NANOS);
+        progress.await(
+                "the moves to end",
+                () -> operator.status()
+                                .filter(job -> job.plan().finished()
+                                        && job.workers().size()
+                                                == cluster.workers().size())
+                                .isPresent()
+                        ? Optional.empty()
+                        : Optional.of("they have not"));
+        twins.stop();
+        new Losses(world, scenario, cluster, progress, operator).loseJournalUnderLiveWorkers(senders::endTime);
     }
 
     private void awaitResults(List<Alarms.Sent> log) {

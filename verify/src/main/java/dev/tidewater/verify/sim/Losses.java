@@ -178,6 +178,7 @@ final class Losses {
             List<ControlEvent> decided = new ArrayList<>();
             fences.listen(decided::add);
             cluster.machines().forEach(Machine::kill);
+            recreate(Cluster.TOPICS.journal());
             cluster.abandon(instance);
             cluster.controllers().forEach(cluster::boot);
             progress.await(

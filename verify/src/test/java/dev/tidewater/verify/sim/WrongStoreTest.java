@@ -11,8 +11,10 @@ import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.SaveStatus;
 import dev.tidewater.engine.protocol.StoreMarker;
+import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.jobs.LedgerResult;
+import dev.tidewater.verify.sim.ports.SimLoop;
 import dev.tidewater.verify.sim.ports.SimStore;
 import dev.tidewater.verify.sim.world.Trace;
 import dev.tidewater.verify.sim.world.Weather;
@@ -81,6 +83,24 @@ class WrongStoreTest extends StagedJob {
     }
 
     @Test
+    void aWorkerWhoseMountHasVanishedIsReplacedByASpare() {
+        String id = workers()
+                .filter(worker -> !worker.ranges().isEmpty())
+                .findFirst()
+                .orElseThrow()
+                .info()
+                .id();
+        var _ = store.mount(id, new TreeMap<>());
+
+        await(
+                "it to leave",
+                () -> workers().noneMatch(worker -> worker.info().id().equals(id)));
+
+        progress.await("the job to be well", progress::unrest);
+        serveEveryKey();
+    }
+
+    @Test
     void anEmptiedStoreIsFilledAgainOnceAnOperatorHasAcceptedIt() {
         var _ = store.lose(store.runs());
         store.names().clear();
@@ -89,6 +109,7 @@ class WrongStoreTest extends StagedJob {
 
         operator.client().remedy(new Remedy.AcceptStore(), true, _ -> {});
         await("the runs to be back", () -> store.lost().isEmpty());
+        assertThat(operator.status().orElseThrow().plan().number()).as("plans").isOne();
         progress.await("the job to be well", progress::unrest);
 
         for (Machine machine : cluster.machines()) {
@@ -139,6 +160,20 @@ class WrongStoreTest extends StagedJob {
 
         assertThat(seen.getFirst().phase()).isEqualTo(SaveStatus.Phase.FAILED);
         assertThat(seen.getFirst().problem()).contains("has lost its run");
+    }
+
+    @Test
+    void aControllerThatCannotCreateItsJobSaysWhy() {
+        Cluster unborn = new Cluster(world, scenario);
+        var _ = world.weather().raise(Weather.Mishap.STORE_ERROR, 1);
+        unborn.start();
+        List<Result<JobStatus>> answers = new ArrayList<>();
+
+        unborn.connect(new SimLoop(world, "asker")).status(answers::add);
+        await("an answer", () -> !answers.isEmpty());
+
+        assertThat(answers.getFirst().toString())
+                .contains("cannot create the job, because the store sim://store fails");
     }
 
     private void serveEveryKey() {

@@ -6,6 +6,7 @@ import dev.tidewater.engine.control.membership.Roster;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.JobStatus.Role;
 import dev.tidewater.engine.protocol.Stance;
+import dev.tidewater.engine.protocol.StoreMarker;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -53,11 +54,30 @@ final class Candidates {
         return withRole(Role.ACTIVE).map(Member::term).filter(roster::isAlive).toList();
     }
 
-    /** The active workers that are not stopping. */
+    /**
+     * The active workers that are not stopping. One whose store has become the wrong one is left out, so that the next plan takes its
+     * ranges rather than give it more, unless none is better off.
+     */
     List<Term> staying() {
-        return active().stream()
+        List<Term> willing = active().stream()
                 .filter(term -> roster.stanceOf(term) != Stance.STOPPING)
                 .toList();
+        List<Term> able =
+                willing.stream().filter(term -> !hasLostTheStore(term)).toList();
+        return able.isEmpty() ? willing : able;
+    }
+
+    /**
+     * The leader must have replaced the marker twice since the worker last found it. If the store itself has been emptied, nodes
+     * notice one after another, and moving ranges among them would gain nothing.
+     */
+    private boolean hasLostTheStore(Term term) {
+        long latest = state.storeMarker().map(StoreMarker::number).orElse(0L);
+        return roster.hasWrongStore(term)
+                && roster.reportOf(term)
+                        .flatMap(report -> report.store().found())
+                        .filter(found -> found.number() + 2 <= latest)
+                        .isPresent();
     }
 
     /** In any role. */

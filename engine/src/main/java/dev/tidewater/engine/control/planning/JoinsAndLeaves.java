@@ -71,7 +71,7 @@ final class JoinsAndLeaves {
             }
         } else if (candidates.hasOrphans()) {
             rehome(staying);
-        } else if (staying.size() < candidates.active().size()) {
+        } else if (!having(stopping, Role.ACTIVE).isEmpty()) {
             if (allStopping) {
                 plans.enactWhenIntroduced(this::drain);
             }

@@ -37,6 +37,9 @@ public final class EarlierJobs {
     private final Consumer<String> onWaiting;
     private final Runnable then;
 
+    /** Whether an operator has said what is to take the place of an earlier job. */
+    private boolean isOrdered;
+
     private EarlierJobs(
             LeaderContext context, Site site, Optional<SavepointId> origin, Consumer<String> onWaiting, Runnable then) {
         this.context = context;
@@ -92,14 +95,13 @@ public final class EarlierJobs {
         };
         if (!unclaimed.isEmpty()) {
             refuse("the store " + ports.store().location() + " has the files of " + String.join(" and ", unclaimed)
-                    + ", which ran under this name on this Kafka. Only a savepoint can bring its state back: stop all its nodes, and start with "
+                    + ", which ran under this name on this Kafka. Only a savepoint can bring its state back: stop all its nodes, delete its journal topic, and start with "
                     + (origin.isEmpty()
                             ? "--from-savepoint ID. To start with no state instead"
                             : "a later --from-savepoint. To go back to the savepoint that it began from")
                     + ", add --abandon-job " + String.join(" --abandon-job ", unclaimed));
-        } else if (origin.isPresent() || !earlier.isEmpty()) {
-            proceed.run();
         } else {
+            isOrdered = origin.isPresent() || !earlier.isEmpty();
             ports.log()
                     .countPartitions(
                             context.topics().journal(),
@@ -152,11 +154,17 @@ public final class EarlierJobs {
                         }));
     }
 
+    /** Even on an order: a worker of the earlier job may still run, and its terms have the numbers that the new job's will. */
     private void refuseUsedJournal() {
+        if (isOrdered) {
+            refuse("an earlier job has written to " + context.topics().journal()
+                    + ". Stop all that job's nodes, and delete that topic");
+            return;
+        }
         refuse("an earlier job has written to " + context.topics().journal() + ". The store "
                 + ports.store().location()
-                + " has no trace of that job, so check --store. Then stop all its nodes, and start with --from-savepoint ID."
-                + " To start with no state instead, delete that topic");
+                + " has no trace of that job, so check --store. If that is right, stop all its nodes and delete that topic."
+                + " The job then starts with no state, unless it is given --from-savepoint ID");
     }
 
     private <T> void ifAnswered(Result<T> result, Consumer<T> next) {
