@@ -22,8 +22,8 @@ We did not measure these against each other, since only the last is right in eve
 
 ## What we got wrong at first
 - A timer was named by its cell's name in hexadecimal. That name holds the key, and Tidewater promises to log no key, so it is now a 64-bit hash.
-- Checking for a skip just before the call is not enough. A range that waits for a page rehearses the records behind it, so a record that hangs would
-  hang there. The planted bug `rehearse-a-skipped-record` shows this.
+- Checking for a skip just before the call is not enough. A range that waits for a page runs the records behind it, so a record that hangs would
+  hang there. The planted bug `run-a-skipped-record-ahead` shows this.
 
 ## Limits
 - Only a worker that lives can say which record it is on. If a record kills its process, the status gives the last committed offset, and the operator has

@@ -9,6 +9,9 @@ on real processes:
 - One record that hangs stopped two workers and a spare in turn. `status` said "start more". `job_lag_records` and `job_behind_seconds` were 0 while
   20,000 records came in, and the stage's rate stayed at 8,035 a second. No log named the record.
 
+With the changes below, the frozen store's ranges were reported as stalled, waiting for a snapshot, within two of our 6 s polls of the standstill. The hanging record
+was named 2 s after it was sent. Twenty seconds later the lag was 17,157 and growing, the job was 21.8 s behind, and the stage's rate was 0.
+
 ## The decision
 The controller follows each range's committed offset, from one owner to the next, and calls it stalled when input waits and the offset does not move. That
 needs no cause. The owner adds one word for what the range waits for, so the usual causes are named too.

@@ -26,7 +26,7 @@ public final class Poisoned {
 
     private Poisoned() {}
 
-    /** @param onLethal is told of every call for a lethal event, rehearsals included */
+    /** @param onLethal is told of every call for a lethal event, even one ahead of its turn */
     public static Job job(Partitioner partitioner, Runnable onLethal) {
         return Job.reading(Ledger.INPUT, Codecs.STRING, Codecs.STRING)
                 .partitionedBy(partitioner)
