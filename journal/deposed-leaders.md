@@ -40,4 +40,4 @@ broker. Now each question goes to the next broker, and one is asked every second
 **Evidence.** `DeposedLeaderIT` deposes a real broker. The simulator's `DEPOSE_BROKER` keeps a client with the frozen log for up to 30 s, and both old bugs are planted bugs now.
 Left to chance, the idle watermark took 634 seeds to catch, and the savepoint had not been caught when we gave up. So the fault is now also aimed at idle partitions and at cuts,
 and in half of the cases writers find the new leader at once, as they did in the real run. A seed restores only one of its savepoints, so `InFlightChecker` looks at every cut.
-Both bugs were then caught within about a hundred seeds.
+The savepoint bug was then caught at seed 62, and the idle one at 169.

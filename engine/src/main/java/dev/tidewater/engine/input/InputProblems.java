@@ -12,6 +12,10 @@ final class InputProblems {
             case TRIMMED ->
                 "input was deleted before it was read: " + partition + " no longer has offset " + offset
                         + ". Nothing is skipped. To go on without it, run " + reset(stage, "earliest");
+            case COMPACTED ->
+                failed.detail()
+                        + ". Nothing is skipped. Start a new job from a savepoint, or to go on without those records, run "
+                        + reset(stage, partition.index() + "=OFFSET") + " with the offset that follows them";
             case RECREATED ->
                 failed.detail() + ". The job's offsets mean nothing in the new topic. To go on with it, run "
                         + reset(stage, "earliest");

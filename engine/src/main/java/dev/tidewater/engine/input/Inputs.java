@@ -321,6 +321,7 @@ public final class Inputs {
         queue.problem = InputProblems.of(failed, stage, layout.locate(queue.partition()), queue.readOffset());
         queue.reading = switch (failed.fault()) {
             case TRIMMED -> queue.isAtStart() ? RangeStatus.Reading.TRIMMED_AT_START : RangeStatus.Reading.TRIMMED;
+            case COMPACTED -> RangeStatus.Reading.TRIMMED;
             case TRUNCATED -> RangeStatus.Reading.TRUNCATED;
             default -> RangeStatus.Reading.UNKNOWN;
         };

@@ -22,9 +22,8 @@ public final class Gaps {
         }
         long next = records.count() > 0 ? records.offsets()[0] : records.nextOffset();
         return Result.failed(
-                Result.Fault.REFUSED,
-                ("Kafka has removed offsets %d to %d of %s, as compaction does. Nothing is skipped."
-                                + " Set cleanup.policy=delete on the topic, and start a new job from a savepoint")
+                Result.Fault.COMPACTED,
+                "Kafka has removed offsets %d to %d of %s, as compaction does; set cleanup.policy=delete on that topic"
                         .formatted(offset, next - 1, partition));
     }
 }

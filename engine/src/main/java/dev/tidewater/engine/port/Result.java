@@ -23,6 +23,8 @@ public sealed interface Result<T> {
         TRIMMED,
         /** The partition has lost records that this client had read, and may have others in their place. It is said once. */
         TRUNCATED,
+        /** The record at this offset of one of the job's own topics has been removed, though earlier ones may be left. */
+        COMPACTED,
         /** The broker expects another sequence number from this producer. */
         OUT_OF_SEQUENCE,
         /** The topic of this name has another id than the call named. A broker that is behind may say so wrongly. */

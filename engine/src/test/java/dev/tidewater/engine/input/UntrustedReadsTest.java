@@ -94,7 +94,10 @@ class UntrustedReadsTest {
         assertThat(betweenStages.problem())
                 .get()
                 .asString()
-                .contains("removed offsets 0 to 2", "cleanup.policy=delete");
+                .contains("removed offsets 0 to 2", "cleanup.policy=delete", "reset-input --stage sums");
+        assertThat(betweenStages.reading.isTrimmed())
+                .as("so that reset-input takes it on")
+                .isTrue();
     }
 
     private InputQueue open(int partition) {

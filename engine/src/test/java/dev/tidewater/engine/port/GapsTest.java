@@ -26,8 +26,8 @@ class GapsTest {
 
     @Test
     void aReadThatBeginsInAGapFailsAndNamesIt() {
-        assertThat(Gaps.stopAtFirst(PARTITION, 7, read(10, 9)).toString()).contains("REFUSED", "offsets 7 to 8");
-        assertThat(Gaps.stopAtFirst(PARTITION, 7, read(10)).toString()).contains("REFUSED", "offsets 7 to 9");
+        assertThat(Gaps.stopAtFirst(PARTITION, 7, read(10, 9)).toString()).contains("COMPACTED", "offsets 7 to 8");
+        assertThat(Gaps.stopAtFirst(PARTITION, 7, read(10)).toString()).contains("COMPACTED", "offsets 7 to 9");
     }
 
     private static Result<Records> read(long nextOffset, long... offsets) {
