@@ -46,6 +46,26 @@ class AwkwardInputTest {
     }
 
     @Test
+    void aLargeRecordReachesAJoinAndOneThatCannotPassBetweenStagesIsADeadLetter() {
+        Rig rig = new Rig(
+                Disruption.NONE,
+                pipeline -> byLetter(pipeline.from(topic("left").deadLetters("bad")))
+                        .intervalJoin(
+                                "j",
+                                byLetter(pipeline.from(topic("right"))),
+                                Duration.ZERO,
+                                ofMillis(10),
+                                (left, right) -> left.length() + right)
+                        .to(OUT));
+
+        rig.send("left", "k", "a".repeat(1_900_000), 1).send("left", "k", "a".repeat(3_000_000), 2);
+        rig.send("right", "k", "a", 3).watermark(100);
+
+        assertThat(rig.results()).containsExactly("a 1900000a");
+        assertThat(rig.harness.takeRejects("bad")).hasSize(1);
+    }
+
+    @Test
     void anIntervalJoinForgetsMoreOfAKeysRecordsThanOneCallCouldDelete() {
         String name = "j".repeat(100);
         Rig rig = new Rig(

@@ -54,10 +54,15 @@ final class OutputTrial {
         world.timeline().runFor(dice.uniform(0, 2 * SECONDS));
         nemesis.stop();
         LongAbsence absence = new LongAbsence(world, cluster);
-        absence.begin();
+        if (dice.chance(0.3)) {
+            absence.beginForAnOutput();
+        } else {
+            absence.begin();
+        }
         sending = false;
         troubles.during(dice.chance(0.6) ? LongAbsence.DURATION_NANOS : dice.spread(100 * MILLIS, 30 * SECONDS));
         absence.end();
+        senders.sendLargeRubbish();
         senders.touchEveryKey();
     }
 

@@ -25,6 +25,7 @@ import java.util.function.Consumer;
 final class OneCommit {
     final CommitDraft draft;
     final ChangedCells changes;
+    int topicLimit = Integer.MAX_VALUE;
     private final JobCall<?, ?> call;
     private final RangeCache cache = new RangeCache(new Memory(1 << 30), (_, _, _, _) -> {});
     private Consumer<Context> function = _ -> {};
@@ -42,7 +43,7 @@ final class OneCommit {
                 job.stages().getFirst(),
                 layout,
                 () -> 0,
-                draft::maxRecordBytes,
+                output -> Math.min(topicLimit, draft.maxRecordBytes(output)),
                 new StateAccess.Shared(),
                 Coroutine::plain);
         changes = new ChangedCells(cache, draft);

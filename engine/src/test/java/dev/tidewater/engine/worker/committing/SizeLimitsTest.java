@@ -64,6 +64,15 @@ class SizeLimitsTest {
     }
 
     @Test
+    void aRecordThatItsTopicWouldRefuseFailsItsCallHotOrCold() {
+        commit.topicLimit = 1_000;
+
+        requireHotAndCold(Outcome.Done.class, context -> context.emit(upserts, "k", new byte[999]));
+        requireHotAndCold(Outcome.Failed.class, context -> context.emit(upserts, "k", new byte[1_000]));
+        requireHotAndCold(Outcome.Failed.class, context -> context.emit(appends, "k", new byte[1_000]));
+    }
+
+    @Test
     void tooManyLargeWritesFailHotOrCold() {
         requireHotAndCold(Outcome.Failed.class, context -> {
             for (int i = 0; i < 2_100; i++) {

@@ -15,6 +15,7 @@ import dev.tidewater.verify.sim.world.Weather;
 import dev.tidewater.verify.sim.world.World;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +35,7 @@ public final class LongAbsence implements SimPartition.Observer {
     private final Cluster cluster;
     private boolean mustSetClocksBack;
     private boolean lyingInWait;
+    private Function<Partition, List<Runnable>> blow = _ -> List.of();
     private List<Runnable> remedies = List.of();
 
     public LongAbsence(World world, Cluster cluster) {
@@ -44,6 +46,16 @@ public final class LongAbsence implements SimPartition.Observer {
 
     /** Returns when it has struck, or has found no batch to strike at. */
     public void begin() {
+        begin(_ -> strike());
+    }
+
+    /** Instead it is the batch's topic that is away, under workers that stay healthy. */
+    public void beginForAnOutput() {
+        begin(partition -> List.of(cluster.kafka().takeOffline(partition.topic())));
+    }
+
+    private void begin(Function<Partition, List<Runnable>> how) {
+        blow = how;
         mustSetClocksBack = dice.chance(0.5);
         lyingInWait = true;
         cluster.kafka().observe(this);
@@ -76,7 +88,7 @@ public final class LongAbsence implements SimPartition.Observer {
         } else if (!mustSetClocksBack && LedgerResult.decode(partition, entry).isPresent()) {
             lyingInWait = false;
             world.coverage().reached(Situation.LONG_ABSENCE);
-            remedies = strike();
+            remedies = blow.apply(partition);
         }
     }
 

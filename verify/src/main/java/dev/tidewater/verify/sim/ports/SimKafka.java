@@ -9,8 +9,10 @@ import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.World;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** A Kafka cluster. Each broker leads some partitions, which are out of reach for as long as it is. */
@@ -22,6 +24,7 @@ public final class SimKafka {
     private final Map<String, TopicId> ids = new HashMap<>();
     private final Map<String, Integer> maxMessageBytes = new HashMap<>();
     private final Map<String, Integer> outdatedCounts = new HashMap<>();
+    private final Set<String> offline = new HashSet<>();
     private final List<Broker> brokers = new ArrayList<>();
     private final List<SimPartition.Observer> observers = new ArrayList<>();
     private final int firstSequence;
@@ -87,6 +90,13 @@ public final class SimKafka {
         return ids.getOrDefault(topic, TopicId.UNKNOWN);
     }
 
+    /** The topic has no leaders until the answer is run, and writers that were waiting hear nothing. */
+    public Runnable takeOffline(String topic) {
+        offline.add(topic);
+        partitions(topic).forEach(SimPartition::changeLeader);
+        return () -> offline.remove(topic);
+    }
+
     /** Only published batches are held to it. */
     public void setMaxMessageBytes(String topic, int bytes) {
         maxMessageBytes.put(topic, bytes);
@@ -131,7 +141,7 @@ public final class SimKafka {
             then.accept(name.recreatedAs(idOf(name.topic())));
         } else if (name.index() >= partitions.size()) {
             then.accept(Result.failed(Result.Fault.REFUSED, "there is no partition " + name));
-        } else if (leader.losses > 0) {
+        } else if (leader.losses > 0 || offline.contains(name.topic())) {
             world.timeline()
                     .after(
                             world.dice().uniform(0, 200 * Timeline.MILLIS),

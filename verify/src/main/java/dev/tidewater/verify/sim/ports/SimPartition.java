@@ -192,7 +192,8 @@ public final class SimPartition {
     }
 
     private void replicate(int count) {
-        while (replicatedBatches < count) {
+        // An observer may have changed the leader, and so cut the tail.
+        while (replicatedBatches < Math.min(count, batches.size())) {
             Batch batch = batches.get(replicatedBatches++);
             for (int i = 0; i < batch.entries.size(); i++) {
                 observer.onReplicated(name, batch.base + i, batch.entries.get(i));
