@@ -20,7 +20,7 @@ We use all four. If none decides, nobody can know, and the partition blocks unti
 - **Keep searching by time, and add producer state.** That mends the stall, but time cannot prove absence: other producers' stamps are arbitrary, so an
   old record at the log's start does not show that ours was not deleted before it. Jobs will also want to set their own stamps.
 - **An offset in each commit.** [We rejected this once](forgotten-producers.md), because every worker must know an end for every partition before it first
-  writes there. It is the only proof of absence, so we now pay that: one `ListOffsets` to each broker when a term begins and every 15 s, and about 25 bytes for each
+  writes there. It is the only proof of absence, so we now pay that: one `ListOffsets` to each broker when a term begins and every 15 s, and about 30 bytes for each
   batch of a commit. It let us delete the commit's time, the rule that no batch is stamped before it, and the search that widened itself.
   Our first version asked about each partition separately, and the fleet test caught a worker's calls growing with the fleet (68 a second where 20 were allowed).
 - **Let a term start without floors.** An output that is offline would then delay nothing. But a batch with no floor, on any topic with retention, needs an
@@ -35,11 +35,26 @@ We use all four. If none decides, nobody can know, and the partition blocks unti
   pass for one of the new. A new producer epoch must start at 0, which is a shift too. A new producer id may start anywhere, so we take one.
 
 ## What we got wrong
+- The simulator's first faults never left a healthy worker with an unanswered batch for long, so the planted bug `forget-an-unanswered-batch` went uncaught.
+  It now takes output topics offline too.
 - We expected a skipped record to stay skipped. The model's first run showed a zombie that knows its record was never written, and writes it late. That is one copy, out of
   order. It needs a fenced node that wakes and sends before it notices the fence, so it is a caveat.
 - It is tempting to take the partition's end after asking for producer state. A zombie's batch can fall between the two, and the floor then hides it from a
   later search (`readEndBeforeState` in the model).
 - A broker checks a batch's size before it looks for a duplicate. After the limit is lowered, "too large" may be the answer for a batch that it already has.
+
+## On stock brokers
+Three brokers of Kafka 4.4, one run each. The job was killed under load before each of the first four.
+
+| case | before | now |
+| --- | --- | --- |
+| the output is purged, expires, or is compacted | down for a day, if two commits were unpublished | starts by itself; nothing doubled or lost |
+| it expires, and the broker later forgets the producer | 102 doubled | nothing doubled |
+| it expires, and the broker forgets before the job starts | not run | blocks; `--resend` warned of 103 and doubled 103 |
+| it is purged and reassigned | 117 doubled, silently | blocks; `--resend` warned of 245 and doubled 166; `--skip` warned of 168 and lost none |
+| it loses 1,000 records in an unclean election | stuck, with no way out | blocks; one command resumes a live worker or a failover |
+| `max.message.bytes` is 256 KiB, and there is a backlog | stuck at 2,000 of 30,000 | 30,000 |
+| a bad record of just under 1 MiB | 53 of 100 keys stop at the next rescale | one truncated dead letter |
 
 ## What remains
 A stopped job whose output expired starts by itself for a day, and afterwards asks about the outputs of its last commit or two, unless it was idle or
