@@ -38,11 +38,12 @@ byte lateFirst, lateCount;
 bool finished, succeeded, senderSkewed;
 
 // Publisher 0 is the owner. Each has a next sequence and a floor, and may wait for some records to be replicated before it goes on.
-byte nextOf[3], floorOf[3], awaits[3], thenNext[3], thenFloor[3];
+byte nextOf[3], floorOf[3], awaits[3], thenNext[3], thenFloor[3], behindAtOf[3];
 byte started = 1, dead;
 bool searchDue[3];
 #define next nextOf[id]
 #define floor floorOf[id]
+#define behindAt behindAtOf[id]
 #define mustSearch searchDue[id]
 
 // The latest resumption in the control log, which only finishers hear of.
@@ -113,12 +114,15 @@ inline scan() {
 inline search() {
     describeProducer();
     mustSearch = false;
+    behindAt = 0;
     if
     :: id > 0 && resumed && next <= resumedNext && floor <= resumedFloor -> next = resumedNext; floor = resumedFloor
     :: else
     fi;
     if
-    :: lastKnown != 255 && has(askProducerState) ->
+    // This looks like a lost tail, and blocks until the log has changed. Here it only follows a resend or a skip.
+    :: lastKnown != 255 && lastKnown + 1 < next && next < OUTPUTS && has(askProducerState) -> mustSearch = true; behindAt = length
+    :: lastKnown != 255 && (lastKnown + 1 >= next || next == OUTPUTS) && has(askProducerState) ->
         if
         :: has(waitForReplication) ->
             awaits[id] = lastKnownEnd;
@@ -188,7 +192,8 @@ end:
         thenFloor[id] = 0
     }
     // Replication is not put off for ever, so each search that overtakes it is a fault.
-    :: d_step { mustSearch && inDoubt == 0 && awaits[id] == 0 && (replicated == length || faults > 0) ->
+    :: d_step { mustSearch && inDoubt == 0 && awaits[id] == 0 && (behindAt == 0 || behindAt != length) &&
+            (replicated == length || faults > 0) ->
         faults = faults - (replicated < length);
         search()
     }
@@ -283,5 +288,6 @@ init {
     :: d_step { started > 1 && !member(started - 2, dead) -> dead = dead | bitOf(started - 2) }
     :: timeout -> break
     od;
-    promise(finishes, expected == OUTPUTS + (started > 1))
+    // A deposed finisher's resend can block the leader's once more. The way out of that is a new producer id, which is not modelled.
+    promise(finishes, expected == OUTPUTS + (started > 1) || (resumed && behindAtOf[started - 1] > 0))
 }
