@@ -37,6 +37,21 @@ records. Our first version moved the start when every range said "deleted" and h
 The question is a `ListOffsets` for the first partition that should not exist, because a `Metadata` answer grows with the topic. Brokers count each such
 answer as an `UNKNOWN_TOPIC_OR_PARTITION` error in their request metrics. We built and measured only the chosen option.
 
+### What it costs
+One worker, three brokers, 1,000 events a second on four partitions, and 12 s for each run, with 0.1 and this change in turn. Latency is from a producer's
+send to a consumer's poll. The machine was overloaded by other work, with a load average of 28 to 84 on 32 cores.
+
+| job | build | median latency in three runs, ms | `ListOffsets` a second, all brokers | `Metadata` a second |
+| --- | --- | --- | --- | --- |
+| with event time | 0.1 | 35, 55, 41 | 0 | 0 |
+| with event time | now | 47, 47, 65 | 236 to 261 | 3 |
+| without | 0.1 | 57, 31, 46 | 0 | 0 |
+| without | now | 50, 51, 58 | 0 | 3 |
+
+The request counts are steady. Brokers served about 278 fetches a second in every run, the measuring consumer's included, so a job with event time
+sends about one small question for each fetch. The latencies settle nothing: a job without event time has no new step on its path, and yet differs as
+much. By design, a job with event time waits one more round trip, and up to a millisecond for each broker. That should be measured on a quiet machine.
+
 ## Another number of partitions
 Runs are sorted by a hash that does not depend on the partition, so a new partition could simply have used the runs of all its possible origins. But the keys that
 went elsewhere would have stayed for ever, and come back to life at the next change. So the controller rewrites the state once, as an external sort.
