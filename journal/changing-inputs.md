@@ -64,5 +64,6 @@ Those ranges also have different watermarks, and ranges that are joined at one o
 each starts at its own first record there.
 
 ## A lost tail
-A fetch names the leader epoch of the batch before it, and the broker says if that is gone. The epoch is kept only in the worker's memory. Storing it
+A fetch names the leader epoch of the batch before it, and the broker says if that is gone. An owner that starts past the end of the log blocks too. Our first version
+overlooked the leads of a joined range there, which the simulator found at its seed 408. The epoch is kept only in the worker's memory. Storing it
 in every checkpoint would close the gap that [the caveats](../docs/guarantees.md#caveats) describe, and has not been done.

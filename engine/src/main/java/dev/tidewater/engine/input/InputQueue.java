@@ -1,6 +1,7 @@
 package dev.tidewater.engine.input;
 
 import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.checkpoint.Lead;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.protocol.RangeStatus;
@@ -212,6 +213,17 @@ public final class InputQueue {
 
     long readOffset() {
         return readOffset;
+    }
+
+    /** How far its partition must once have gone. In a joined range, some keys may be ahead of its reads. */
+    long furthestOffset() {
+        long furthest = readOffset;
+        if (start != null) {
+            for (Lead lead : start.leads()) {
+                furthest = Math.max(furthest, lead.offset());
+            }
+        }
+        return furthest;
     }
 
     /** Until then its offset is only a guess. */

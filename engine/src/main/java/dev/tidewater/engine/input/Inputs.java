@@ -305,6 +305,11 @@ public final class Inputs {
                     if (queue.queuedBytes() < 2L * queueBytes) {
                         queue.offer(batch);
                     }
+                    if (queue.hasStarted()
+                            && queue.readOffset() == records.nextOffset()
+                            && queue.furthestOffset() > records.endOffset()) {
+                        checkEnd(queue);
+                    }
                 }
                 idlePartitions.confirm(layout, partition, open);
             }
@@ -338,11 +343,11 @@ public final class Inputs {
     /** An offset past the end must not come right merely because the log grows past it again. */
     private void checkEnd(InputQueue queue) {
         Partition source = layout.source(queue.partition());
-        long offset = queue.readOffset();
+        long offset = queue.furthestOffset();
         ports.log().extent(source, result -> {
             if (result instanceof Result.Ok<Log.Extent>(Log.Extent extent)
                     && extent.end() < offset
-                    && queue.readOffset() == offset) {
+                    && queue.furthestOffset() == offset) {
                 onFailure(
                         queue,
                         new Result.Failed<>(

@@ -3,12 +3,15 @@ package dev.tidewater.engine.input;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.checkpoint.Lead;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.memory.MemoryLog;
 import dev.tidewater.engine.migration.ManualLoop;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.protocol.Layout;
+import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Topics;
 import java.time.Duration;
@@ -42,6 +45,19 @@ class InputsTest {
 
         assertThat(queue.lag()).as("by its last read").isEqualTo(10);
         assertThat(queue.reportedLag()).isEqualTo(100);
+    }
+
+    @Test
+    void aJoinedRangeNoticesThatItsPartitionEndsBeforeWhereSomeOfItsKeysHadCome() {
+        List<Lead> leads = List.of(new Lead(new Slice(0, 1), 3, Long.MIN_VALUE));
+        InputQueue queue = inputs.open(Range.whole(0), 0);
+        queue.start(
+                new Checkpoint(new Epoch(1), Range.whole(0), 0, Long.MIN_VALUE, leads, List.of(), List.of()),
+                Optional.empty());
+
+        arrive(1);
+
+        assertThat(queue.reading()).isEqualTo(RangeStatus.Reading.TRUNCATED);
     }
 
     /** Ten are more than a queue holds. */
