@@ -2,7 +2,6 @@ package dev.tidewater.api;
 
 import java.nio.ByteBuffer;
 import java.util.Map;
-import java.util.function.BiConsumer;
 
 /**
  * Items that fall due in about the order in which they were added, with one timer for them all. A sweep takes a bounded
@@ -10,22 +9,41 @@ import java.util.function.BiConsumer;
  *
  * @param ends the tickets of the first item and of the next to come; present exactly while the timer is set
  */
-record DueQueue<T>(ValueState<Ends> ends, MapState<Long, Stamped<T>> items, Lease lease) {
+record DueQueue<T>(ValueState<Ends> ends, MapState<Long, Stamped<T>> items, Codec<T> codec, Lease lease) {
     static final String ENDS = "-ends";
 
     private static final int MOST_PER_SWEEP = 256;
     private static final int SWEEPS_PER_LIFETIME = 8;
 
+    /** Deals with an item that is due, and may add more. Returns false, having done nothing, if the budget is spent. */
+    interface OnDue<T> {
+        boolean accept(long ticket, T item, Budget budget);
+    }
+
+    /** What one sweep may still write, which is well within what one call may. Its first item always fits. */
+    static final class Budget {
+        private long leftBytes = 2 << 20;
+        private boolean isFirstItem = true;
+
+        boolean take(long bytes) {
+            leftBytes -= bytes;
+            return leftBytes >= 0 || isFirstItem;
+        }
+    }
+
     record Ends(long head, long tail) {}
 
     /** Where a queue is stored. */
-    record Spec<T>(ValueSpec<Ends> ends, MapSpec<Long, Stamped<T>> items) {
+    record Spec<T>(ValueSpec<Ends> ends, MapSpec<Long, Stamped<T>> items, Codec<T> codec) {
         Spec(String name, Codec<T> codec) {
-            this(new ValueSpec<>(name + ENDS, new EndsCodec()), new MapSpec<>(name, Codecs.LONG, Stamped.codec(codec)));
+            this(
+                    new ValueSpec<>(name + ENDS, new EndsCodec()),
+                    new MapSpec<>(name, Codecs.LONG, Stamped.codec(codec)),
+                    codec);
         }
 
         DueQueue<T> open(KeyState state, Lease lease) {
-            return new DueQueue<>(state.state(ends), state.state(items), lease);
+            return new DueQueue<>(state.state(ends), state.state(items), codec, lease);
         }
     }
 
@@ -49,16 +67,31 @@ record DueQueue<T>(ValueState<Ends> ends, MapState<Long, Stamped<T>> items, Leas
         }
     }
 
-    /** @param onDue is given each item that is taken, with its ticket, and may add more */
-    void sweep(BiConsumer<Long, T> onDue) {
+    /** Removes the items before a ticket, or from one on. The timer stays, and ends the queue if nothing is left. */
+    void keepOnly(long from, long until) {
+        Ends before = ends.get();
+        if (before != null) {
+            Ends after = new Ends(Math.max(before.head(), from), Math.min(before.tail(), until));
+            items.removeRange(0L, after.head());
+            items.removeRange(after.tail(), before.tail());
+            ends.set(after);
+        }
+    }
+
+    void sweep(OnDue<T> onDue) {
         Ends before = ends.orElse(new Ends(0, 0));
         long head = before.head();
-        for (Map.Entry<Long, Stamped<T>> item : items.entries(head, Math.min(before.tail(), head + MOST_PER_SWEEP))) {
-            if (!lease.isOver(item.getValue())) {
+        Budget budget = new Budget();
+        for (Map.Entry<Long, Stamped<T>> item : items.scan(head, before.tail()).limit(MOST_PER_SWEEP)) {
+            T due = item.getValue().present();
+            // The item may be a map's key, which is written with its entry and again at the back of the queue.
+            if (!lease.isOver(item.getValue())
+                    || !budget.take(2L * codec.encode(due).length)
+                    || !onDue.accept(head, due, budget)) {
                 break;
             }
-            items.remove(head);
-            onDue.accept(head++, item.getValue().present());
+            items.remove(head++);
+            budget.isFirstItem = false;
         }
         Stamped<T> first = items.get(head);
         if (first == null) {

@@ -2,6 +2,7 @@ package dev.tidewater.api;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** A list whose elements each have a time to live. Its size is found by reading it. */
 record ExpiringList<T>(DueQueue<T> queue) implements ListState<T>, Expiry.Handle {
@@ -12,7 +13,7 @@ record ExpiringList<T>(DueQueue<T> queue) implements ListState<T>, Expiry.Handle
 
     @Override
     public long size() {
-        return get().size();
+        return scan().stream().count();
     }
 
     @Override
@@ -25,12 +26,41 @@ record ExpiringList<T>(DueQueue<T> queue) implements ListState<T>, Expiry.Handle
     }
 
     @Override
+    public Scan<T> scan() {
+        return queue.items()
+                .scan()
+                .select(this::isAlive, item -> item.getValue().present());
+    }
+
+    @Override
+    public void removeFirst(long count) {
+        lastOf(living().limit(count)).ifPresent(ticket -> queue.keepOnly(ticket + 1, Long.MAX_VALUE));
+    }
+
+    @Override
+    public void removeLast(long count) {
+        lastOf(living().descending().limit(count)).ifPresent(ticket -> queue.keepOnly(0, ticket));
+    }
+
+    @Override
     public void clear() {
         queue.clear();
     }
 
     @Override
     public void sweep() {
-        queue.sweep((ticket, element) -> {});
+        queue.sweep((ticket, element, budget) -> true);
+    }
+
+    private Scan<Long> living() {
+        return queue.items().scan().select(this::isAlive, Map.Entry::getKey);
+    }
+
+    private boolean isAlive(Map.Entry<Long, Stamped<T>> item) {
+        return !queue.lease().isOver(item.getValue());
+    }
+
+    private static Optional<Long> lastOf(Scan<Long> tickets) {
+        return tickets.stream().reduce((earlier, later) -> later);
     }
 }

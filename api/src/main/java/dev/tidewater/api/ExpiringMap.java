@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * A map whose entries each have a time to live. A new entry's key joins a queue. Writing it again changes only its own
  * cell, and when its turn comes it goes to the back if it has been renewed.
  */
-record ExpiringMap<K, V>(MapState<K, Stamped<V>> cells, DueQueue<K> queue, Lease lease)
+record ExpiringMap<K, V>(MapState<K, Stamped<V>> cells, Codec<V> codec, DueQueue<K> queue, Lease lease)
         implements MapState<K, V>, Expiry.Handle {
     @Override
     public @Nullable V get(K key) {
@@ -39,22 +39,34 @@ record ExpiringMap<K, V>(MapState<K, Stamped<V>> cells, DueQueue<K> queue, Lease
     }
 
     @Override
-    public void clear() {
-        cells.clear();
+    public Scan<Map.Entry<K, V>> scan(@Nullable K from, @Nullable K until) {
+        return cells.scan(from, until)
+                .select(
+                        entry -> !lease.isOver(entry.getValue()),
+                        entry -> Map.entry(entry.getKey(), entry.getValue().present()));
+    }
+
+    @Override
+    public void removeRange(@Nullable K from, @Nullable K until) {
+        cells.removeRange(from, until);
     }
 
     @Override
     public void sweep() {
-        queue.sweep((ticket, key) -> {
+        queue.sweep((ticket, key, budget) -> {
             Stamped<V> stored = cells.get(key);
             if (stored == null || stored.ticket() != ticket) {
-                return;
+                return true;
             }
             if (lease.isOver(stored)) {
                 cells.remove(key);
-            } else {
-                cells.put(key, new Stamped<>(stored.endMillis(), queue.add(stored.endMillis(), key), stored.value()));
+                return true;
             }
+            if (!budget.take(codec.encode(stored.present()).length)) {
+                return false;
+            }
+            cells.put(key, new Stamped<>(stored.endMillis(), queue.add(stored.endMillis(), key), stored.value()));
+            return true;
         });
     }
 

@@ -47,7 +47,8 @@ final class Expiry {
                 spec.name(),
                 MapSpec.class,
                 ttl,
-                (state, lease) -> new ExpiringMap<>(state.state(cells), queue.open(state, lease), lease));
+                (state, lease) ->
+                        new ExpiringMap<>(state.state(cells), spec.valueCodec(), queue.open(state, lease), lease));
     }
 
     <T> void add(ListSpec<T> spec, Ttl ttl) {

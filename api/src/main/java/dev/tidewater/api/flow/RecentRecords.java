@@ -4,7 +4,6 @@ import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.MapSpec;
-import dev.tidewater.api.MapState;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
 import java.util.ArrayList;
@@ -14,7 +13,7 @@ import java.util.List;
 final class RecentRecords<V> {
     private static final int SWEEPS_PER_STAY = 4;
 
-    /** A busy key has a cell for each millisecond, and one call can delete only so many. */
+    /** However long records stay, they are deleted soon after their time. */
     private static final long MOST_SWEEP_MILLIS = 20_000;
 
     private final MapSpec<Long, List<V>> byTime;
@@ -58,7 +57,6 @@ final class RecentRecords<V> {
         if (!timer.tag().equals(tag)) {
             return;
         }
-        MapState<Long, List<V>> records = context.state(byTime);
-        records.entries(Long.MIN_VALUE, timer.atMillis() - stayMillis).forEach(entry -> records.remove(entry.getKey()));
+        context.state(byTime).removeRange(Long.MIN_VALUE, timer.atMillis() - stayMillis);
     }
 }

@@ -54,6 +54,10 @@ public final class CellNames {
         return compare(left, right) <= 0 ? left : right;
     }
 
+    public static byte[] later(byte[] left, byte[] right) {
+        return compare(left, right) >= 0 ? left : right;
+    }
+
     public static int compare(byte[] left, byte[] right) {
         return Arrays.compareUnsigned(left, right);
     }

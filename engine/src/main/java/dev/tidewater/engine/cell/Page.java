@@ -9,8 +9,4 @@ public record Page(
         @Field(3) byte[] cells) {
     /** The state of a key that has none. */
     public static final Page NOTHING = new Page(CellNames.FIRST, CellNames.LAST, new byte[0]);
-
-    public boolean covers(byte[] name) {
-        return CellNames.compare(from, name) <= 0 && CellNames.compare(name, until) < 0;
-    }
 }

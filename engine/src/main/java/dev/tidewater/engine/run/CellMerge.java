@@ -1,7 +1,9 @@
 package dev.tidewater.engine.run;
 
 import dev.tidewater.engine.cell.CellReader;
+import dev.tidewater.engine.cell.RangeDeletions;
 import java.io.IOException;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -13,17 +15,47 @@ import org.jspecify.annotations.Nullable;
  */
 final class CellMerge {
     private final PriorityQueue<CellSource> waiting = new PriorityQueue<>(CellMerge::compare);
+    private final RangeDeletions deletions = new RangeDeletions();
     private @Nullable CellSource leader;
     private boolean mayShadow;
 
-    /** Adds a source that stands on a cell. */
-    void add(CellSource source) {
+    /** Starts on another key. */
+    void begin() {
+        deletions.clear();
+    }
+
+    /** Adds a source that stands on a cell. Any range deletions from there on are taken from it first. */
+    void add(CellSource source) throws IOException {
+        while (RangeDeletions.isOne(source.cell)) {
+            deletions.add(source.cell, source.age);
+            if (!source.nextCell()) {
+                return;
+            }
+        }
         waiting.add(source);
+    }
+
+    /** Those of all its sources. They have been applied to the older sources' cells. */
+    RangeDeletions deletions() {
+        return deletions;
     }
 
     /** The next cell, valid until the next call; or null at the end. */
     @Nullable
     CellReader next() throws IOException {
+        CellReader cell = nextNewest();
+        while (cell != null && !deletions.isEmpty() && isDeleted(cell, Objects.requireNonNull(leader).age)) {
+            cell = nextNewest();
+        }
+        return cell;
+    }
+
+    private boolean isDeleted(CellReader cell, int age) {
+        RangeDeletions.Stretch deletion = deletions.covering(cell.copyName());
+        return deletion != null && deletion.age() < age;
+    }
+
+    private @Nullable CellReader nextNewest() throws IOException {
         if (leader != null) {
             if (mayShadow) {
                 skipShadowedBy(leader.cell);

@@ -115,6 +115,22 @@ final class Directory {
         return new Match(new Parts(Math.max(partsBefore[at] - 1, 0), partsBefore[at]), CellNames.LAST, false);
     }
 
+    /** The name of a key's first cell in a part; or the first of all names, if the part starts with an earlier key. */
+    byte[] nameAtStartOf(int part, Key key) {
+        int found = Arrays.binarySearch(partsBefore, part);
+        int at = found >= 0 ? found : -2 - found;
+        Groups group = new Groups().reset(bytes, groupStarts[at], bytes.length - groupStarts[at]);
+        group.next();
+        if (key.compareTo(group) != 0) {
+            return CellNames.FIRST;
+        }
+        CellReader start = new CellReader().reset(group);
+        for (int i = partsBefore[at]; i <= part; i++) {
+            start.next();
+        }
+        return start.copyName();
+    }
+
     private Match findAmong(Groups group, int before, byte[] from, byte[] until) {
         CellReader start = new CellReader().reset(group);
         int first = Math.max(before - 1, 0);

@@ -15,8 +15,9 @@ import java.util.List;
  *
  * @param stateMark the filters' mark for the state that is asked for; the key's own if the query spans states
  * @param limit how far the answer may reach: layers that a filter ruled out say nothing about later states
+ * @param hasAllLayers whether a key that none of the layers holds has no state at all
  */
-record Lookup(PageQuery query, Key key, long keyMark, long stateMark, byte[] limit) {
+record Lookup(PageQuery query, Key key, long keyMark, long stateMark, byte[] limit, boolean hasAllLayers) {
     /** Deletions do not count towards a page's size, so something else has to bound the work. */
     private static final int MOST_DELETIONS = 1 << 20;
 
@@ -33,10 +34,15 @@ record Lookup(PageQuery query, Key key, long keyMark, long stateMark, byte[] lim
         if (stateLength > 0 && from[stateLength - 1] == 0) {
             byte[] endOfState = CellNames.endOfState(from);
             if (CellNames.compare(query.until(), endOfState) <= 0) {
-                return new Lookup(query, key, keyMark, Filter.markOf(keyMark, from, stateLength), endOfState);
+                return new Lookup(query, key, keyMark, Filter.markOf(keyMark, from, stateLength), endOfState, true);
             }
         }
-        return new Lookup(query, key, keyMark, keyMark, CellNames.LAST);
+        return new Lookup(query, key, keyMark, keyMark, CellNames.LAST, true);
+    }
+
+    /** For layers that tell the whole truth only up to a name. */
+    Lookup notBeyond(byte[] name) {
+        return new Lookup(query, key, keyMark, stateMark, CellNames.earlier(limit, name), false);
     }
 
     Page readFrom(List<LayerReader> newestFirst) throws IOException {
@@ -73,7 +79,7 @@ record Lookup(PageQuery query, Key key, long keyMark, long stateMark, byte[] lim
                 scans.add(scan);
             }
         }
-        if (scans.isEmpty() && noneHoldsKey(passedOver)) {
+        if (hasAllLayers && scans.isEmpty() && noneHoldsKey(passedOver)) {
             return Page.NOTHING;
         }
         Page page = pageOf(merge, scans, reach);
@@ -116,7 +122,7 @@ record Lookup(PageQuery query, Key key, long keyMark, long stateMark, byte[] lim
             if (cell.compareTo(end) >= 0) {
                 break;
             } else if (cell.isDeletion() && (beforeUntil || query.aheadBytes() > 0)) {
-                if (++deletions > MOST_DELETIONS) {
+                if (++deletions > MOST_DELETIONS && query.wantedBytes() < Integer.MAX_VALUE) {
                     break;
                 }
             } else if (query.wants(beforeUntil, cells.size())) {

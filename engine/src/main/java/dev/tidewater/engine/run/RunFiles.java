@@ -99,8 +99,9 @@ public final class RunFiles {
             if (!newestFirst.stream().allMatch(copies::isLocal)) {
                 pages.addAll(savedPages(newestFirst, query.key(), nearby));
             }
-            Optional<Page> saved =
-                    pages.stream().filter(page -> page.covers(query.from())).findFirst();
+            Optional<Page> saved = pages.stream()
+                    .filter(page -> query.isAnsweredBy(page.from(), page.until()))
+                    .findFirst();
             saved.ifPresent(pages::remove);
             pages.addFirst(saved.isPresent() ? saved.get() : read(newestFirst, query, nearby));
             return pages;
@@ -122,7 +123,7 @@ public final class RunFiles {
         List<LayerReader> readers = readersOf(newestFirst, nearby);
         readers.removeIf(reader -> reader.layer().run().family() == Family.WORKING_SET);
         try {
-            return Lookup.of(query).readFrom(readers);
+            return LayeredRead.read(readers, query);
         } catch (MalformedException e) {
             List<String> names = newestFirst.stream().map(it -> it.run().name()).toList();
             throw new IOException("one of the runs " + names + " was written malformed: " + e.getMessage(), e);

@@ -2,6 +2,7 @@ package dev.tidewater.engine.run;
 
 import dev.tidewater.engine.cell.CellReader;
 import dev.tidewater.engine.cell.CellWriter;
+import dev.tidewater.engine.cell.RangeDeletions;
 import java.io.IOException;
 import java.util.List;
 
@@ -30,12 +31,14 @@ final class RunWriter {
         if (sources.size() == 1) {
             copy(sources.getFirst());
         } else {
+            merge.begin();
             for (CellSource source : sources) {
                 source.enterGroup();
                 if (source.nextCell()) {
                     merge.add(source);
                 }
             }
+            addDeletions(merge.deletions());
             for (CellReader cell = merge.next(); cell != null; cell = merge.next()) {
                 add(cell);
             }
@@ -78,8 +81,20 @@ final class RunWriter {
         pending.add(cell);
     }
 
+    private void addDeletions(RangeDeletions deletions) throws IOException {
+        if (deletions.isEmpty() || dropDeletions || family != Family.ENTRIES) {
+            return;
+        }
+        for (byte[] name : deletions.names()) {
+            if (pending.size() + name.length + CELL_OVERHEAD_BYTES > blockBytes) {
+                flush();
+            }
+            pending.add(name, name.length, name, 0, 0);
+        }
+    }
+
     private boolean isUnwanted(CellReader cell) {
-        return (dropDeletions && cell.isDeletion()) || !family.holds(cell);
+        return (dropDeletions && (cell.isDeletion() || RangeDeletions.isOne(cell))) || !family.holds(cell);
     }
 
     private void flush() throws IOException {

@@ -6,6 +6,7 @@ import dev.tidewater.engine.cell.CellWriter;
 import dev.tidewater.engine.cell.Groups;
 import dev.tidewater.engine.cell.Page;
 import dev.tidewater.engine.cell.PageQuery;
+import dev.tidewater.engine.cell.RangeDeletions;
 import dev.tidewater.engine.wire.ByteReader;
 import dev.tidewater.engine.wire.ByteWriter;
 import java.io.IOException;
@@ -62,13 +63,14 @@ public final class WorkingSetFile {
             return saved;
         }
         List<Page> values = new ArrayList<>();
-        Optional<byte[]> changes = changes(current, whole, values);
+        CellMerge merge = new CellMerge();
+        Optional<byte[]> changes = changes(current, whole, merge, values);
         if (changes.isEmpty()) {
             return List.of();
         }
         List<Page> pages = new ArrayList<>();
         for (Page page : saved) {
-            pages.add(update(page, changes.get()));
+            pages.add(update(page, changes.get(), merge.deletions()));
         }
         pages.addAll(values);
         return pages;
@@ -89,9 +91,8 @@ public final class WorkingSetFile {
     }
 
     /** All that the layers have of the key, deletions included. Each value is also made a page. */
-    private static Optional<byte[]> changes(List<LayerReader> layers, Lookup whole, List<Page> values)
+    private static Optional<byte[]> changes(List<LayerReader> layers, Lookup whole, CellMerge merge, List<Page> values)
             throws IOException {
-        CellMerge merge = new CellMerge();
         for (int age = 0; age < layers.size(); age++) {
             KeyScan scan = new KeyScan(layers.get(age), age, whole);
             if (scan.seek()) {
@@ -117,7 +118,7 @@ public final class WorkingSetFile {
     }
 
     /** The changes hold every value that exists, so a value among the saved cells is ignored. */
-    private static Page update(Page page, byte[] changes) {
+    private static Page update(Page page, byte[] changes, RangeDeletions deletions) {
         CellReader old = new CellReader().reset(page.cells());
         CellReader change = new CellReader().reset(changes);
         CellWriter out = new CellWriter();
@@ -125,7 +126,8 @@ public final class WorkingSetFile {
         boolean hasChange = change.seek(page.from()) && change.compareTo(page.until()) < 0;
         while (hasOld || hasChange) {
             int order = !hasChange ? -1 : !hasOld ? 1 : old.compareTo(change);
-            if (order < 0 ? !old.isWholeState() : !change.isDeletion()) {
+            boolean oldIsLive = order < 0 && !old.isWholeState() && deletions.covering(old.copyName()) == null;
+            if (order < 0 ? oldIsLive : !change.isDeletion()) {
                 out.add(order < 0 ? old : change);
             }
             hasOld = order <= 0 ? old.next() : hasOld;

@@ -61,7 +61,7 @@ public final class CellTrial {
         Codec<?> values = switch (spec) {
             case ValueSpec<?> _ when !cell.isWholeState() -> throw new IllegalStateException("it is not a value");
             case ValueSpec<?> value -> value.codec();
-            case ListSpec<?> list -> cell.isWholeState() ? Codecs.LONG : list.codec();
+            case ListSpec<?> list -> cell.isWholeState() ? Codecs.BYTES : list.codec();
             case MapSpec<?, ?> map -> {
                 requireSameKey(map.keyCodec());
                 yield map.valueCodec();

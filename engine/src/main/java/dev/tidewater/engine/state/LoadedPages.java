@@ -1,6 +1,7 @@
 package dev.tidewater.engine.state;
 
 import dev.tidewater.engine.cell.CellNames;
+import dev.tidewater.engine.cell.PageQuery;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,19 @@ public final class LoadedPages {
             bytes += page.footprint();
         }
         return bytes;
+    }
+
+    /** The page that has what the asker of a query needs first: the key's own, or else one of these. */
+    @Nullable
+    CachedPage answering(CachedKey key, PageQuery query) {
+        CachedPage cached = key.answering(query);
+        if (cached != null || !query.backward()) {
+            return cached != null ? cached : covering(query.from());
+        }
+        return pages.reversed().stream()
+                .filter(page -> query.isAnsweredBy(page.from, page.until))
+                .findFirst()
+                .orElse(null);
     }
 
     @Nullable

@@ -4,6 +4,7 @@ import dev.tidewater.engine.cell.CellNames;
 import dev.tidewater.engine.cell.CellReader;
 import dev.tidewater.engine.cell.CellWriter;
 import dev.tidewater.engine.cell.Page;
+import dev.tidewater.engine.cell.RangeDeletions.Stretch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -63,6 +64,9 @@ final class PageEditor {
             return 0;
         }
         int growth = 0;
+        for (Stretch deleted : writes.deletedRanges()) {
+            growth += deleteRange(key, deleted.from(), deleted.until(), commit);
+        }
         int first = 0;
         while (first < writes.size()) {
             byte[] name = writes.name(first);
@@ -83,6 +87,31 @@ final class PageEditor {
             first = end;
         }
         return growth;
+    }
+
+    /** One empty page takes the place of whatever was known between the names. */
+    private int deleteRange(CachedKey key, byte[] from, byte[] until, long commit) {
+        List<CachedPage> pages = new ArrayList<>(3);
+        int growth = 0;
+        CachedPage first = key.covering(from);
+        CachedPage page = first != null ? first : key.ceiling(from);
+        for (; page != null && CellNames.compare(page.from, until) < 0; page = key.ceiling(page.until)) {
+            growth -= key.remove(page);
+            if (CellNames.compare(page.from, from) < 0) {
+                beginCutting(page.cells);
+                cut(page.from, from, page.writtenIn, CUT_PAGE_BYTES, pages);
+            }
+            if (CellNames.compare(until, page.until) < 0) {
+                beginCutting(page.cells);
+                cut(until, page.until, page.writtenIn, CUT_PAGE_BYTES, pages);
+            }
+        }
+        CachedPage emptied = newPage(from, until, CellNames.FIRST, commit);
+        pages.add(emptied);
+        for (CachedPage added : pages) {
+            growth += key.add(added);
+        }
+        return growth + joinEmpty(key, emptied);
     }
 
     private CachedPage newPage(byte[] from, byte[] until, byte[] cells, long writtenIn) {

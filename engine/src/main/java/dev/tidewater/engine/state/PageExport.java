@@ -22,6 +22,10 @@ final class PageExport {
 
     /** Adds the unbroken row of pages from the start of a query on, as far as it is wanted and known. */
     void addAnswer(CachedKey key, LoadedPages loaded, PageQuery query, List<Page> out) {
+        if (query.backward()) {
+            addAnswerBackward(key, loaded, query, out);
+            return;
+        }
         byte[] from = query.from();
         for (int bytes = 0; query.wants(CellNames.compare(from, query.until()) < 0, bytes); ) {
             CachedPage cached = key.covering(from);
@@ -63,6 +67,24 @@ final class PageExport {
             }
         }
         return bytes + addCursors(key, walked, maxBytes - bytes, out);
+    }
+
+    private static void addAnswerBackward(CachedKey key, LoadedPages loaded, PageQuery query, List<Page> out) {
+        List<Page> row = new ArrayList<>();
+        int bytes = 0;
+        CachedPage page = loaded.answering(key, query);
+        while (page != null && query.wants(true, bytes)) {
+            // A cached page can overlap one that was only loaded, and then the row ends.
+            if (!row.isEmpty() && CellNames.compare(page.until, row.getLast().from()) != 0) {
+                break;
+            }
+            row.add(page.toPage());
+            bytes += page.footprint();
+            page = CellNames.compare(query.from(), page.from) < 0
+                    ? loaded.answering(key, new PageQuery(key.key, query.from(), page.from, 1, 0, true))
+                    : null;
+        }
+        out.addAll(row.reversed());
     }
 
     private int addCursors(CachedKey key, List<CachedPage> pages, int maxBytes, List<Page> out) {

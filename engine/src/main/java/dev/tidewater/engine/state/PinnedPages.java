@@ -1,5 +1,6 @@
 package dev.tidewater.engine.state;
 
+import dev.tidewater.engine.cell.PageQuery;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -21,8 +22,8 @@ public final class PinnedPages {
         return bytes;
     }
 
-    public void add(CachedKey key, byte[] name) {
-        CachedPage page = key.covering(name);
+    public void add(CachedKey key, PageQuery query) {
+        CachedPage page = key.answering(query);
         if (page != null) {
             add(page);
         }

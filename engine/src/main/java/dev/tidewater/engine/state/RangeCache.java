@@ -86,7 +86,7 @@ public final class RangeCache {
         boolean isNew = load == null;
         if (load == null) {
             // Until a write has been evicted, the answer may come from the previous owner, which has none of ours.
-            load = new PageLoad(query.from(), hasEvictedWrites(key.hash) ? snapshotThrough : 0);
+            load = new PageLoad(query, hasEvictedWrites(key.hash) ? snapshotThrough : 0);
         }
         load.mustCache |= mustCache;
         load.waiters.add(then);
@@ -150,7 +150,7 @@ public final class RangeCache {
 
     /** Whether the cache, or a load that has just ended, can answer the start of a query. */
     public boolean knows(CachedKey key, LoadedPages loaded, PageQuery query) {
-        return key.covering(query.from()) != null || loaded.covering(query.from()) != null;
+        return loaded.answering(key, query) != null;
     }
 
     /**
@@ -223,7 +223,7 @@ public final class RangeCache {
             return null;
         }
         for (PageLoad load : key.loads) {
-            if (key.pageCount() == 0 || Arrays.equals(load.from, query.from())) {
+            if (key.pageCount() == 0 || load.startsLike(query)) {
                 return load;
             }
         }

@@ -1,6 +1,7 @@
 package dev.tidewater.engine.state;
 
 import dev.tidewater.engine.cell.CellNames;
+import dev.tidewater.engine.cell.PageQuery;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
@@ -47,6 +48,12 @@ class SortedPages {
     /** The last page that starts before a name. */
     final @Nullable CachedPage lower(byte[] name) {
         return tree == null ? at(countBefore(name, false) - 1) : valueOf(tree.lowerEntry(name));
+    }
+
+    /** The page that has what the asker of a query needs first. */
+    final @Nullable CachedPage answering(PageQuery query) {
+        CachedPage page = query.backward() ? lower(query.until()) : covering(query.from());
+        return page != null && query.isAnsweredBy(page.from, page.until) ? page : null;
     }
 
     /** Returns how many bytes that adds to memory. */

@@ -13,6 +13,7 @@ import dev.tidewater.api.ValueState;
 import dev.tidewater.engine.cell.CellNames;
 import dev.tidewater.engine.cell.CellReader;
 import dev.tidewater.engine.cell.PageQuery;
+import dev.tidewater.engine.cell.RangeDeletions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -25,7 +26,15 @@ public final class StateAccess implements KeyState {
     /** What one read may turn into objects. Beyond it the call fails, and not the worker. */
     static final long MAX_READ_BYTES = 128 << 20;
 
-    private static final int OBJECT_BYTES_PER_CELL = 64;
+    static final int OBJECT_BYTES_PER_CELL = 64;
+
+    /** The exact limit on a call's writes is checked at its end. This only stops one before it fills the heap. */
+    private static final long MAX_WRITE_BYTES = 32 << 20;
+
+    /** Up to this many cells that memory has are deleted one by one, since a range deletion makes each later load dearer. */
+    private static final int MAX_SINGLE_DELETIONS = 16;
+
+    private static final int FIRST_LAZY_SCAN_BYTES = 2 << 10;
     private static final int SCAN_BYTES = 256 << 10;
     private static final int MAX_LOAD_BYTES = 1 << 20;
 
@@ -47,11 +56,6 @@ public final class StateAccess implements KeyState {
     public static final class Shared {
         private final Map<String, DeclaredState> states = new HashMap<>();
         private int calls;
-    }
-
-    /** Receives a scan's cells. The arrays are valid only during the call. */
-    interface CellVisitor {
-        void visit(byte[] name, int nameLength, byte[] value, int valueStart, int valueLength);
     }
 
     private record DeclaredState(Class<?> kind, byte[] start) {}
@@ -129,7 +133,8 @@ public final class StateAccess implements KeyState {
     public <T> ListState<T> state(ListSpec<T> spec) {
         byte[] start = startOf(spec.name(), ListSpec.class);
         return new StoredList<>(
-                new StoredValue<>(this, start, Codecs.LONG), new StoredMap<>(this, start, Codecs.LONG, spec.codec()));
+                new StoredValue<>(this, start, StoredList.Bounds.CODEC),
+                new StoredMap<>(this, start, Codecs.LONG, spec.codec()));
     }
 
     /** @param inMap whether the cell is one of many, so that a miss should also load those that follow */
@@ -141,6 +146,9 @@ public final class StateAccess implements KeyState {
         if (written >= 0) {
             byte[] value = writes.value(written);
             return value == null ? null : decode(codec, value, 0, value.length);
+        }
+        if (writes.deletionCovering(name) != null) {
+            return null;
         }
         if (key.held != null && key.held.isOf(name)) {
             return key.held.read(codec);
@@ -157,7 +165,7 @@ public final class StateAccess implements KeyState {
         while (page == null) {
             page = load(name, CellNames.after(name), 1, inMap);
         }
-        if (!seek(page, name, inMap) || reader.compareTo(name) != 0) {
+        if (!seek(reader, page, name, inMap) || reader.compareTo(name) != 0) {
             return null;
         }
         if (!inMap && page == cached) {
@@ -175,41 +183,36 @@ public final class StateAccess implements KeyState {
 
     void put(byte[] name, byte @Nullable [] value) {
         writes.put(name, value);
+        if (writes.bytes() > MAX_WRITE_BYTES) {
+            throw new IllegalStateException("one event wrote more than " + (MAX_WRITE_BYTES >> 20) + " MiB");
+        }
     }
 
-    /** Visits the cells between two names of one state, in order. */
-    void scan(byte[] from, byte[] until, CellVisitor visitor) {
-        int write = writes.ceiling(from);
-        int writesEnd = writes.ceiling(until);
-        long limit = bytesRead + MAX_READ_BYTES;
-        boolean isPlace = CellNames.stateLength(from, from.length) < from.length;
-        for (byte[] at = from; CellNames.compare(at, until) < 0; ) {
-            CachedPage page = pageAt(at, until);
-            for (boolean more = seek(page, at, isPlace); more && reader.compareTo(until) < 0; more = reader.next()) {
-                int order = 1;
-                while (write < writesEnd && order > 0 && (order = reader.compareTo(writes.name(write))) >= 0) {
-                    visitWrite(write++, visitor);
-                }
-                if (order != 0) {
-                    bytesRead += reader.valueLength() + OBJECT_BYTES_PER_CELL;
-                    visitor.visit(
-                            reader.name(),
-                            reader.nameLength(),
-                            reader.array(),
-                            reader.valueStart(),
-                            reader.valueLength());
-                }
-            }
-            if (bytesRead > limit) {
-                throw new IllegalStateException("one read of state '" + CellNames.stateOf(from, from.length)
-                        + "' would take over " + (MAX_READ_BYTES >> 20) + " MiB of memory; read a part at a time");
-            }
-            at = page.until;
-            isPlace = false;
+    /** Deletes the cells between two names of one state, without loading any. */
+    void deleteRange(byte[] from, byte[] until) {
+        if (CellNames.compare(from, until) >= 0) {
+            return;
         }
-        while (write < writesEnd) {
-            visitWrite(write++, visitor);
+        List<byte[]> few = fewCachedNames(from, until);
+        if (few != null) {
+            writes.forget(from, until);
+            few.forEach(name -> put(name, null));
+        } else if (CellNames.stateLength(from, from.length) == from.length) {
+            // An entry with an empty key is stored among the values.
+            put(from, null);
+            writes.deleteRange(CellNames.after(from), until);
+        } else {
+            writes.deleteRange(from, until);
         }
+    }
+
+    /** @param toItsEnd whether the caller will read all of it, so that loads should be large from the first */
+    CellCursor cursor(byte[] from, byte[] until, boolean descending, boolean toItsEnd) {
+        return CellCursor.of(this, from, until, descending, toItsEnd ? SCAN_BYTES : FIRST_LAZY_SCAN_BYTES);
+    }
+
+    void onCellRead(int valueBytes) {
+        bytesRead += valueBytes + OBJECT_BYTES_PER_CELL;
     }
 
     /** Stored bytes that a codec refuses are a fault of the job, and must not pass for a bad input record. */
@@ -221,12 +224,50 @@ public final class StateAccess implements KeyState {
         }
     }
 
-    private CachedPage pageAt(byte[] name, byte[] until) {
+    CachedPage pageAt(byte[] name, byte[] until, int wantedBytes) {
         CachedPage page = find(name);
         while (page == null) {
-            page = load(name, until, (int) Math.min(SCAN_BYTES + bytesRead, MAX_LOAD_BYTES), true);
+            page = load(name, until, grown(wantedBytes), true);
         }
         return page;
+    }
+
+    /** The page that reaches up to a name. */
+    CachedPage pageBefore(byte[] from, byte[] until, int wantedBytes) {
+        PageQuery query = new PageQuery(key.key, from, until, grown(wantedBytes), 0, true);
+        CachedPage page = loaded.answering(key, query);
+        while (page == null) {
+            loaded = misses.await(query);
+            page = loaded.answering(key, query);
+        }
+        return page;
+    }
+
+    /** A call that has read much is likely to read as much again. */
+    private int grown(int wantedBytes) {
+        return (int) Math.min(wantedBytes + bytesRead, MAX_LOAD_BYTES);
+    }
+
+    /** Null unless the cache knows all the names between two, and they are few. */
+    private @Nullable List<byte[]> fewCachedNames(byte[] from, byte[] until) {
+        List<byte[]> names = new ArrayList<>();
+        byte[] at = from;
+        for (int pages = 0; CellNames.compare(at, until) < 0; pages++) {
+            CachedPage page = key.covering(at);
+            if (page == null || pages == MAX_SINGLE_DELETIONS) {
+                return null;
+            }
+            for (boolean more = reader.reset(page.cells).seek(at);
+                    more && reader.compareTo(until) < 0;
+                    more = reader.next()) {
+                if (names.size() == MAX_SINGLE_DELETIONS) {
+                    return null;
+                }
+                names.add(reader.copyName());
+            }
+            at = page.until;
+        }
+        return names;
     }
 
     private @Nullable CachedPage find(byte[] name) {
@@ -243,7 +284,7 @@ public final class StateAccess implements KeyState {
     }
 
     /** @param isPlace whether the name says where in a map the key is at work, as that of a value or a whole scan does not */
-    private boolean seek(CachedPage page, byte[] name, boolean isPlace) {
+    boolean seek(CellReader reader, CachedPage page, byte[] name, boolean isPlace) {
         use(page);
         boolean found = reader.reset(page.cells).seek(name);
         if (isPlace) {
@@ -252,7 +293,7 @@ public final class StateAccess implements KeyState {
             if (page.lastCall == 0) {
                 leavePageBefore(page);
             } else if (page.lastCall != callNumber && reader.passedUntil() >= page.cursor) {
-                prefetchIfNearEnd(page, cellBytes);
+                prefetchIfNearEnd(reader, page, cellBytes);
             }
             page.lastCall = callNumber;
             page.cursor = reader.passedUntil();
@@ -269,7 +310,7 @@ public final class StateAccess implements KeyState {
         }
     }
 
-    private void prefetchIfNearEnd(CachedPage page, int cellBytes) {
+    private void prefetchIfNearEnd(CellReader reader, CachedPage page, int cellBytes) {
         if (cellBytes == 0
                 || cellBytes > MAX_PREFETCHED_CELL_BYTES
                 || page.cells.length - reader.end() > PREFETCH_DISTANCE * cellBytes
@@ -291,16 +332,12 @@ public final class StateAccess implements KeyState {
         }
     }
 
-    private void visitWrite(int index, CellVisitor visitor) {
-        byte[] value = writes.value(index);
-        if (value != null) {
-            visitor.visit(writes.name(index), writes.name(index).length, value, 0, value.length);
-        }
-    }
-
     private byte[] startOf(String name, Class<?> kind) {
         DeclaredState state = shared.states.get(name);
         if (state == null) {
+            if (name.equals(RangeDeletions.STATE)) {
+                throw new IllegalArgumentException("a state cannot be called U+0001, which the engine uses");
+            }
             state = new DeclaredState(kind, CellNames.startOf(name));
             shared.states.put(name, state);
         }

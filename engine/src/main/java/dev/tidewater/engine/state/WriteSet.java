@@ -3,6 +3,8 @@ package dev.tidewater.engine.state;
 import dev.tidewater.api.Codec;
 import dev.tidewater.engine.cell.CellNames;
 import dev.tidewater.engine.cell.CellWriter;
+import dev.tidewater.engine.cell.RangeDeletions;
+import dev.tidewater.engine.cell.RangeDeletions.Stretch;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -14,14 +16,19 @@ public final class WriteSet {
 
     private final List<byte[]> names = new ArrayList<>();
     private final List<byte @Nullable []> values = new ArrayList<>();
+
+    /** These are older than the cells above. */
+    private final RangeDeletions deletions = new RangeDeletions();
+
     private long bytes;
+    private int version;
 
     /** One more write, to a name that is not among the others. */
     @Nullable
     Unencoded<?> unencoded;
 
     public boolean isEmpty() {
-        return names.isEmpty() && unencoded == null;
+        return names.isEmpty() && unencoded == null && deletions.isEmpty();
     }
 
     /** Counts overwritten cells too, and for an unencoded value the most that it may take. */
@@ -35,7 +42,7 @@ public final class WriteSet {
      * @return the most bytes that it will take, or -1 if it was not left
      */
     public int leaveWith(CachedKey key) {
-        if (unencoded == null || !names.isEmpty()) {
+        if (unencoded == null || !names.isEmpty() || !deletions.isEmpty()) {
             return -1;
         }
         if (key.held == null) {
@@ -59,12 +66,15 @@ public final class WriteSet {
 
     /** The length of the value if just one was set, and otherwise -1. */
     public int soleValueLength() {
-        byte[] value = values.size() == 1 ? values.getFirst() : null;
+        byte[] value = values.size() == 1 && deletions.isEmpty() ? values.getFirst() : null;
         return value == null ? -1 : value.length;
     }
 
     /** Encodes the writes as cells, with their deletions. */
     public void writeTo(CellWriter cells) {
+        if (!deletions.isEmpty()) {
+            deletions.names().forEach(name -> cells.add(name, name.length, name, 0, 0));
+        }
         for (int i = 0; i < size(); i++) {
             writeTo(cells, i);
         }
@@ -79,8 +89,52 @@ public final class WriteSet {
     public void clear() {
         names.clear();
         values.clear();
+        if (!deletions.isEmpty()) {
+            deletions.clear();
+        }
         bytes = 0;
         unencoded = null;
+    }
+
+    /** Deletes all the cells between two names, which must not include a whole state. */
+    public void deleteRange(byte[] from, byte[] until) {
+        forget(from, until);
+        deletions.add(from, until, 0);
+        bytes += from.length + until.length + 2 * CELL_OVERHEAD_BYTES;
+    }
+
+    /** Takes back the writes between two names. */
+    void forget(byte[] from, byte[] until) {
+        int first = ceiling(from);
+        int end = ceiling(until);
+        names.subList(first, end).clear();
+        values.subList(first, end).clear();
+        version++;
+    }
+
+    /** Changes with every write to a cell that a scan can see. */
+    int version() {
+        return version;
+    }
+
+    List<Stretch> deletedRanges() {
+        return deletions.isEmpty() ? List.of() : deletions.union();
+    }
+
+    @Nullable
+    Stretch deletionCovering(byte[] name) {
+        return deletions.isEmpty() ? null : deletions.covering(name);
+    }
+
+    @Nullable
+    Stretch deletionBefore(byte[] name) {
+        return deletions.before(name);
+    }
+
+    /** Where the next deleted range after a name starts, unless a bound comes first. */
+    byte[] nextDeletionOr(byte[] name, byte[] bound) {
+        Stretch next = deletions.isEmpty() ? null : deletions.after(name);
+        return next == null ? bound : CellNames.earlier(next.from(), bound);
     }
 
     int size() {
@@ -130,6 +184,7 @@ public final class WriteSet {
             unencoded = null;
         }
         bytes += name.length + (value == null ? 0 : value.length) + CELL_OVERHEAD_BYTES;
+        version++;
         int index = find(name);
         if (index >= 0) {
             values.set(index, value);

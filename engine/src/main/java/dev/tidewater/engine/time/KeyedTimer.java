@@ -50,7 +50,7 @@ public record KeyedTimer(byte[] key, Timer timer) {
                         .toArray();
     }
 
-    static byte[] startOf(Timer.Domain domain) {
+    public static byte[] startOf(Timer.Domain domain) {
         return switch (domain) {
             case EVENT_TIME -> EVENT_TIME;
             case PROCESSING_TIME -> PROCESSING_TIME;

@@ -118,7 +118,7 @@ class RangeCacheTest {
         byte[] name = CellNames.startOf("value");
         PageQuery query = new PageQuery(new byte[] {0}, name, CellNames.after(name), 100);
         PinnedPages pins = new PinnedPages();
-        cache.load(keyOf(0), query, () -> pins.add(keyOf(0), name));
+        cache.load(keyOf(0), query, () -> pins.add(keyOf(0), query));
         answers.removeFirst().run();
         for (int key = 1; key < KEYS; key++) {
             call(key, state -> set(state, "x".repeat(2_000) + state.state(VALUE).get()));
@@ -149,6 +149,7 @@ class RangeCacheTest {
                 answers.removeFirst().run();
             }
         }
+        cache.load(keyOf(0), entryQuery(0, 0), () -> {});
         memory.sweep();
         assertThat(answers).isNotEmpty();
         assertThat(memory.pressure()).isLessThan(2);
@@ -272,6 +273,15 @@ class RangeCacheTest {
                 model.remove(at);
             } else if (kind < 340) {
                 assertThat(map.get(at)).isEqualTo(model.get(at));
+            } else if (kind < 350) {
+                map.removeRange(at, until);
+                model.subMap(at, until).clear();
+            } else if (kind < 370) {
+                assertThat(map.scan(at, until).descending().limit(20))
+                        .containsExactlyElementsOf(
+                                model.subMap(at, true, until, false).descendingMap().entrySet().stream()
+                                        .limit(20)
+                                        .toList());
             } else if (kind < 399) {
                 assertThat(map.entries(at, until))
                         .isEqualTo(List.copyOf(model.subMap(at, until).entrySet()));
@@ -289,6 +299,9 @@ class RangeCacheTest {
         access.begin(running, null, false);
         T result = function.apply(access);
         WriteSet writes = access.writes();
+        writes.deletedRanges()
+                .forEach(range ->
+                        current.get(index).subMap(range.from(), range.until()).clear());
         for (int i = 0; i < writes.size(); i++) {
             byte[] value = writes.value(i);
             current.get(index).compute(writes.name(i), (name, old) -> value);
@@ -338,17 +351,24 @@ class RangeCacheTest {
         CellWriter cells = new CellWriter();
         byte[] until = CellNames.LAST;
         queries.add(query);
+        byte[] from = query.from();
+        if (query.backward()) {
+            from = snapshot.get(query.key()[0]).subMap(from, false, query.until(), false).descendingKeySet().stream()
+                    .skip(random.nextInt(30))
+                    .findFirst()
+                    .orElse(from);
+        }
         int most = Math.max(query.wantedBytes(), query.aheadBytes());
         int limit = answersInFull ? most : 1 + random.nextInt(most);
         for (Map.Entry<byte[], byte[]> cell :
-                snapshot.get(query.key()[0]).tailMap(query.from()).entrySet()) {
-            if (cells.size() >= limit) {
+                snapshot.get(query.key()[0]).tailMap(from).entrySet()) {
+            if (query.backward() ? CellNames.compare(cell.getKey(), query.until()) >= 0 : cells.size() >= limit) {
                 until = cell.getKey();
                 break;
             }
             cells.add(cell.getKey(), cell.getKey().length, cell.getValue(), 0, cell.getValue().length);
         }
-        Page page = new Page(query.from(), until, cells.toArray());
+        Page page = new Page(from, until, cells.toArray());
         answers.add(() -> then.accept(List.of(page)));
     }
 

@@ -12,6 +12,7 @@ import dev.tidewater.api.ListState;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.MapState;
 import dev.tidewater.api.Output;
+import dev.tidewater.api.Scan;
 import dev.tidewater.api.Service;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timers;
@@ -104,18 +105,13 @@ final class MemoryContext implements Context {
             }
 
             @Override
-            public List<Map.Entry<K, V>> entries() {
-                return read(map);
+            public Scan<Map.Entry<K, V>> scan(K from, K until) {
+                return Scan.over(read(from == null ? map : map.subMap(keys.encode(from), keys.encode(until))));
             }
 
             @Override
-            public List<Map.Entry<K, V>> entries(K from, K until) {
-                return read(map.subMap(keys.encode(from), keys.encode(until)));
-            }
-
-            @Override
-            public void clear() {
-                map.clear();
+            public void removeRange(K from, K until) {
+                throw new AssertionError("metering removes slots one by one");
             }
 
             private List<Map.Entry<K, V>> read(Map<byte[], byte[]> part) {

@@ -150,7 +150,7 @@ public final class JobCall<K, V> implements Context {
         if (!isParked()) {
             pins.removeLimit();
         }
-        pins.add(Objects.requireNonNull(key), query.from());
+        pins.add(Objects.requireNonNull(key), query);
     }
 
     public void onReply(ServiceReply reply) {
@@ -225,7 +225,12 @@ public final class JobCall<K, V> implements Context {
 
     @Override
     public <OK, OV> void emit(Output<OK, OV> output, OK key, OV value) {
-        emissions.add(output, key, value, timestampMillis, keyIsHot);
+        // Unencoded values are counted at their most, so only the first few are left so.
+        emissions.add(output, key, value, timestampMillis, keyIsHot && emissions.bytes() < Settings.MOST_EVENT_BYTES);
+        // The exact limit is checked at the end. This only stops a call before it fills the heap.
+        if (emissions.bytes() > 4L * Settings.MOST_EVENT_BYTES) {
+            throw tooLarge();
+        }
     }
 
     @Override

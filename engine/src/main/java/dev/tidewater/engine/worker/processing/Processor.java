@@ -328,14 +328,14 @@ public final class Processor {
                 return hold(siteOf(due.get()), "no dead-letter topic can take " + timer, null);
             }
             window.skip(due.get());
-            own.write(key, timer, false);
+            own.onFired(key, timer);
             workshop.skips().onTimerSkipped(siteOf(due.get()), workshop.committer());
             return true;
         }
         switch (window.fire(key, due.get(), nowMillis)) {
             case Outcome.Done _, Outcome.Late _ -> {
                 // First, since the call may have set the same timer again.
-                own.write(key, timer, false);
+                own.onFired(key, timer);
                 accept(key);
             }
             case Outcome.Waits _ -> {
@@ -348,7 +348,7 @@ public final class Processor {
                             timer + " failed (" + reason + ") and no dead-letter topic can take it",
                             null);
                 }
-                own.write(key, timer, false);
+                own.onFired(key, timer);
             }
             case Outcome.Failed(Throwable error) -> {
                 return hold(siteOf(due.get()), "for " + timer + " the function threw " + error, error);

@@ -1,6 +1,7 @@
 package dev.tidewater.engine.worker.processing;
 
 import dev.tidewater.api.Timer;
+import dev.tidewater.engine.cell.CellNames;
 import dev.tidewater.engine.keyspace.Grains;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.state.CachedKey;
@@ -19,12 +20,16 @@ import java.util.Optional;
 final class RangeTimers {
     private static final byte[] EMPTY = {};
 
+    /** After this many of a grain's timers have fired, their deletions are replaced by one. */
+    private static final int FIRINGS_PER_RANGE_DELETION = 64;
+
     private final RangeCache cache;
     private final ChangedCells changes;
     private final CommitDraft draft;
     private final Agenda eventTime;
     private final Agenda processingTime;
     private final WriteSet writes = new WriteSet();
+    private final int[][] firings = new int[Timer.Domain.values().length][Grains.COUNT];
 
     RangeTimers(Workshop workshop, Slice slice, RangeCache cache, ChangedCells changes) {
         this.cache = cache;
@@ -78,13 +83,30 @@ final class RangeTimers {
         }
     }
 
-    void write(CachedKey key, Timer timer, boolean set) {
+    /** Deletes the timer that was first. Without range deletions, each new owner would read past all that ever fired. */
+    void onFired(CachedKey key, Timer timer) {
+        write(key, timer, false);
+        int grain = Grains.of(key.hash());
+        if (++firings[timer.domain().ordinal()][grain] % FIRINGS_PER_RANGE_DELETION == 0) {
+            writes.clear();
+            writes.deleteRange(
+                    CellNames.after(KeyedTimer.startOf(timer.domain())),
+                    CellNames.after(new KeyedTimer(key.bytes(), timer).name()));
+            addWrites(grain);
+        }
+    }
+
+    private void addWrites(int grain) {
+        CachedKey holder = cache.key(Grains.keyOf(grain));
+        holder.mark(draft.number(), changes.add(holder, writes), holder.upsertPosition(draft.number()));
+    }
+
+    private void write(CachedKey key, Timer timer, boolean set) {
         byte[] name = new KeyedTimer(key.bytes(), timer).name();
         int grain = Grains.of(key.hash());
-        CachedKey holder = cache.key(Grains.keyOf(grain));
         writes.clear();
         writes.put(name, set ? EMPTY : null);
-        holder.mark(draft.number(), changes.add(holder, writes), holder.upsertPosition(draft.number()));
+        addWrites(grain);
         Agenda agenda = agendaOf(timer.domain());
         if (set) {
             agenda.onSet(grain, name);

@@ -125,6 +125,28 @@ public final class Ledger {
                 slots.put(slot + event.id() % 4, filler(digest, 2));
                 seen = hashSlots(slots.entries(slot - 2, slot + event.size() + 2));
             }
+            case SCAN_BACKWARD ->
+                seen = hashSlots(slots.scan(null, slot + 8).descending().limit(event.size()).stream()
+                        .toList());
+            case THIN_OUT -> {
+                for (Map.Entry<Long, byte[]> entry : slots.scan(slot, null).limit(event.size())) {
+                    seen = mix(seen + entry.getKey(), Arrays.hashCode(entry.getValue()));
+                    if (seen % 2 == 0) {
+                        slots.remove(entry.getKey());
+                    }
+                }
+            }
+            case REMOVE_RANGE -> {
+                slots.put(slot + 1, filler(digest, 3));
+                slots.removeRange(slot, slot + event.size());
+                slots.put(slot + event.id() % 4, filler(digest, 2));
+                seen = event.id() % 2 == 0 ? 0 : hashSlots(slots.entries(slot - 2, slot + event.size() + 2));
+            }
+            case TRIM_LIST -> {
+                state.state(HISTORY).removeFirst(event.size() % 3);
+                state.state(HISTORY).removeLast(event.id() % 2);
+                seen = state.state(HISTORY).scan().descending().first().orElse(0L);
+            }
             case CLEAR_MAP -> {
                 slots.clear();
                 slots.put(slot, filler(digest, 1));

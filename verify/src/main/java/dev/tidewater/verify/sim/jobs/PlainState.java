@@ -5,6 +5,7 @@ import dev.tidewater.api.ListSpec;
 import dev.tidewater.api.ListState;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.MapState;
+import dev.tidewater.api.Scan;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;
 import java.util.ArrayList;
@@ -85,18 +86,18 @@ public final class PlainState implements KeyState {
         }
 
         @Override
-        public List<Map.Entry<K, V>> entries() {
-            return new ArrayList<>(entries.values());
+        public Scan<Map.Entry<K, V>> scan(@Nullable K from, @Nullable K until) {
+            return Scan.over(List.copyOf(between(from, until).values()));
         }
 
         @Override
-        public List<Map.Entry<K, V>> entries(K from, K until) {
-            return new ArrayList<>(entries.subMap(bytes(from), bytes(until)).values());
+        public void removeRange(@Nullable K from, @Nullable K until) {
+            between(from, until).clear();
         }
 
-        @Override
-        public void clear() {
-            entries.clear();
+        private Map<byte[], Map.Entry<K, V>> between(@Nullable K from, @Nullable K until) {
+            NavigableMap<byte[], Map.Entry<K, V>> tail = from == null ? entries : entries.tailMap(bytes(from), true);
+            return until == null ? tail : tail.headMap(bytes(until));
         }
 
         private byte[] bytes(K key) {
@@ -118,8 +119,18 @@ public final class PlainState implements KeyState {
         }
 
         @Override
-        public List<T> get() {
-            return List.copyOf(elements);
+        public Scan<T> scan() {
+            return Scan.over(elements);
+        }
+
+        @Override
+        public void removeFirst(long count) {
+            elements.subList(0, (int) Math.min(count, size())).clear();
+        }
+
+        @Override
+        public void removeLast(long count) {
+            elements.subList((int) Math.max(0, size() - count), elements.size()).clear();
         }
 
         @Override

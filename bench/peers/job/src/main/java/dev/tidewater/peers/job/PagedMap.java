@@ -1,5 +1,7 @@
 package dev.tidewater.peers.job;
 
+import java.util.Objects;
+import dev.tidewater.api.Scan;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.MapState;
 import java.util.ArrayList;
@@ -48,7 +50,13 @@ record PagedMap<V>(Pages pages, Codec<V> codec) implements MapState<Long, V> {
     }
 
     @Override
-    public void clear() {
-        entries().forEach(entry -> remove(entry.getKey()));
+    public Scan<Map.Entry<Long, V>> scan(@Nullable Long from, @Nullable Long until) {
+        return Scan.over(entries(
+                Objects.requireNonNullElse(from, Long.MIN_VALUE), Objects.requireNonNullElse(until, Long.MAX_VALUE)));
+    }
+
+    @Override
+    public void removeRange(@Nullable Long from, @Nullable Long until) {
+        scan(from, until).forEach(entry -> remove(entry.getKey()));
     }
 }
