@@ -45,14 +45,15 @@ final class BrokerProcess implements AutoCloseable {
     }
 
     /** Starts a cluster whose only controller is node 1, which all reach through a proxy. */
-    static List<BrokerProcess> startWithControllerBehind(Path directory, int size, int proxyPort, int controllerPort)
-            throws IOException {
+    static List<BrokerProcess> startWithControllerBehind(
+            Path directory, int size, int proxyPort, int controllerPort, String... settings) throws IOException {
         List<BrokerProcess> brokers = new ArrayList<>();
         for (int port : freePorts(size)) {
             List<String> arguments = new ArrayList<>(List.of(
                     "--id=" + (brokers.size() + 1),
                     "--controller-port=" + controllerPort,
                     "--voters=1@127.0.0.1:" + proxyPort));
+            Stream.of(settings).forEach(setting -> arguments.add("--set=" + setting));
             if (brokers.isEmpty()) {
                 arguments.add("--set=advertised.listeners=PLAINTEXT://127.0.0.1:%d,CONTROLLER://127.0.0.1:%d"
                         .formatted(port, proxyPort));

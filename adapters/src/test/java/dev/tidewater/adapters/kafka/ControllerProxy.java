@@ -40,6 +40,10 @@ final class ControllerProxy implements AutoCloseable {
         }
     }
 
+    void heal() {
+        cutBroker = -1;
+    }
+
     @Override
     public void close() throws IOException {
         listener.close();

@@ -89,6 +89,9 @@ public class MemoryLog implements Log {
     @Override
     public void read(Partition partition, long offset, int maxBytes, Consumer<Result<Records>> then) {
         Shelf shelf = shelf(partition);
+        if (isPastTheEnd(partition, offset, then)) {
+            return;
+        }
         Runnable read = () -> then.accept(
                 offset < shelf.start
                         ? Result.failed(Result.Fault.TRIMMED, partition + " starts at " + shelf.start)
@@ -113,6 +116,9 @@ public class MemoryLog implements Log {
     @Override
     public void trim(Partition partition, long offset, Consumer<Result<Result.Done>> then) {
         Shelf shelf = shelf(partition);
+        if (isPastTheEnd(partition, offset, then)) {
+            return;
+        }
         int count = Math.clamp(offset - shelf.start, 0, shelf.entries.size());
         shelf.entries.subList(0, count).clear();
         shelf.start += count;
@@ -190,6 +196,16 @@ public class MemoryLog implements Log {
 
     private Position endOf(Partition partition) {
         return new Position(TopicId.UNKNOWN, shelf(partition).end());
+    }
+
+    /** If so, this answers the call. */
+    private <T> boolean isPastTheEnd(Partition partition, long offset, Consumer<Result<T>> then) {
+        boolean past = offset > shelf(partition).end();
+        if (past) {
+            loop.schedule(
+                    0, () -> then.accept(Result.failed(Result.Fault.REFUSED, partition + " ends before " + offset)));
+        }
+        return past;
     }
 
     private Shelf shelf(Partition partition) {

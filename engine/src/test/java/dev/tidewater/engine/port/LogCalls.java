@@ -3,7 +3,6 @@ package dev.tidewater.engine.port;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.engine.wire.ByteWriter;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
@@ -25,23 +24,11 @@ public abstract class LogCalls {
     /** Creates a topic with a new name that takes the largest records and never expires any, and returns the name. */
     protected abstract String createTopic(int partitions);
 
-    /** Creates a topic of one partition with the settings of a job's own topics. */
-    protected abstract String createJournal();
-
-    /** Sets a topic's {@code max.message.bytes}, and returns once it holds. */
-    protected abstract void setMaxMessageBytes(String topic, int bytes);
-
-    /** A new client, on a machine whose clock is wrong. */
-    protected abstract Log logWithClockOffBy(Duration skew);
-
     /** Runs an action where the engine would run. */
     protected abstract void onLoop(Runnable action);
 
     /** Lets time pass until the answer has come, and fails if that takes more than a few seconds. */
     protected abstract <T> T await(CompletableFuture<T> answer);
-
-    /** The time of day by which the log stamps records. */
-    protected abstract long nowMillis();
 
     protected final <T> CompletableFuture<Result<T>> start(Consumer<Consumer<Result<T>>> call) {
         CompletableFuture<Result<T>> answer = new CompletableFuture<>();

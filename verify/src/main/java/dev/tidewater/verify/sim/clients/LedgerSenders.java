@@ -12,6 +12,7 @@ import dev.tidewater.verify.sim.jobs.LedgerOracle.History;
 import dev.tidewater.verify.sim.jobs.LedgerOracle.Place;
 import dev.tidewater.verify.sim.ports.SimKafka;
 import dev.tidewater.verify.sim.ports.SimPartition;
+import dev.tidewater.verify.sim.ports.SimTransaction;
 import dev.tidewater.verify.sim.world.Dice;
 import dev.tidewater.verify.sim.world.Situation;
 import dev.tidewater.verify.sim.world.Timeline;
@@ -196,10 +197,20 @@ public final class LedgerSenders {
     }
 
     private long produce(int partition, Entry record) {
+        if (dice.chance(0.003)) {
+            precedeWithAnAbortedCopy(kafka.partitions(Ledger.INPUT).get(partition), record);
+        }
         int gap = dice.chance(0.05) ? dice.between(1, 20) : 0;
         return kafka.partitions(Ledger.INPUT)
                 .get(partition)
                 .produce(List.of(record), world.timeline().wallMillis(), gap);
+    }
+
+    /** Until it is aborted, all that follows it in the partition is replicated and yet cannot be read. */
+    private void precedeWithAnAbortedCopy(SimPartition partition, Entry record) {
+        SimTransaction transaction = new SimTransaction(world, partition);
+        transaction.send(record);
+        world.timeline().after(dice.spread(Timeline.MILLIS, 2 * Timeline.SECONDS), transaction::abort);
     }
 
     private static Entry record(History key, LedgerEvent event) {

@@ -129,7 +129,7 @@ public final class SimKafka {
         return brokers.get(index);
     }
 
-    private Broker leaderOf(Partition partition) {
+    Broker leaderOf(Partition partition) {
         return brokers.get(Math.floorMod(partition.topic().hashCode() + partition.index(), BROKERS));
     }
 

@@ -14,6 +14,7 @@ import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.Weather.Mishap;
 import dev.tidewater.verify.sim.world.World;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -59,6 +60,7 @@ public final class SimPartition {
     private final World world;
     private final Partition name;
     private final Observer observer;
+    private final HiddenRecords hidden = new HiddenRecords();
     private final List<Batch> batches = new ArrayList<>();
 
     /** By producer id, the offset before which its batches are forgotten. */
@@ -74,6 +76,7 @@ public final class SimPartition {
     private long start;
     private int leadership;
     private boolean stalled;
+    private boolean requiresKeys;
     private boolean frozen;
     private @Nullable SimPartition successor;
 
@@ -86,6 +89,15 @@ public final class SimPartition {
     /** As with {@code LogAppendTime}: it ignores senders' stamps, and uses a clock that is behind the other brokers'. */
     public void stampByOwnClock(long lagMillis) {
         ownClockLagMillis = OptionalLong.of(lagMillis);
+    }
+
+    /** As a compacted topic does. */
+    public void requireKeys() {
+        requiresKeys = true;
+    }
+
+    HiddenRecords hidden() {
+        return hidden;
     }
 
     public Log.Extent extent() {
@@ -117,6 +129,11 @@ public final class SimPartition {
         long stamp = ownClockLagMillis.isPresent() ? nowMillis() : millis;
         if (stamp > nowMillis() + MOST_STAMP_LEAD_MILLIS) {
             then.accept(Result.failed(Result.Fault.REFUSED, name + " takes no record from so far in the future"));
+            return;
+        }
+        if (requiresKeys && entries.stream().anyMatch(entry -> entry.key() == null)) {
+            then.accept(Result.failed(
+                    Result.Fault.BATCH_REFUSED, name + " is compacted, and takes no record without a key"));
             return;
         }
         List<Batch> known = producerId == NO_PRODUCER ? List.of() : rememberedBatchesOf(producerId);
@@ -233,6 +250,7 @@ public final class SimPartition {
         copy.batches.addAll(batches);
         copy.forgottenBefore.putAll(forgottenBefore);
         copy.compacted.addAll(compacted);
+        hidden.copyTo(copy.hidden);
         copy.ownClockLagMillis = ownClockLagMillis;
         copy.replicatedBatches = replicatedBatches;
         copy.start = start;
@@ -270,13 +288,37 @@ public final class SimPartition {
         return end - extent().end();
     }
 
-    /** The cleaner removes some batches. It keeps the header of each remembered producer's last. */
+    /** The cleaner removes some batches, as if other producers had written their keys again. */
     public void compact() {
         for (Batch batch : batches.subList(0, replicatedBatches)) {
             if (world.dice().chance(0.6)) {
                 compacted.add(batch.base);
             }
         }
+        keepLastHeaders();
+    }
+
+    /** The cleaner removes each record whose key comes again, and readers no longer get it. */
+    public void compactByKey() {
+        Set<String> later = new HashSet<>();
+        for (Batch batch : batches.subList(0, replicatedBatches).reversed()) {
+            boolean anyKept = false;
+            for (int i = batch.entries.size() - 1; i >= 0; i--) {
+                if (later.add(Arrays.toString(batch.entries.get(i).key()))) {
+                    anyKept = true;
+                } else {
+                    hidden.remove(batch.base + i);
+                }
+            }
+            if (!anyKept) {
+                compacted.add(batch.base);
+            }
+        }
+        keepLastHeaders();
+    }
+
+    /** The cleaner keeps the header of each remembered producer's last batch. */
+    private void keepLastHeaders() {
         producers()
                 .forEach(id -> rememberedBatchesOf(id).stream()
                         .filter(batch -> batch.end <= extent().end())
@@ -324,7 +366,7 @@ public final class SimPartition {
     }
 
     void read(long offset, int maxBytes, Consumer<Result<Records>> then) {
-        if (offset < extent().end() || offset > endOf(batches.size())) {
+        if (offset < hidden.stableEnd(extent().end()) || offset > endOf(batches.size())) {
             then.accept(fetch(offset, maxBytes));
             return;
         }
@@ -355,8 +397,12 @@ public final class SimPartition {
         long next = offset;
         for (int i = firstEndingAfter(offset); i < replicatedBatches && mostBatches-- > 0; i++) {
             Batch batch = batches.get(i);
+            if (batch.base >= hidden.stableEnd(Long.MAX_VALUE)) {
+                break;
+            }
             for (long at = Math.max(offset, batch.base); at < batch.base + batch.entries.size(); at++) {
-                if (!columns.add(at, batch.millis, batch.entries.get((int) (at - batch.base)), maxBytes)) {
+                if (!hidden.isRemoved(at)
+                        && !columns.add(at, batch.millis, batch.entries.get((int) (at - batch.base)), maxBytes)) {
                     return Result.ok(columns.finish(at, extent().end()));
                 }
             }
