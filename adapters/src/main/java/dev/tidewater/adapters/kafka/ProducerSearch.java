@@ -112,7 +112,7 @@ final class ProducerSearch {
             if (found.endOffset() < 0) {
                 then.accept(Answers.unavailable("the leader of " + partition + " does not know where its log ends"));
             } else {
-                long deadlineMillis = timers.nowMillis() + Connections.TIMEOUT_MILLIS;
+                long deadlineMillis = timers.nowMillis() + Pace.MAX_TIMEOUT_MILLIS;
                 awaitReplication(trace.end().offset(), found.endOffset(), deadlineMillis, trace);
             }
         });

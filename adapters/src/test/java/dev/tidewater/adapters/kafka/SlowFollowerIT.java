@@ -26,7 +26,12 @@ class SlowFollowerIT {
     @Test
     void writesAndSearchesWaitForIt(@TempDir Path directory) throws Exception {
         try (KafkaFixture kafka = new KafkaFixture(
-                        directory, 3, "replica.fetch.wait.max.ms=5000", "replica.fetch.min.bytes=1000000");
+                        directory,
+                        3,
+                        "replica.socket.timeout.ms=30000",
+                        "replica.lag.time.max.ms=30000",
+                        "replica.fetch.wait.max.ms=5000",
+                        "replica.fetch.min.bytes=1000000");
                 KafkaProducer<String, String> hasty =
                         kafka.producer(Map.of("acks", "1", "enable.idempotence", "false"))) {
             Partition partition = new Partition(kafka.createTopic(1), 0);
