@@ -131,7 +131,13 @@ public final class InputQueue {
 
     /** Every record of the range before this offset has been removed. */
     public long position() {
-        return isEmpty() ? readOffset : headBatch().records().offsets()[headIndex()];
+        if (isEmpty()) {
+            return readOffset;
+        }
+        // Before the start a batch is kept even if it has nothing for the range, or only a transaction's marker.
+        return shares.getFirst().count == 0
+                ? headBatch().fromOffset()
+                : headBatch().records().offsets()[headIndex()];
     }
 
     /** The watermark at that position. */

@@ -10,6 +10,7 @@ import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.memory.MemoryLog;
 import dev.tidewater.engine.migration.ManualLoop;
 import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Settings;
@@ -58,6 +59,17 @@ class InputsTest {
         arrive(1);
 
         assertThat(queue.reading()).isEqualTo(RangeStatus.Reading.TRUNCATED);
+    }
+
+    @Test
+    void aRangeThatHasNotStartedMayReadNothingButATransactionsMarker() {
+        InputQueue queue = inputs.open(Range.whole(0), 7);
+        int[] none = {};
+        Records marker = new Records(0, new byte[0], new long[0], new long[0], none, none, none, none, 8, 10);
+
+        queue.offer(InputBatch.of(1, 0, loop, 7, marker));
+
+        assertThat(queue.lag()).isEqualTo(3);
     }
 
     /** Ten are more than a queue holds. */
