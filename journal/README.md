@@ -53,6 +53,7 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 
 ## Evidence, and the bugs that it found
 - [An engine that can be simulated](a-simulated-engine.md)
+- [One contract for the simulated Kafka and the real one](one-contract.md)
 - [Model checking](model-checking.md)
 - [Bugs found by the simulator](bugs-found-by-the-simulator.md), [by chaos](bugs-found-by-chaos.md) and [by fuzzing](fuzzing.md)
 - [What the first job from outside ran into](first-outside-job.md)

@@ -29,6 +29,7 @@ for the time spent on it, and a charge above zero is that signal. The limit is f
 counts as a wait: 2.5 s, 10 s, 30 s. The limit on opening a TCP connection does not grow, so a cut path is found again as soon as before.
 
 A long limit must not keep a node with a dead broker. So a node asks for the leaders again while any call is overdue, and drops the calls to a late broker that has been replaced.
+With the journal's broker frozen, and Kafka's session timeout of 9 s, results paused for 8.4 to 10.3 s in five runs of 0.1, and for 9.0 to 10.5 s in five runs of the new code.
 
 ## Quotas
 A broker answers a write at once, and names a pause that is the excess divided by the rate. It answers a fetch that would exceed the quota with nothing. Either way large
@@ -44,6 +45,8 @@ We first took this for a fault of the adapter alone. The engine had five of its 
   between them. That adapts to latency and to quotas alike, and on a quick log they are done before the old timeout is.
 - `status` waited for the control log for longer than any client does. It now gives the latest status that is durable.
 - A savepoint's cut had one failure timeout for several commits. It now gets four times what the workers say a commit takes, for each stage.
+
+The search for an output's last batch waited 2.5 s for the partition's tail to be replicated, and each retry met a new tail. It now waits 30 s.
 
 The rule that a batch needs evidence under ten seconds old needed no change. Slow commits cause a search before each batch, and a slow search already lengthens the rule.
 

@@ -271,7 +271,7 @@ public abstract class OperatedLogContract extends LogCalls {
     }
 
     private boolean exists(Partition partition) {
-        return partition.index() < describe(partition.topic()).partitions();
+        return valueOf(settle(then -> log().exists(partition, then)));
     }
 
     private boolean isRemembered(Partition partition, long producerId) {
