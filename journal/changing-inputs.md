@@ -55,6 +55,7 @@ much. By design, a job with event time waits one more round trip, and up to a mi
 ## Another number of partitions
 Runs are sorted by a hash that does not depend on the partition, so a new partition could simply have used the runs of all its possible origins. But the keys that
 went elsewhere would have stayed for ever, and come back to life at the next change. So the controller rewrites the state once, as an external sort.
+In one run, 488 MiB of 400,000 keys went from 4 partitions to 7 in 13 s with a heap of 192 MiB, and all 2,000 keys that we then sampled had their state.
 
 We had expected a refusal to be rare, and "use a new topic" to be enough advice. In the simulator the first restore was refused in over a third of
 the runs that grew the input, since some producer is nearly always late to hear. And nobody can copy the unread records by hand, because ranges of one partition stop at different offsets.
