@@ -109,7 +109,7 @@ public final class Administrator implements AutoCloseable {
         alter(List.of(new ConfigResource(ConfigResource.Type.BROKER, "")), settings);
     }
 
-    /** For the job's clients, by their id. Kafka 4.4 was seen to ignore changes to the default quota once it had one. */
+    /** For the job's clients, by their id. */
     public void setQuota(String name, double limit) {
         var change = new ClientQuotaAlteration(
                 new ClientQuotaEntity(Map.of(ClientQuotaEntity.CLIENT_ID, "tidewater")),

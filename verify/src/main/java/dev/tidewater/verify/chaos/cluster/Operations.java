@@ -189,8 +189,9 @@ public final class Operations {
         // So that the nodes have found it, and the controller too, which asks about those topics only for a savepoint.
         askForSavepoints(Duration.ofSeconds(3));
         recorder.note("broker" + id + " is cut from the quorum, and leads " + leads);
-        Repair reconnect = cluster.cutFromQuorum(cluster.brokers.get(id - 1));
-        return random.nextInt(3) == 0 ? reconnect : Repair.ofAll(List.of(reconnect, limit("consumer_byte_rate")));
+        // First, since the victim would hold such a request and pass it on when it is back, after the quota has been lifted.
+        Repair lift = random.nextInt(3) == 0 ? () -> {} : limit("consumer_byte_rate");
+        return Repair.ofAll(List.of(cluster.cutFromQuorum(cluster.brokers.get(id - 1)), lift));
     }
 
     private void askForSavepoints(Duration duration) {
