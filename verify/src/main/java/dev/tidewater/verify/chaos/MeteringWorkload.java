@@ -94,9 +94,6 @@ final class MeteringWorkload implements Workload {
     }
 
     @Override
-    public void beginSavepoint(RandomGenerator random) {}
-
-    @Override
     public void sendDue() {
         sender.sendDue(setting.options().rate);
     }

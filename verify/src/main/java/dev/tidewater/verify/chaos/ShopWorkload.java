@@ -103,9 +103,15 @@ final class ShopWorkload implements Workload {
 
     @Override
     public void sendHugeBadRecord() {
-        try (var other = new ShopSender(
-                setting.kafka(), setting.numbering(), traffic, new SplittableRandom(), setting.recorder())) {
+        try (ShopSender other = anotherSender()) {
             other.sendHugeBadRecord();
+        }
+    }
+
+    @Override
+    public void burdenALaterStage() {
+        try (ShopSender other = anotherSender()) {
+            other.sendSlowOrders();
         }
     }
 
@@ -175,6 +181,11 @@ final class ShopWorkload implements Workload {
                 readers) {
             follower().close();
         }
+    }
+
+    /** For another thread than the load's. */
+    private ShopSender anotherSender() {
+        return new ShopSender(setting.kafka(), setting.numbering(), traffic, new SplittableRandom(), setting.recorder());
     }
 
     static List<String> job(int version, int generation) {

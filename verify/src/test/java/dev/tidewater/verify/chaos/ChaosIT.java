@@ -29,7 +29,7 @@ class ChaosIT {
                 .contains("P9 time", "P10 savepoints", "P11 upgrades");
     }
 
-    private static String run(Path directory, String... options) throws Exception {
+    static String run(Path directory, String... options) throws Exception {
         Path output = directory.resolve("output");
         String launcher =
                 Path.of(System.getProperty("tidewater.home"), "tidewater").toString();

@@ -1,5 +1,6 @@
 package dev.tidewater.verify.chaos.clients;
 
+import java.util.function.Predicate;
 import static java.util.stream.Collectors.toMap;
 
 import java.time.Duration;
@@ -68,6 +69,9 @@ public final class Administrator implements AutoCloseable {
 
     /** Moves partitions to these brokers, and makes the first of each its leader. */
     public void reassign(Map<TopicPartition, List<Integer>> brokers) {
+        if (brokers.isEmpty()) {
+            return;
+        }
         Map<TopicPartition, Optional<NewPartitionReassignment>> moves = new HashMap<>();
         brokers.forEach((partition, ids) -> moves.put(partition, Optional.of(new NewPartitionReassignment(ids))));
         insist(
@@ -80,6 +84,18 @@ public final class Administrator implements AutoCloseable {
                     .get();
             return brokers.entrySet().stream().allMatch(each -> isOn(now.get(each.getKey()), each.getValue()));
         });
+    }
+
+    /** Has a broker lead these topics and no others. No copy moves. */
+    public void makeLeader(int broker, Predicate<String> topics) {
+        Map<TopicPartition, List<Integer>> orders = new HashMap<>();
+        placement().forEach((partition, copies) -> {
+            List<Integer> order = new ArrayList<>(copies.replicas().stream().map(node -> node.id()).toList());
+            order.remove(Integer.valueOf(broker));
+            order.add(topics.test(partition.topic()) ? 0 : order.size(), broker);
+            orders.put(partition, order);
+        });
+        reassign(orders);
     }
 
     public Map<TopicPartition, Long> ends(Collection<TopicPartition> partitions) {

@@ -7,6 +7,8 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 
 /** Sends the shop's traffic. For one thread at a time. */
 public final class ShopSender implements AutoCloseable {
+    private static final int SLOW_ORDERS = 1000;
+
     private final Producer producer;
     private final ShopTraffic traffic;
     private final RandomGenerator random;
@@ -38,6 +40,12 @@ public final class ShopSender implements AutoCloseable {
 
     public void sendHugeBadRecord() {
         send(traffic.order(traffic.customer(random, 0), Producer.hugeValue(random)));
+    }
+
+    public void sendSlowOrders() {
+        for (int i = 0; i < SLOW_ORDERS; i++) {
+            send(traffic.slowOrder(random, TimeUnit.NANOSECONDS.toMillis(recorder.nanos())));
+        }
     }
 
     public void sendPoison() {

@@ -67,6 +67,11 @@ public record ShopTraffic(int customers, int partitions) {
                 .toList();
     }
 
+    /** One that takes the stage {@code stock} a few milliseconds. */
+    ProducerRecord<String, String> slowOrder(RandomGenerator random, long elapsedMillis) {
+        return order(customer(random, elapsedMillis), value(elapsedMillis, "slow", random));
+    }
+
     /** An order that makes the job throw, behind one of the same time, so that it does nothing to the watermark. */
     List<ProducerRecord<String, String>> poison(RandomGenerator random, long elapsedMillis) {
         String customer = customer(random, elapsedMillis);

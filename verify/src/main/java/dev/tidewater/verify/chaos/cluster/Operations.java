@@ -1,5 +1,6 @@
 package dev.tidewater.verify.chaos.cluster;
 
+import java.util.HashSet;
 import static java.util.stream.Collectors.toMap;
 
 import dev.tidewater.verify.chaos.clients.Administrator;
@@ -46,8 +47,11 @@ public final class Operations {
 
         void sendHugeBadRecord();
 
-        /** Does nothing for a job that takes none. */
-        void beginSavepoint(RandomGenerator random);
+        /** Puts it some seconds behind, if the job has one. */
+        default void burdenALaterStage() {}
+
+        /** If the job takes any. */
+        default void beginSavepoint(RandomGenerator random) {}
     }
 
     private final Cluster cluster;
@@ -129,9 +133,7 @@ public final class Operations {
     /** Takes each of these partitions off each broker in turn, so that no copy is left of those that it has now. */
     public void replaceEveryCopy(Set<TopicPartition> partitions) {
         for (int leaving : BROKER_IDS) {
-            List<Integer> others =
-                    BROKER_IDS.stream().filter(id -> id != leaving).toList();
-            kafka.reassign(partitions.stream().collect(toMap(each -> each, _ -> others)));
+            kafka.reassign(partitions.stream().collect(toMap(each -> each, _ -> allBut(leaving))));
         }
         kafka.reassign(partitions.stream().collect(toMap(each -> each, _ -> shuffledBrokers())));
     }
@@ -162,36 +164,40 @@ public final class Operations {
 
     private void hold(Operation operation) {
         switch (operation) {
-            case DEPOSED_BROKER -> askForSavepoints(Duration.ofSeconds(random.nextInt(12, 18)));
+            case DEPOSED_BROKER -> {
+                // Until the workers write to the new leaders. A savepoint can miss only what a later stage has not read.
+                Routine.sleep(random.nextInt(6000, 9000));
+                for (int i = 0; i < 2; i++) {
+                    clients.burdenALaterStage();
+                    askForSavepoints(Duration.ofSeconds(4));
+                }
+            }
             case SLOW_FOLLOWER, QUOTA -> Routine.sleep(random.nextInt(8000, 14_000));
             default -> {}
         }
     }
 
-    /**
-     * The victim is first made to lead the topics between stages, and each other topic or none. Mostly fetches are slowed, so that
-     * later stages are behind, which is when a savepoint can miss what is in flight.
-     */
+    /** The victim is first made to lead the topics between stages, and sometimes others. */
     private Repair depose() throws IOException {
         int id = shuffledBrokers().getFirst();
-        boolean leadsOthers = random.nextBoolean();
-        Map<TopicPartition, List<Integer>> orders = new HashMap<>();
-        Map<String, Boolean> leads = new HashMap<>();
-        for (TopicPartition partition : kafka.placement().keySet()) {
-            List<Integer> order = shuffledBrokers();
-            order.remove(Integer.valueOf(id));
-            boolean first = leads.computeIfAbsent(
-                    partition.topic(), topic -> topic.contains(".to.") || (leadsOthers && random.nextBoolean()));
-            order.add(first ? 0 : 2, id);
-            orders.put(partition, order);
+        Set<String> others = new HashSet<>();
+        if (random.nextInt(3) == 0) {
+            kafka.placement().keySet().stream().map(TopicPartition::topic).distinct().sorted().filter(_ -> random.nextBoolean()).forEach(others::add);
         }
-        kafka.reassign(orders);
+        kafka.makeLeader(id, topic -> topic.contains(".to.") || others.contains(topic));
+        // A write that waited for the victim would make the controller look for its brokers again.
+        List<TopicPartition> spared = kafka.placement().keySet().stream()
+                .filter(partition -> partition.topic().endsWith(".control") && !others.contains(partition.topic()))
+                .toList();
+        kafka.reassign(spared.stream().collect(toMap(each -> each, _ -> allBut(id))));
         // So that the nodes have found it, and the controller too, which asks about those topics only for a savepoint.
         askForSavepoints(Duration.ofSeconds(3));
-        recorder.note("broker" + id + " is cut from the quorum, and leads " + leads);
-        // First, since the victim would hold such a request and pass it on when it is back, after the quota has been lifted.
-        Repair lift = random.nextInt(3) == 0 ? () -> {} : limit("consumer_byte_rate");
-        return Repair.ofAll(List.of(cluster.cutFromQuorum(cluster.brokers.get(id - 1)), lift));
+        recorder.note("broker" + id + " is cut from the quorum, and also leads " + others);
+        Repair reconnect = cluster.cutFromQuorum(cluster.brokers.get(id - 1));
+        return () -> {
+            reconnect.run();
+            kafka.reassign(spared.stream().collect(toMap(each -> each, _ -> shuffledBrokers())));
+        };
     }
 
     private void askForSavepoints(Duration duration) {
@@ -248,6 +254,10 @@ public final class Operations {
     private static Repair lasting(Runnable change) {
         change.run();
         return () -> {};
+    }
+
+    private static List<Integer> allBut(int broker) {
+        return BROKER_IDS.stream().filter(id -> id != broker).toList();
     }
 
     private List<Integer> shuffledBrokers() {

@@ -154,19 +154,20 @@ public final class OutputLosses {
     }
 
     /**
-     * For their last moments they hear nothing from one broker. So several commits' outputs are in doubt, of which Kafka has
-     * some. A plain kill mostly leaves one batch, which Kafka knows again if it is resent.
+     * For their last second they hear nothing from the broker that leads the outputs, while their commits go on. So several
+     * batches are in doubt, of which Kafka has some. A plain kill mostly leaves one, which Kafka knows again if it is resent.
      */
     private void killAmidBatches(List<Node> victims) throws IOException {
-        List<Endpoint> broker = List.of(
-                cluster.brokers.get(random.nextInt(cluster.brokers.size())).endpoint());
+        int index = random.nextInt(cluster.brokers.size());
+        kafka.makeLeader(index + 1, clients.outputs()::contains);
+        List<Endpoint> broker = List.of(cluster.brokers.get(index).endpoint());
         List<Repair> cuts = new ArrayList<>();
         for (Node victim : victims) {
             if (cluster.sandbox.isPresent() && cluster.workers.contains(victim)) {
                 cuts.add(cluster.sandbox.get().cut(victim, broker, Sandbox.Direction.INBOUND));
             }
         }
-        Routine.sleep(random.nextInt(200, 700));
+        Routine.sleep(1000);
         Cluster.killTogether(victims);
         Repair.ofAll(cuts).run();
     }

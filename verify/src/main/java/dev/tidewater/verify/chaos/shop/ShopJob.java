@@ -1,5 +1,6 @@
 package dev.tidewater.verify.chaos.shop;
 
+import java.util.concurrent.locks.LockSupport;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.EventTime;
@@ -22,6 +23,7 @@ import java.util.function.Function;
 /** Eight stages over two topics: {@code orders}, by customer, and {@code views}, which are in any partition. */
 public final class ShopJob implements JobProvider {
     private static final Duration SECOND = Duration.ofSeconds(1);
+    private static final long SLOW_ITEM_NANOS = 3_000_000;
     private static final EventTime<Sale> TIME = EventTime.of(Sale::millis, Duration.ofSeconds(2));
     private static final ValueSpec<String> SOLD = new ValueSpec<>("sold", Codecs.STRING);
 
@@ -78,6 +80,9 @@ public final class ShopJob implements JobProvider {
 
     /** Tells the order in which an item's sales came through the re-key, and where the watermark was. */
     private static void takeStock(String item, Sale sale, Context context, Consumer<String> out) {
+        if (item.equals("slow")) {
+            LockSupport.parkNanos(SLOW_ITEM_NANOS);
+        }
         Tally sold = Tally.parse(context.state(SOLD).get()).plus(sale.amount());
         context.state(SOLD).set(sold.text());
         out.accept(sale.origin() + " " + context.timestampMillis() + " " + sale.amount() + " | " + sold.text() + " "
