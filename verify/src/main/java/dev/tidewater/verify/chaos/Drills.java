@@ -50,6 +50,9 @@ record Drills(Operator operator) {
     private boolean quota() throws IOException {
         Set<Long> before = terms();
         operator.operations().during(Operation.QUOTA, () -> Routine.sleep(UNDER_A_QUOTA.toMillis()));
+        if (!operator.recovery().test("once the quota is lifted")) {
+            return false;
+        }
         Set<Long> after = terms();
         operator.require(
                 "a quota gets no worker fenced", after.containsAll(before), "terms " + before + " became " + after);

@@ -54,6 +54,10 @@ public final class Follower implements AutoCloseable {
                 .toList();
     }
 
+    public static boolean isForeign(ConsumerRecord<String, String> record) {
+        return record.headers().lastHeader(FOREIGN_HEADER) != null;
+    }
+
     public List<TopicPartition> assignment() {
         return assignment;
     }
@@ -153,7 +157,7 @@ public final class Follower implements AutoCloseable {
     }
 
     private void take(ConsumerRecord<String, String> record) {
-        if (record.headers().lastHeader(FOREIGN_HEADER) == null && !diverted.test(record)) {
+        if (!isForeign(record) && !diverted.test(record)) {
             taker.take(record);
         }
         positions.put(partitionOf(record), record.offset() + 1);

@@ -185,9 +185,9 @@ public final class Operations {
             kafka.placement().keySet().stream().map(TopicPartition::topic).distinct().sorted().filter(_ -> random.nextBoolean()).forEach(others::add);
         }
         kafka.makeLeader(id, topic -> topic.contains(".to.") || others.contains(topic));
-        // A write that waited for the victim would make the controller look for its brokers again.
+        // A write or a trim that waited for the victim would make the controller look for its brokers again.
         List<TopicPartition> spared = kafka.placement().keySet().stream()
-                .filter(partition -> partition.topic().endsWith(".control") && !others.contains(partition.topic()))
+                .filter(partition -> partition.topic().matches(".*\\.(control|journal)") && !others.contains(partition.topic()))
                 .toList();
         kafka.reassign(spared.stream().collect(toMap(each -> each, _ -> allBut(id))));
         // So that the nodes have found it, and the controller too, which asks about those topics only for a savepoint.

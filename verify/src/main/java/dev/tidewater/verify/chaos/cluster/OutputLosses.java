@@ -3,6 +3,7 @@ package dev.tidewater.verify.chaos.cluster;
 import static java.util.stream.Collectors.toMap;
 
 import dev.tidewater.verify.chaos.clients.Administrator;
+import dev.tidewater.verify.chaos.clients.Follower;
 import dev.tidewater.verify.chaos.clients.Routine;
 import dev.tidewater.verify.chaos.record.Recorder;
 import java.io.IOException;
@@ -114,7 +115,7 @@ public final class OutputLosses {
         List<ConsumerRecord<String, String>> tails = tailsOfOutputs();
         Map<TopicPartition, ConsumerRecord<String, String>> lasts = new HashMap<>();
         tails.stream()
-                .filter(record -> !record.value().isEmpty())
+                .filter(record -> !Follower.isForeign(record))
                 .forEach(record -> lasts.put(new TopicPartition(record.topic(), record.partition()), record));
         Map<TopicPartition, Long> offsets = lasts.entrySet().stream()
                 .collect(toMap(Map.Entry::getKey, last -> last.getValue().offset()));
@@ -129,7 +130,7 @@ public final class OutputLosses {
             Routine.sleep(500);
             return offsets.isEmpty()
                     || kafka.read(offsets).stream()
-                            .allMatch(record -> record.value().isEmpty());
+                            .allMatch(Follower::isForeign);
         });
         kafka.configure(
                 clients.outputs(),
