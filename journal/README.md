@@ -57,6 +57,7 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [Model checking](model-checking.md)
 - [Bugs found by the simulator](bugs-found-by-the-simulator.md), [by chaos](bugs-found-by-chaos.md) and [by fuzzing](fuzzing.md)
 - [What the first job from outside ran into](first-outside-job.md)
+- [Operations in the fault check, and Kafka 3.9](operations-in-chaos.md)
 - [Planted bugs](planted-bugs.md)
 - [Faults on separate machines](faults-on-separate-machines.md)
 - [The long runs](long-runs.md), and [running the tests](running-the-tests.md)

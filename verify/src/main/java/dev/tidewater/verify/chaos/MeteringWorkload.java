@@ -86,6 +86,11 @@ final class MeteringWorkload implements Workload {
     }
 
     @Override
+    public long tightQuota() {
+        return 70L * setting.options().rate;
+    }
+
+    @Override
     public void sendHugeBadRecord() {
         try (Sender other =
                 new Sender(setting.kafka(), setting.numbering(), traffic, new SplittableRandom(), setting.recorder())) {

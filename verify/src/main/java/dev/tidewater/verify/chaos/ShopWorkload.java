@@ -102,6 +102,11 @@ final class ShopWorkload implements Workload {
     }
 
     @Override
+    public long tightQuota() {
+        return 200L * setting.options().rate;
+    }
+
+    @Override
     public void sendHugeBadRecord() {
         try (ShopSender other = anotherSender()) {
             other.sendHugeBadRecord();

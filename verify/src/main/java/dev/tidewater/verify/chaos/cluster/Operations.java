@@ -45,6 +45,12 @@ public final class Operations {
         /** The offsets of the input below which the job needs nothing. */
         Map<TopicPartition, Long> dispensableInput();
 
+        /**
+         * Bytes a second, about a fifth of what the job writes. Kafka pauses a client until it has made up for the last eleven
+         * seconds, even if the quota is lifted meanwhile, so a tighter one would outlast the run's patience.
+         */
+        long tightQuota();
+
         void sendHugeBadRecord();
 
         /** Puts it some seconds behind, if the job has one. */
@@ -247,7 +253,7 @@ public final class Operations {
 
     private Repair limit(String quota) {
         recorder.note("the job's clients get a " + quota);
-        kafka.setQuota(quota, 20_000);
+        kafka.setQuota(quota, clients.tightQuota());
         return () -> kafka.setQuota(quota, 1e12);
     }
 

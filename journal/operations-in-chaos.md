@@ -1,0 +1,55 @@
+# Operations in the fault check, and Kafka 3.9
+
+## The problem
+Release 0.1 passed every run of `tidewater chaos`. It then gave wrong answers when it met a re-created input, a purged output or a store
+that had lost its objects. The check's Kafka and store only ever went away and came back, and it knew one version of Kafka.
+
+## Running an older Kafka
+| option | |
+| --- | --- |
+| Kafka's own scripts, on a second JDK | Another download and another way to start a broker, for every machine that runs the tests. |
+| **Our `Broker` class on 3.9.2's jars** | Chosen. One small pom outside the build lists the jars. |
+
+We expected 3.9 to need JDK 17. Version 3.9.2 runs on 25. Its voters cannot join a quorum by themselves, so there the quorum is fixed, and no test
+empties a broker's disk. One contract test failed on it: before 4.0 a broker takes a timestamp from any time in the future. The test now sets the limit.
+
+## Checking a job that is meant to lose something
+The oracle replays the input, and a remedy skips some of it. The checker knows what it deleted, and could have left that out of the oracle.
+Instead it reads the offsets from what the command printed. A command that skips more than it said then fails P1, and so does one that skips less.
+Repeats are treated alike: they are counted against the number that `resume-output` gave.
+
+A re-created or grown topic reuses offsets, and every check assumes that they rise. Rather than teach each check about that,
+the clients renumber what they record. See `Numbering`.
+
+## Does 0.1 fail?
+Each operation had one short run of this checker, as it was then, on the engine of 0.1.0 and Kafka 4.4. The first three rows share a run.
+
+| operation | what the checker found |
+| --- | --- |
+| `wrong-store` | The worker was admitted. |
+| `frozen-store` | The status never named the store, and called the job healthy after 36 s without a result (P14). |
+| `lost-objects` | The runs were not uploaded again, and after the restart the job never caught up. |
+| `recreated-input` | The job stayed healthy, and 226 results were wrong. |
+| `forgotten-output` | The job stayed healthy, and published 6 records twice. |
+| `purged-output`, `expired-output` | A failover never ended. |
+| `small-batches`, `huge-record` | Outputs stopped with `MESSAGE_TOO_LARGE`. |
+| `default-compaction` | The shop job stopped, since a compacted topic refuses watermarks, which have no key. |
+| `slow-follower` | One partition gave no result in 40 s. |
+| `compacted-output`, `quota`, `deposed-broker` | **Nothing**, though 0.1 is known to go wrong under each. |
+| `reassignment`, `trimmed-input` | Nothing, as expected. |
+
+The other three were not run on 0.1, which has no way out of them.
+
+Four ways of aiming `deposed-broker` at savepoints all missed 0.1's incomplete savepoint. We do not know why. It may be that the later stage
+catches up while a job of eight stages is being cut. `DeposedLeaderIT` and the simulator are the evidence for that fix, and this check is not.
+
+## Wrong guesses
+- **A plain kill would leave batches in doubt.** At a few hundred events a second it mostly leaves one, which Kafka recognises when it is resent.
+  So 0.1 first passed all three losses of output. Now the workers hear nothing from the outputs' leader for their last second.
+  For the same reason `forgotten-output` once waited for a block that rightly never came.
+- **A fetch quota would put a later stage behind.** It did, and then no savepoint could be cut at all. The shop job now has an item that is slow to process.
+- **Kafka ignored the lifting of a quota.** A job stayed throttled for minutes, and we blamed the brokers. The likelier cause was ours: the request that set
+  the quota went to the deposed broker, which can pass it on once it is back, after the quota has been lifted.
+- **A follower that waits 2.4 s for its fetches to fill is a slow follower.** Release 0.1 got through that. Its fetches now go through a relay that delays them.
+
+The checker's own producer gives up after 20 s, so with a slow follower some thousands of its sends end with an unknown outcome. The checks allow either.
