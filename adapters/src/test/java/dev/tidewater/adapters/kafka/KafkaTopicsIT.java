@@ -64,7 +64,7 @@ class KafkaTopicsIT {
         assertThat(append("out", 3 << 20))
                 .isInstanceOfSatisfying(
                         Result.Failed.class,
-                        failed -> assertThat(failed.fault()).isEqualTo(Result.Fault.REFUSED));
+                        failed -> assertThat(failed.fault()).isEqualTo(Result.Fault.BATCH_REFUSED));
     }
 
     @Test

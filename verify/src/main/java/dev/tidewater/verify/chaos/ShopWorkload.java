@@ -190,7 +190,8 @@ final class ShopWorkload implements Workload {
 
     /** For another thread than the load's. */
     private ShopSender anotherSender() {
-        return new ShopSender(setting.kafka(), setting.numbering(), traffic, new SplittableRandom(), setting.recorder());
+        return new ShopSender(
+                setting.kafka(), setting.numbering(), traffic, new SplittableRandom(), setting.recorder());
     }
 
     static List<String> job(int version, int generation) {

@@ -1,6 +1,5 @@
 package dev.tidewater.verify.chaos.clients;
 
-import java.util.function.Predicate;
 import static java.util.stream.Collectors.toMap;
 
 import java.time.Duration;
@@ -14,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -90,7 +90,8 @@ public final class Administrator implements AutoCloseable {
     public void makeLeader(int broker, Predicate<String> topics) {
         Map<TopicPartition, List<Integer>> orders = new HashMap<>();
         placement().forEach((partition, copies) -> {
-            List<Integer> order = new ArrayList<>(copies.replicas().stream().map(node -> node.id()).toList());
+            List<Integer> order = new ArrayList<>(
+                    copies.replicas().stream().map(node -> node.id()).toList());
             order.remove(Integer.valueOf(broker));
             order.add(topics.test(partition.topic()) ? 0 : order.size(), broker);
             orders.put(partition, order);

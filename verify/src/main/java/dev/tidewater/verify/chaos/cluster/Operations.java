@@ -1,6 +1,5 @@
 package dev.tidewater.verify.chaos.cluster;
 
-import java.util.HashSet;
 import static java.util.stream.Collectors.toMap;
 
 import dev.tidewater.verify.chaos.clients.Administrator;
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -171,7 +171,8 @@ public final class Operations {
     private void hold(Operation operation) {
         switch (operation) {
             case DEPOSED_BROKER -> {
-                // Until the workers write to the new leaders. A savepoint can miss only what a later stage has not read.
+                // Until the workers write to the new leaders. A savepoint can miss only what a later stage has not
+                // read.
                 Routine.sleep(random.nextInt(6000, 9000));
                 for (int i = 0; i < 2; i++) {
                     clients.burdenALaterStage();
@@ -188,12 +189,18 @@ public final class Operations {
         int id = shuffledBrokers().getFirst();
         Set<String> others = new HashSet<>();
         if (random.nextInt(3) == 0) {
-            kafka.placement().keySet().stream().map(TopicPartition::topic).distinct().sorted().filter(_ -> random.nextBoolean()).forEach(others::add);
+            kafka.placement().keySet().stream()
+                    .map(TopicPartition::topic)
+                    .distinct()
+                    .sorted()
+                    .filter(_ -> random.nextBoolean())
+                    .forEach(others::add);
         }
         kafka.makeLeader(id, topic -> topic.contains(".to.") || others.contains(topic));
         // A write or a trim that waited for the victim would make the controller look for its brokers again.
         List<TopicPartition> spared = kafka.placement().keySet().stream()
-                .filter(partition -> partition.topic().matches(".*\\.(control|journal)") && !others.contains(partition.topic()))
+                .filter(partition ->
+                        partition.topic().matches(".*\\.(control|journal)") && !others.contains(partition.topic()))
                 .toList();
         kafka.reassign(spared.stream().collect(toMap(each -> each, _ -> allBut(id))));
         // So that the nodes have found it, and the controller too, which asks about those topics only for a savepoint.

@@ -128,9 +128,7 @@ public final class OutputLosses {
             // The cleaner leaves the open segment alone, and only a write closes it.
             kafka.overwrite(lasts.values());
             Routine.sleep(500);
-            return offsets.isEmpty()
-                    || kafka.read(offsets).stream()
-                            .allMatch(Follower::isForeign);
+            return offsets.isEmpty() || kafka.read(offsets).stream().allMatch(Follower::isForeign);
         });
         kafka.configure(
                 clients.outputs(),

@@ -1,6 +1,5 @@
 package dev.tidewater.verify.chaos.shop;
 
-import java.util.concurrent.locks.LockSupport;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.EventTime;
@@ -17,6 +16,7 @@ import dev.tidewater.api.flow.Windowed;
 import dev.tidewater.api.flow.Windows;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
