@@ -260,7 +260,7 @@ public final class Operations {
 
     private Repair limit(String quota) {
         recorder.note("the job's clients get a " + quota);
-        kafka.setQuota(quota, clients.tightQuota());
+        kafka.setQuota(quota, (double) clients.tightQuota());
         return () -> kafka.setQuota(quota, 1e12);
     }
 
