@@ -11,7 +11,7 @@
 
   <properties>
     <!-- The simulator parks calls as a worker does. -->
-    <argLine>--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED</argLine>
+    <argLine>--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED --add-opens=java.base/java.lang=ALL-UNNAMED</argLine>
   </properties>
 
   <dependencies>

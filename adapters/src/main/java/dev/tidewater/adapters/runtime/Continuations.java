@@ -1,5 +1,6 @@
 package dev.tidewater.adapters.runtime;
 
+import java.util.List;
 import dev.tidewater.engine.port.Coroutine;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
@@ -8,14 +9,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Coroutines on the JDK's continuations, which virtual threads are built on. They stay on the calling thread, and cost next
- * to nothing until they are suspended. The class is internal, so the JVM needs {@link #JVM_OPTION}. Without it, coroutines
+ * to nothing until they are suspended. The class is internal, so the JVM needs {@link #JVM_OPTIONS}. Without them, coroutines
  * cannot be suspended: answers are the same, but a call that misses is run again from its start.
  */
 public final class Continuations {
-    public static final String JVM_OPTION = "--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED";
+    public static final List<String> JVM_OPTIONS = List.of("--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED", "--add-opens=java.base/java.lang=ALL-UNNAMED");
 
     /** A record's fields are constants to the compiler, so the handles are inlined. */
-    private record Handles(MethodHandle create, MethodHandle run, MethodHandle suspend) {}
+    private record Handles(MethodHandle create, MethodHandle run, MethodHandle suspend, HeldMonitors monitors) {}
 
     private static final @Nullable Handles HANDLES = findHandles();
 
@@ -50,7 +51,7 @@ public final class Continuations {
         @Override
         public boolean suspend() {
             try {
-                return (boolean) HANDLES.suspend().invokeExact();
+                return !HANDLES.monitors().areFound() && (boolean) HANDLES.suspend().invokeExact();
             } catch (IllegalStateException pinned) {
                 return false;
             } catch (Throwable e) {
@@ -65,12 +66,13 @@ public final class Continuations {
             Class<?> scopeType = Class.forName("jdk.internal.vm.ContinuationScope");
             Object scope = scopeType.getConstructor(String.class).newInstance("tidewater");
             MethodHandles.Lookup lookup = MethodHandles.lookup();
-            return new Handles(
+            HeldMonitors monitors = HeldMonitors.above(type).orElse(null);
+            return monitors == null ? null : new Handles(
                     lookup.unreflectConstructor(type.getConstructor(scopeType, Runnable.class))
                             .bindTo(scope)
                             .asType(MethodType.methodType(Object.class, Runnable.class)),
                     lookup.unreflect(type.getMethod("run")).asType(MethodType.methodType(void.class, Object.class)),
-                    lookup.unreflect(type.getMethod("yield", scopeType)).bindTo(scope));
+                    lookup.unreflect(type.getMethod("yield", scopeType)).bindTo(scope), monitors);
         } catch (ReflectiveOperationException e) {
             return null;
         }

@@ -1,5 +1,9 @@
 package dev.tidewater.adapters.runtime;
 
+import dev.tidewater.engine.port.ServiceReply;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.CountDownLatch;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -74,6 +78,31 @@ class TaskPoolsTest {
         assertThat(answer(Kind.MERGE, TaskPoolsTest::niceness)).isIn(Result.ok(10), Result.ok(Math.max(10, normal)));
         assertThat(answer(Kind.UPKEEP, TaskPoolsTest::niceness)).isIn(Result.ok(10), Result.ok(Math.max(10, normal)));
         assertThat(answer(Kind.LOCAL_READ, TaskPoolsTest::niceness)).isEqualTo(Result.ok(normal));
+    }
+
+    @Test
+    void aRequestThatOutlastsItsTimeoutFailsOnceAndIsInterrupted() throws Exception {
+        CountDownLatch interrupted = new CountDownLatch(1);
+        List<ServiceReply> replies = new ArrayList<>();
+        tasks.callService(
+                () -> {
+                    try {
+                        new CountDownLatch(1).await();
+                    } catch (InterruptedException e) {
+                        interrupted.countDown();
+                    }
+                    return "too late";
+                },
+                Duration.ofMillis(20),
+                replies::add);
+
+        mail.take().run();
+        interrupted.await();
+        tasks.callService(() -> "in time", Duration.ofMinutes(1), replies::add);
+        mail.take().run();
+
+        assertThat(replies).extracting(ServiceReply::answer).containsExactly(null, "in time");
+        assertThat(replies.getFirst().failure()).isInstanceOf(TimeoutException.class);
     }
 
     private static int niceness() throws IOException {

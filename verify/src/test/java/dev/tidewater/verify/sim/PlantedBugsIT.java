@@ -1,5 +1,7 @@
 package dev.tidewater.verify.sim;
 
+import dev.tidewater.adapters.runtime.Continuations;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
@@ -74,8 +76,10 @@ class PlantedBugsIT {
                 Files.createDirectories(HOME.resolve("verify/target/planted-bugs")), bug.name() + "-");
         bug.plant(HOME.resolve("engine/src/main/java"), directory);
         Path output = directory.resolve("failures.txt");
-        Process process = new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+        List<String> command = new ArrayList<>();
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(Continuations.JVM_OPTIONS);
+        command.addAll(List.of(
                         // Most hunts are over before the optimising compiler would have paid for itself.
                         "-XX:TieredStopAtLevel=1",
                         "-XX:+UseSerialGC",
@@ -85,7 +89,8 @@ class PlantedBugsIT {
                         Hunt.class.getName(),
                         bug.checker(),
                         String.valueOf(MOST_SEEDS),
-                        String.valueOf(THREADS_PER_HUNT))
+                        String.valueOf(THREADS_PER_HUNT)));
+        Process process = new ProcessBuilder(command)
                 .redirectErrorStream(true)
                 .redirectOutput(output.toFile())
                 .start();

@@ -1,5 +1,7 @@
 package dev.tidewater.verify.sim;
 
+import dev.tidewater.adapters.runtime.Continuations;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.verify.Main;
@@ -120,8 +122,10 @@ class SimulationTest {
     private static String simulateInNewJvm(String option, String otherOption) throws Exception {
         String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
         String classpath = System.getProperty("java.class.path");
-        Process process = new ProcessBuilder(
-                        java, "-cp", classpath, Main.class.getName(), "simulate", option, otherOption)
+        List<String> command = new ArrayList<>(List.of(java));
+        command.addAll(Continuations.JVM_OPTIONS);
+        command.addAll(List.of("-cp", classpath, Main.class.getName(), "simulate", option, otherOption));
+        Process process = new ProcessBuilder(command)
                 .redirectErrorStream(true)
                 .start();
         String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);

@@ -87,7 +87,8 @@ record Batch(String name, Kind kind, Path module, List<String> classes) {
                 libraries);
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(List.of("-ea", Continuations.JVM_OPTION, "-cp", classpath));
+        command.addAll(Continuations.JVM_OPTIONS);
+        command.addAll(List.of("-ea", "-cp", classpath));
         command.add("-Dtidewater.home=" + module.getParent());
         command.add("-DlocalRepository=" + mavenRepositoryOf(libraries));
         command.addAll(jvmOptions);

@@ -57,7 +57,7 @@ public final class SimLoop implements Loop {
     @Override
     public Coroutine coroutine(Runnable code) {
         if (!Continuations.areAvailable()) {
-            throw new IllegalStateException("the simulator needs the JVM option " + Continuations.JVM_OPTION);
+            throw new IllegalStateException("the simulator needs the JVM options " + Continuations.JVM_OPTIONS);
         }
         return world.dice().chance(oddsOfPinning) ? Coroutine.plain(code) : Continuations.of(code);
     }

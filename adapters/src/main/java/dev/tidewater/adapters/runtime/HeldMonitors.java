@@ -1,0 +1,73 @@
+package dev.tidewater.adapters.runtime;
+
+import java.lang.reflect.Method;
+import java.util.EnumSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Tells whether a coroutine is inside {@code synchronized}, as it is in {@code ConcurrentHashMap.computeIfAbsent}. The JVM
+ * would suspend it with the monitor still locked, and the next call that wanted that monitor would block the loop for good.
+ *
+ * <p>Looking takes about 20 µs, thirty times as long as suspending. So it looks every time only while suspensions are few, or
+ * once it has found a monitor. Otherwise it takes samples, and a rare path through {@code synchronized} can escape it.
+ */
+final class HeldMonitors {
+    private static final long NANOS_PER_LOOK = TimeUnit.MICROSECONDS.toNanos(500);
+    private static final long MAX_SAVED_LOOKS = 20_000;
+
+    private final StackWalker walker;
+    private final Method monitorsOfFrame;
+    private final Class<?> outermost;
+
+    // Threads share these without a lock, since a lost update only changes which suspensions are looked at.
+    private long paidUntilNanos = System.nanoTime() - MAX_SAVED_LOOKS * NANOS_PER_LOOK;
+    private boolean hasFound;
+
+    private HeldMonitors(StackWalker walker, Method monitorsOfFrame, Class<?> outermost) {
+        this.walker = walker;
+        this.monitorsOfFrame = monitorsOfFrame;
+        this.outermost = outermost;
+    }
+
+    /** Empty if the JVM does not open {@code java.lang}. It looks only at the frames above those of a class. */
+    static Optional<HeldMonitors> above(Class<?> outermost) throws ReflectiveOperationException {
+        Class<?> frame = Class.forName("java.lang.LiveStackFrame");
+        Method newWalker = frame.getMethod("getStackWalker", Set.class);
+        Method monitors = frame.getMethod("getMonitors");
+        if (!newWalker.trySetAccessible() || !monitors.trySetAccessible()) {
+            return Optional.empty();
+        }
+        Object walker = newWalker.invoke(null, EnumSet.of(StackWalker.Option.RETAIN_CLASS_REFERENCE));
+        return Optional.of(new HeldMonitors((StackWalker) walker, monitors, outermost));
+    }
+
+    boolean areFound() {
+        boolean found = (hasFound || canAffordToLook())
+                && walker.walk(frames -> frames.takeWhile(frame -> frame.getDeclaringClass() != outermost)
+                        .anyMatch(this::holdsAny));
+        if (found) {
+            hasFound = true;
+        }
+        return found;
+    }
+
+    private boolean canAffordToLook() {
+        long now = System.nanoTime();
+        long savedNanos = Math.min(now - paidUntilNanos, MAX_SAVED_LOOKS * NANOS_PER_LOOK);
+        if (savedNanos < NANOS_PER_LOOK) {
+            return false;
+        }
+        paidUntilNanos = now - savedNanos + NANOS_PER_LOOK;
+        return true;
+    }
+
+    private boolean holdsAny(StackWalker.StackFrame frame) {
+        try {
+            return ((Object[]) monitorsOfFrame.invoke(frame)).length > 0;
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("cannot ask a frame for its monitors", e);
+        }
+    }
+}
