@@ -34,7 +34,6 @@ import dev.tidewater.engine.state.StateAccess;
 import dev.tidewater.engine.state.WriteSet;
 import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.KeyedTimer;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -61,10 +60,8 @@ public final class JobCall<K, V> implements Context {
     private final TimerChanges timers;
     private final Emissions emissions;
 
-    /** What its services have answered. A call that is unwound and started again is given these, and does not ask twice. */
-    private final List<ServiceReply> replies = new ArrayList<>(0);
+    private final ServiceReplies replies = new ServiceReplies();
 
-    private int repliesTaken;
     private LoadedPages loaded = LoadedPages.NONE;
     private boolean pinning;
 
@@ -236,10 +233,12 @@ public final class JobCall<K, V> implements Context {
     @Override
     @SuppressWarnings({"unchecked", "NullAway"}) // The answer is what this service's handler returned.
     public <Q, A> A call(Service<Q, A> service, Q request) {
-        while (repliesTaken == replies.size()) {
+        // A job may have caught the error that unwinds it. What it asks after that must not pass for what it waits for.
+        parking.throwIfAbandoned();
+        ServiceReply reply;
+        while ((reply = replies.take(service, request)) == null) {
             parking.await(new Outcome.Asks(service, () -> service.handler().handle(request)));
         }
-        ServiceReply reply = replies.get(repliesTaken++);
         if (reply.failure() != null) {
             throw new ServiceException(service.name(), reply.failure());
         }
@@ -283,7 +282,7 @@ public final class JobCall<K, V> implements Context {
         access.begin(ofKey, pinning ? pins : null, keyIsHot);
         timers.begin(watermark);
         emissions.clear();
-        repliesTaken = 0;
+        replies.rewind();
         try {
             if (timer != null) {
                 callTimerFunction(ofKey, timer);

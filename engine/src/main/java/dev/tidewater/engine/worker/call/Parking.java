@@ -71,6 +71,10 @@ final class Parking {
                 abandoned = true;
             }
         }
+        throwIfAbandoned();
+    }
+
+    void throwIfAbandoned() {
         if (abandoned) {
             throw new Abandoned();
         }

@@ -96,6 +96,7 @@ final class CallRunner {
             pending.call.abandon();
         }
         pending.phase = Phase.IDLE;
+        pending.hasAsked = false;
     }
 
     void retire(PendingCall pending) {
@@ -137,6 +138,7 @@ final class CallRunner {
     }
 
     private void ask(PendingCall pending, JobCall<?, ?> call, Outcome.Asks asks) {
+        pending.hasAsked = true;
         int attempt = pending.attempts;
         workshop.services().send(asks, pending.rank, () -> isStillWaiting(pending, attempt), reply -> {
             if (isStillWaiting(pending, attempt)) {

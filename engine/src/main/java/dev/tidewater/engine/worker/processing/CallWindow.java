@@ -342,6 +342,6 @@ final class CallWindow {
     }
 
     private boolean isNextOfItsKey(PendingCall pending) {
-        return pending == head || calls.isNextOfItsKey(pending);
+        return pending == head || pending.hasAsked || calls.isNextOfItsKey(pending);
     }
 }

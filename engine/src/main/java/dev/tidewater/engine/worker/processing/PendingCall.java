@@ -86,6 +86,9 @@ final class PendingCall {
     /** Whether it has run to its end, if only on stale state, so that its pages are loaded. */
     boolean hasEnded;
 
+    /** Whether it has made a request. Nothing can then go before it, even if its range forgets how it knew that. */
+    boolean hasAsked;
+
     /** Whether it waits to be started ahead of its turn. */
     boolean isQueued;
 

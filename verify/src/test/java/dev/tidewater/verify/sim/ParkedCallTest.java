@@ -1,0 +1,105 @@
+package dev.tidewater.verify.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.adapters.runtime.Continuations;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Context;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.MapSpec;
+import dev.tidewater.engine.cell.Page;
+import dev.tidewater.engine.cell.PageQuery;
+import dev.tidewater.engine.port.Coroutine;
+import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.protocol.Layout;
+import dev.tidewater.engine.state.CachedKey;
+import dev.tidewater.engine.state.Memory;
+import dev.tidewater.engine.state.RangeCache;
+import dev.tidewater.engine.state.StateAccess;
+import dev.tidewater.engine.worker.call.JobCall;
+import dev.tidewater.engine.worker.call.Outcome;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+/** One call on the JVM's own continuations, against a source that never gives more than it is asked for. */
+class ParkedCallTest {
+    private static final MapSpec<Long, Long> MAP = new MapSpec<>("map", Codecs.LONG, Codecs.LONG);
+    private static final int MISSES = 500;
+
+    private final RangeCache cache = new RangeCache(
+            new Memory(1 << 30),
+            (query, _, _, then) -> then.accept(List.of(new Page(query.from(), query.until(), new byte[0]))));
+    private final CachedKey key = cache.key(Codecs.STRING.encode("key"));
+    private int reads;
+    private int loads;
+    private int endings;
+
+    @Test
+    void aParkedCallMakesEachReadOnceHoweverOftenItMisses() {
+        runToTheEnd(callOf(Continuations::of, this::readAll));
+
+        assertThat(loads).isEqualTo(MISSES);
+        assertThat(reads).isEqualTo(MISSES);
+    }
+
+    @Test
+    void aCallThatCannotBeParkedStartsAgainAndStillLoadsEachPageOnce() {
+        runToTheEnd(callOf(Coroutine::plain, this::readAll));
+
+        assertThat(loads).isEqualTo(MISSES);
+        assertThat(reads).isGreaterThan(MISSES * MISSES / 2);
+    }
+
+    @Test
+    void anAbandonedCallRunsItsFinallyBlocksAndCannotParkAgain() {
+        JobCall<?, ?> call = callOf(Continuations::of, context -> {
+            try {
+                context.state(MAP).get(1L);
+            } catch (Error swallowed) {
+                context.state(MAP).get(2L);
+            } finally {
+                endings++;
+            }
+        });
+        assertThat(start(call)).isInstanceOf(Outcome.Missed.class);
+        assertThat(endings).isZero();
+
+        call.abandon();
+
+        assertThat(call.isParked()).isFalse();
+        assertThat(endings).isOne();
+    }
+
+    private void readAll(Context context) {
+        for (long slot = 0; slot < MISSES; slot++) {
+            reads++;
+            context.state(MAP).get(slot);
+        }
+    }
+
+    private void runToTheEnd(JobCall<?, ?> call) {
+        Outcome outcome = start(call);
+        while (outcome instanceof Outcome.Missed(PageQuery query)) {
+            loads++;
+            cache.load(key, query, !call.isParked(), pages -> call.onLoaded(query, pages));
+            outcome = call.isParked() ? call.resume() : start(call);
+        }
+        assertThat(outcome).isEqualTo(Outcome.DONE);
+    }
+
+    private Outcome start(JobCall<?, ?> call) {
+        int[] zero = {0};
+        int[] keyLength = {key.bytes().length};
+        Records one = new Records(1, key.bytes(), new long[1], new long[1], zero, keyLength, zero, zero, 1, 1);
+        return call.run(key, one, 0, Long.MIN_VALUE, false);
+    }
+
+    private static JobCall<?, ?> callOf(Function<Runnable, Coroutine> coroutines, Consumer<Context> function) {
+        Job job = Job.reading("in", Codecs.STRING, Codecs.BYTES).process((_, _, context) -> function.accept(context));
+        Layout layout = new Layout("test", List.of(new Layout.Input("in", "in", 1, false)), List.of());
+        return new JobCall<>(
+                job, job.stages().getFirst(), layout, () -> 0, _ -> 1 << 20, new StateAccess.Shared(), coroutines);
+    }
+}
