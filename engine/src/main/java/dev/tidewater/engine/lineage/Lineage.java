@@ -103,7 +103,7 @@ public final class Lineage {
         }
         return index >= 0
                 && layers.get(index).run().family() == Family.ENTRIES
-                && (aboveNextWorkingSet == null || !aboveNextWorkingSet.contains(layers.get(index)));
+                && !isAboveNextWorkingSet(layers.get(index));
     }
 
     public List<Span> spans() {
@@ -210,12 +210,19 @@ public final class Lineage {
     boolean hasNothingBeneath(List<Layer> inputs) {
         Layer oldest = inputs.getLast();
         Family family = oldest.run().family();
+        if (family == Family.ENTRIES && isAboveNextWorkingSet(oldest)) {
+            return false;
+        }
         return layers.subList(layers.indexOf(oldest) + 1, layers.size()).stream()
                 .map(layer -> layer.run().family())
                 .noneMatch(beneath -> beneath == family || (family == Family.ENTRIES && beneath == Family.WORKING_SET));
     }
 
     void mergeSaved(List<Layer> inputs, List<Layer> runs) {
+        // A lost run is rewritten wherever it lies.
+        if (aboveNextWorkingSet != null && aboveNextWorkingSet.removeAll(inputs)) {
+            aboveNextWorkingSet.addAll(runs);
+        }
         // Only the other family's layers can lie between the inputs.
         List<Layer> merged = new ArrayList<>(layers);
         merged.addAll(merged.indexOf(inputs.getFirst()), runs);
@@ -235,6 +242,10 @@ public final class Lineage {
         readable = newFolded == null ? newLayers : stack(newFolded, newLayers);
         readable.forEach(layer -> shelf.hold(layer.run().name()));
         before.forEach(layer -> shelf.release(layer.run().name()));
+    }
+
+    private boolean isAboveNextWorkingSet(Layer layer) {
+        return aboveNextWorkingSet != null && aboveNextWorkingSet.contains(layer);
     }
 
     private boolean isAbove(Layer layer, Layer other) {
