@@ -50,8 +50,7 @@ class StateModelTest {
     @MethodSource("seeds")
     void everyCallReadsWhatPlainCollectionsHold(int seed) {
         SplittableRandom random = new SplittableRandom(seed);
-        JobHarness harness =
-                JobHarness.start(StateModelTest::job, seed % 2 == 0 ? Disruption.MOVE : Disruption.CRASH);
+        JobHarness harness = JobHarness.start(StateModelTest::job, seed % 2 == 0 ? Disruption.MOVE : Disruption.CRASH);
         Input<byte[], Long> input = harness.input("in", Codecs.BYTES, Codecs.LONG);
         List<byte[]> keys = List.of(new byte[1], new byte[2], new byte[50_000]);
         List<PlainCollections> models = keys.stream()

@@ -1,10 +1,10 @@
 package dev.tidewater.adapters.runtime;
 
-import java.util.List;
 import dev.tidewater.engine.port.Coroutine;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * cannot be suspended: answers are the same, but a call that misses is run again from its start.
  */
 public final class Continuations {
-    public static final List<String> JVM_OPTIONS = List.of("--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED", "--add-opens=java.base/java.lang=ALL-UNNAMED");
+    public static final List<String> JVM_OPTIONS = List.of(
+            "--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED", "--add-opens=java.base/java.lang=ALL-UNNAMED");
 
     /** A record's fields are constants to the compiler, so the handles are inlined. */
     private record Handles(MethodHandle create, MethodHandle run, MethodHandle suspend, HeldMonitors monitors) {}
@@ -51,7 +52,8 @@ public final class Continuations {
         @Override
         public boolean suspend() {
             try {
-                return !HANDLES.monitors().areFound() && (boolean) HANDLES.suspend().invokeExact();
+                return !HANDLES.monitors().areFound()
+                        && (boolean) HANDLES.suspend().invokeExact();
             } catch (IllegalStateException pinned) {
                 return false;
             } catch (Throwable e) {
@@ -67,12 +69,16 @@ public final class Continuations {
             Object scope = scopeType.getConstructor(String.class).newInstance("tidewater");
             MethodHandles.Lookup lookup = MethodHandles.lookup();
             HeldMonitors monitors = HeldMonitors.above(type).orElse(null);
-            return monitors == null ? null : new Handles(
-                    lookup.unreflectConstructor(type.getConstructor(scopeType, Runnable.class))
-                            .bindTo(scope)
-                            .asType(MethodType.methodType(Object.class, Runnable.class)),
-                    lookup.unreflect(type.getMethod("run")).asType(MethodType.methodType(void.class, Object.class)),
-                    lookup.unreflect(type.getMethod("yield", scopeType)).bindTo(scope), monitors);
+            return monitors == null
+                    ? null
+                    : new Handles(
+                            lookup.unreflectConstructor(type.getConstructor(scopeType, Runnable.class))
+                                    .bindTo(scope)
+                                    .asType(MethodType.methodType(Object.class, Runnable.class)),
+                            lookup.unreflect(type.getMethod("run"))
+                                    .asType(MethodType.methodType(void.class, Object.class)),
+                            lookup.unreflect(type.getMethod("yield", scopeType)).bindTo(scope),
+                            monitors);
         } catch (ReflectiveOperationException e) {
             return null;
         }

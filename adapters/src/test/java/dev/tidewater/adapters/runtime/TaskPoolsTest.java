@@ -1,25 +1,25 @@
 package dev.tidewater.adapters.runtime;
 
-import dev.tidewater.engine.port.ServiceReply;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.CountDownLatch;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.ServiceReply;
 import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.port.Tasks.Kind;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Phaser;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;

@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.engine.cell.CellNames;
-import dev.tidewater.engine.cell.Page;
 import dev.tidewater.engine.cell.CellWriter;
-import dev.tidewater.engine.cell.RangeDeletions;
+import dev.tidewater.engine.cell.Page;
 import dev.tidewater.engine.cell.PageQuery;
+import dev.tidewater.engine.cell.RangeDeletions;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.memory.MemoryDisk;
 import dev.tidewater.engine.memory.MemoryStore;

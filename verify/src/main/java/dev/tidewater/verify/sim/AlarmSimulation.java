@@ -5,6 +5,7 @@ import dev.tidewater.verify.sim.check.FenceChecker;
 import dev.tidewater.verify.sim.check.OwnershipChecker;
 import dev.tidewater.verify.sim.check.Patience;
 import dev.tidewater.verify.sim.check.ProgressChecker;
+import dev.tidewater.verify.sim.check.RequestChecker;
 import dev.tidewater.verify.sim.check.TwinChecker;
 import dev.tidewater.verify.sim.clients.AlarmSenders;
 import dev.tidewater.verify.sim.clients.Operator;
@@ -34,6 +35,7 @@ final class AlarmSimulation extends Simulation {
     private final AlarmChecker checker;
     private final OwnershipChecker ownership;
     private final TwinChecker twins;
+    private final RequestChecker requests = new RequestChecker(world.coverage());
 
     AlarmSimulation(long seed) {
         super(seed);
@@ -56,6 +58,7 @@ final class AlarmSimulation extends Simulation {
         LOG.info("seed {}: {} {}", seed, timing, scenario);
         cluster.kafka().observe(new FenceChecker(world.coverage(), ownership));
         cluster.kafka().observe(checker);
+        cluster.tap(requests::watch);
         storm();
         calm();
     }
@@ -128,5 +131,9 @@ final class AlarmSimulation extends Simulation {
         // Anything that comes twice has time to show.
         timeline().runFor(2 * scenario.settings().failureTimeout().toNanos());
         checker.audit(log);
+        // Where partitions go idle, a call that a failure undoes can come at another point when it is made again.
+        if (timing.idleMillis() == 0) {
+            requests.audit(checker::isInTheDiary);
+        }
     }
 }

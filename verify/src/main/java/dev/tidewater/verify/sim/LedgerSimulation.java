@@ -12,6 +12,7 @@ import dev.tidewater.verify.sim.check.OrderChecker;
 import dev.tidewater.verify.sim.check.OwnershipChecker;
 import dev.tidewater.verify.sim.check.ProgressChecker;
 import dev.tidewater.verify.sim.check.ReadChecker;
+import dev.tidewater.verify.sim.check.RequestChecker;
 import dev.tidewater.verify.sim.check.ResumptionChecker;
 import dev.tidewater.verify.sim.check.TwinChecker;
 import dev.tidewater.verify.sim.clients.LedgerSenders;
@@ -53,6 +54,7 @@ final class LedgerSimulation extends Simulation {
     private final HealthChecker health;
     private final TwinChecker twins;
     private final Losses losses;
+    private final RequestChecker requests = new RequestChecker(world.coverage());
 
     LedgerSimulation(long seed) {
         super(seed);
@@ -75,6 +77,7 @@ final class LedgerSimulation extends Simulation {
     @Override
     void play() {
         LOG.info("seed {}: {}", seed, scenario);
+        cluster.tap(requests::watch);
         cluster.kafka().observe(fences);
         cluster.kafka().observe((partition, _, entry) -> checkOutput(partition, entry));
         storm();
@@ -248,6 +251,7 @@ final class LedgerSimulation extends Simulation {
 
     private void settleAndAudit() {
         progress.await("the job to catch up", () -> progress.unrest().or(exactlyOnce::missing));
+        requests.audit(oracle::makes);
         readers.stop();
         Audit audit = Audit.begin(
                 timeline(), oracle, exactlyOnce, (key, then) -> readers.read(operator.client(), key, false, then));

@@ -1,15 +1,15 @@
 package dev.tidewater.verify.sim;
 
-import dev.tidewater.adapters.runtime.Continuations;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
+import dev.tidewater.adapters.runtime.Continuations;
 import dev.tidewater.verify.sim.world.Trace;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -80,16 +80,16 @@ class PlantedBugsIT {
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(Continuations.JVM_OPTIONS);
         command.addAll(List.of(
-                        // Most hunts are over before the optimising compiler would have paid for itself.
-                        "-XX:TieredStopAtLevel=1",
-                        "-XX:+UseSerialGC",
-                        "-Xmx512m",
-                        "-cp",
-                        directory + File.pathSeparator + System.getProperty("java.class.path"),
-                        Hunt.class.getName(),
-                        bug.checker(),
-                        String.valueOf(MOST_SEEDS),
-                        String.valueOf(THREADS_PER_HUNT)));
+                // Most hunts are over before the optimising compiler would have paid for itself.
+                "-XX:TieredStopAtLevel=1",
+                "-XX:+UseSerialGC",
+                "-Xmx512m",
+                "-cp",
+                directory + File.pathSeparator + System.getProperty("java.class.path"),
+                Hunt.class.getName(),
+                bug.checker(),
+                String.valueOf(MOST_SEEDS),
+                String.valueOf(THREADS_PER_HUNT)));
         Process process = new ProcessBuilder(command)
                 .redirectErrorStream(true)
                 .redirectOutput(output.toFile())

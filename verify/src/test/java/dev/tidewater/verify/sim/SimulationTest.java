@@ -1,9 +1,8 @@
 package dev.tidewater.verify.sim;
 
-import dev.tidewater.adapters.runtime.Continuations;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.adapters.runtime.Continuations;
 import dev.tidewater.verify.Main;
 import dev.tidewater.verify.sim.world.InputSituation;
 import dev.tidewater.verify.sim.world.SaveSituation;
@@ -12,6 +11,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
@@ -125,9 +125,7 @@ class SimulationTest {
         List<String> command = new ArrayList<>(List.of(java));
         command.addAll(Continuations.JVM_OPTIONS);
         command.addAll(List.of("-cp", classpath, Main.class.getName(), "simulate", option, otherOption));
-        Process process = new ProcessBuilder(command)
-                .redirectErrorStream(true)
-                .start();
+        Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
         String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
         assertThat(process.waitFor()).as(output).isZero();
         return output;

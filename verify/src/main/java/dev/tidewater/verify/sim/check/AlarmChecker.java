@@ -5,6 +5,7 @@ import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.verify.sim.jobs.AlarmOracle;
 import dev.tidewater.verify.sim.jobs.Alarms;
+import dev.tidewater.verify.sim.jobs.Lookups;
 import dev.tidewater.verify.sim.ports.SimPartition;
 import dev.tidewater.verify.sim.world.Violation;
 import java.nio.charset.StandardCharsets;
@@ -80,6 +81,13 @@ public final class AlarmChecker implements SimPartition.Observer {
         require(Alarms.REMINDERS, oracle.reminders(), false);
         require(Alarms.WINDOWS, oracle.windows(), true);
         require(Alarms.TOTALS, oracle.totals(), true);
+    }
+
+    /** Whether a request's call has the line that it expected. Those of tips and reminders have none. */
+    public boolean isInTheDiary(Lookups.Request request) {
+        List<String> diary = published(Alarms.DIARY.topic()).getOrDefault(request.key(), List.of());
+        int line = (int) request.state();
+        return line == 0 || (line <= diary.size() && request.call().equals(line + ": " + diary.get(line - 1)));
     }
 
     private void require(Output<?, ?> output, Map<String, List<String>> due, boolean inOrder) {

@@ -6,7 +6,7 @@ import dev.tidewater.engine.protocol.Message;
 import java.util.function.Consumer;
 
 /** A process's network, which shows an observer all that it sends and hears. Some moments are in no log. */
-record Wiretap(Network network, Consumer<Message> observer) implements Network {
+public record Wiretap(Network network, Consumer<Message> observer) implements Network {
     @Override
     public void send(Address peer, Lane lane, byte[] message) {
         network.send(peer, lane, message);

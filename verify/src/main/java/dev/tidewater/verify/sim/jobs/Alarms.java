@@ -15,7 +15,7 @@ import java.time.Duration;
 import java.util.function.BooleanSupplier;
 
 /**
- * A job that uses all that the engine knows of time. Its outputs are text.
+ * A job that uses all that the engine knows of time. Its outputs are text. Some of its calls of every kind wait for a service.
  *
  * <pre>
  * calls (keyed; sets, cancels and chains timers) ─┬─► windows (by group) ──► totals (by window)
@@ -43,9 +43,14 @@ public final class Alarms {
 
     static final long SNOOZE_MILLIS = 70;
 
+    /** What a reminder sends to the next stage, which only checks that it is not late. */
+    private static final String NUDGE = "nudge";
+
     private static final Output<String, String> BY_GROUP = Output.internal("by-group", Codecs.STRING, Codecs.STRING);
     private static final Output<String, Long> BY_WINDOW = Output.internal("by-window", Codecs.STRING, Codecs.LONG);
     private static final ValueSpec<Long> LINES = new ValueSpec<>("lines", Codecs.LONG);
+    private static final ValueSpec<Long> TURNS = new ValueSpec<>("turns", Codecs.LONG);
+    private static final ValueSpec<Long> WATERMARK = new ValueSpec<>("watermark", Codecs.LONG);
     private static final ValueSpec<Long> TOTAL = new ValueSpec<>("total", Codecs.LONG);
     private static final MapSpec<Long, Long> SUMS = new MapSpec<>("sums", Codecs.LONG, Codecs.LONG);
     private static final MapSpec<String, Long> LATEST = new MapSpec<>("latest", Codecs.STRING, Codecs.LONG);
@@ -104,7 +109,7 @@ public final class Alarms {
         return Job.reading(CALLS, Codecs.STRING, Call.CODEC)
                 .partitionedBy(partitioner)
                 .eventTime(timing.eventTime(LATE_CALLS))
-                .writing(DIARY, REMINDERS, BY_GROUP)
+                .writing(DIARY, REMINDERS, BY_GROUP, COMPLAINTS)
                 .onTimer((key, timer, context) -> {
                     ring(key, timer, context);
                     if (broken.getAsBoolean()) {
@@ -116,7 +121,7 @@ public final class Alarms {
                         .partitionedBy(Partitioner.NONE)
                         .eventTime(timing.eventTime(LATE_TIPS))
                         .writing(BY_GROUP)
-                        .process((_, tip, context) -> context.emit(BY_GROUP, tip.group(), tip.tag() + " " + tip.id())))
+                        .process((_, tip, context) -> passOn(tip, context)))
                 .then(Job.reading(BY_GROUP)
                         .writing(WINDOWS, BY_WINDOW, COMPLAINTS)
                         .onTimer(Alarms::closeWindow)
@@ -128,7 +133,7 @@ public final class Alarms {
     }
 
     private static void take(String key, Call call, Context context) {
-        note(key, "call " + call.id(), context);
+        note(key, "call " + call.id(), requestsOf(call.id()), context);
         context.emit(BY_GROUP, call.group(), key + " " + call.id());
         switch (call.wish()) {
             case NOTHING -> {}
@@ -140,13 +145,26 @@ public final class Alarms {
         }
     }
 
+    private static void passOn(Call tip, Context context) {
+        if (requestsOf(tip.id()) > 0) {
+            Lookups.ask(context, "tip " + tip.id(), "tip", 0, 0, 0);
+        }
+        context.emit(BY_GROUP, tip.group(), tip.tag() + " " + tip.id());
+    }
+
     private static void ring(String key, Timer timer, Context context) {
         if (timer.domain() == Timer.Domain.PROCESSING_TIME) {
             boolean early = context.timers().nowMillis() < timer.atMillis();
             context.emit(REMINDERS, key, early ? "too early" : timer.tag());
+            takeTurn(key, "reminder " + timer.tag(), 0, 1 + Long.parseLong(timer.tag()) % 2, context);
+            context.emit(BY_GROUP, "", NUDGE);
             return;
         }
-        note(key, "timer " + timer.atMillis() + " " + timer.tag(), context);
+        note(
+                key,
+                "timer " + timer.atMillis() + " " + timer.tag(),
+                requestsOf(timer.atMillis() / 10 + timer.tag().length()),
+                context);
         if (timer.tag().startsWith(SNOOZE)) {
             context.timers()
                     .set(Timer.inEventTime(timer.atMillis() + SNOOZE_MILLIS)
@@ -154,20 +172,43 @@ public final class Alarms {
         }
     }
 
-    private static void note(String key, String what, Context context) {
+    private static void note(String key, String what, long requests, Context context) {
         long line = context.state(LINES).orElse(0L) + 1;
         context.state(LINES).set(line);
         context.emit(DIARY, key, line + ": " + what);
+        takeTurn(key, line + ": " + what, line, requests, context);
+    }
+
+    private static long requestsOf(long number) {
+        return Math.max(0, Math.floorMod(number, 7) - 4);
+    }
+
+    private static void takeTurn(String key, String call, long line, long requests, Context context) {
+        long turn = context.state(TURNS).orElse(0L);
+        context.state(TURNS).set(turn + 1);
+        int step = 0;
+        for (int i = 0; i < requests; i++) {
+            step = Lookups.ask(context, key, call, turn, line, step);
+        }
+        long watermark = context.timers().watermarkMillis();
+        long before = context.state(WATERMARK).orElse(Long.MIN_VALUE);
+        if (watermark < before) {
+            context.emit(COMPLAINTS, key, "the watermark went back from " + before + " to " + watermark);
+        }
+        context.state(WATERMARK).set(watermark);
     }
 
     private static void count(String group, String text, Timing timing, Context context) {
+        complainIfLate(group, context);
+        if (text.equals(NUDGE)) {
+            return;
+        }
         String origin = text.substring(0, text.indexOf(' '));
         long id = Long.parseLong(text.substring(origin.length() + 1));
         if (context.state(LATEST).getOrDefault(origin, 0L) >= id) {
             context.emit(COMPLAINTS, group, text + " is repeated or out of order");
         }
         context.state(LATEST).put(origin, id);
-        complainIfLate(group, context);
         long end = timing.windowEnd(context.timestampMillis());
         context.state(SUMS).put(end, context.state(SUMS).getOrDefault(end, 0L) + id);
         context.timers().set(Timer.inEventTime(end));

@@ -86,7 +86,9 @@ public final class Ledger {
                     if (event.kind() == LedgerEvent.Kind.REJECT) {
                         throw new BadRecordException("event " + event.id() + " asked to be rejected");
                     }
-                    if (event.kind() == LedgerEvent.Kind.THROW && broken.getAsBoolean()) {
+                    boolean mayThrow = event.kind() == LedgerEvent.Kind.THROW
+                            || (event.kind() == LedgerEvent.Kind.LOOK_UP && onFailure != OnFailure.DEAD_LETTER);
+                    if (mayThrow && broken.getAsBoolean()) {
                         throw new IllegalStateException("event " + event.id() + " found the job broken");
                     }
                 });
@@ -95,12 +97,24 @@ public final class Ledger {
     static void apply(String key, LedgerEvent event, Context context) {
         Line last = context.state(LAST).orElse(new Line(key, 0, 0));
         long digest = mix(mix(last.digest(), event.id()), context.timestampMillis());
-        Line line = new Line(key, last.count() + 1, mix(digest, act(event, context, digest)));
+        long seen =
+                event.kind() == LedgerEvent.Kind.LOOK_UP ? lookUp(last, event, context) : act(event, context, digest);
+        Line line = new Line(key, last.count() + 1, mix(digest, seen));
         context.state(LAST).set(line);
         context.emit(TOTALS, key, line);
         if (event.id() % 3 != 0) {
             context.emit(ENTRIES, "book-" + event.id() % 4, line);
         }
+    }
+
+    private static long lookUp(Line last, LedgerEvent event, Context context) {
+        String call = Integer.toString(event.id());
+        int step = Lookups.ask(context, last.key(), call, last.count(), last.digest(), 0);
+        long seen = Arrays.hashCode(context.state(SLOTS).get((long) event.slot()));
+        if (event.size() % 2 == 1) {
+            Lookups.ask(context, last.key(), call, last.count(), last.digest(), step);
+        }
+        return seen;
     }
 
     /** Returns a hash of what it read. */
@@ -109,7 +123,7 @@ public final class Ledger {
         long slot = event.slot();
         long seen = 0;
         switch (event.kind()) {
-            case COUNT -> {}
+            case COUNT, LOOK_UP -> {}
             case PUT -> slots.put(slot, filler(digest, event.size()));
             case FILL, REJECT, THROW -> {
                 for (int i = 0; i < event.size(); i++) {

@@ -44,6 +44,8 @@ public record LedgerEvent(Kind kind, int id, int slot, int size) {
         READ_NOTE,
         /** Reads inside a catch-all, as careless jobs do. */
         GUARDED_GET,
+        /** Asks a service and reads an entry, and may then ask again. It may throw too, if that only blocks its range. */
+        LOOK_UP,
         /** Writes and emits, then declares the record bad. */
         REJECT,
         /** Writes and emits, then throws if the job is broken. */

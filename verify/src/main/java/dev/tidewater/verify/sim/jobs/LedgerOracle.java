@@ -16,10 +16,12 @@ import dev.tidewater.verify.sim.jobs.Ledger.Line;
 import dev.tidewater.verify.sim.world.Violation;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The right answers: it runs the job on each event as it enters the input, with nothing that can fail. */
@@ -47,6 +49,7 @@ public final class LedgerOracle {
 
     private final Map<String, History> histories = new LinkedHashMap<>();
     private final Map<Place, Entry> deadLetters = new LinkedHashMap<>();
+    private final Set<Lookups.Request> firstLookups = new HashSet<>();
     private int entries;
 
     public History declare(String key, int partition) {
@@ -59,6 +62,15 @@ public final class LedgerOracle {
         byte[] view = Objects.requireNonNull(Ledger.view(history.key, history.state));
         history.versions.add(new Version(offset, Objects.requireNonNull(call.line), call.book, view));
         entries += call.book == null ? 0 : 1;
+        if (call.lookup != null) {
+            firstLookups.add(call.lookup);
+        }
+    }
+
+    /** Whether an event makes this request, if enough of its earlier ones fail. */
+    public boolean makes(Lookups.Request request) {
+        return firstLookups.contains(
+                new Lookups.Request(request.key(), request.call(), request.turn(), request.state(), 0));
     }
 
     public void reject(Place place, Entry record) {
@@ -99,6 +111,7 @@ public final class LedgerOracle {
         private final long timestampMillis;
         private @Nullable Line line;
         private @Nullable String book;
+        private Lookups.@Nullable Request lookup;
 
         Call(KeyState state, long timestampMillis) {
             this.state = state;
@@ -114,8 +127,10 @@ public final class LedgerOracle {
         }
 
         @Override
+        @SuppressWarnings("unchecked") // The ledger's services answer with the request.
         public <Q, A> A call(Service<Q, A> service, Q request) {
-            throw new UnsupportedOperationException("this job calls no services");
+            lookup = lookup == null ? (Lookups.Request) request : lookup;
+            return (A) request;
         }
 
         @Override

@@ -1,11 +1,16 @@
 package dev.tidewater.verify.sim.ports;
 
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.ServiceReply;
 import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.verify.sim.world.Situation;
 import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.Weather.Mishap;
 import dev.tidewater.verify.sim.world.World;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 
 /** Runs each task in one step at some later time, and answers later still: the later, the more it used the store. */
@@ -26,6 +31,23 @@ public final class SimTasks implements Tasks {
             Result<T> result = attempt(task);
             loop.runAfter(delayNanos(kind) + store.takeNanosSpent(), () -> then.accept(result));
         });
+    }
+
+    /** Most replies are quick. Some are failures, and some never come. */
+    @Override
+    public void callService(Callable<?> request, Duration timeout, Consumer<ServiceReply> then) {
+        if (world.dice().chance(0.01) || world.weather().strikes(Mishap.TASK_LATE)) {
+            world.coverage().reached(Situation.SERVICE_TIMED_OUT);
+            loop.runAfter(timeout.toNanos(), () -> then.accept(ServiceReply.failed(new TimeoutException())));
+            return;
+        }
+        boolean fails = world.dice().chance(0.05);
+        if (fails) {
+            world.coverage().reached(Situation.SERVICE_FAILED);
+        }
+        loop.runAfter(
+                world.dice().spread(50 * Timeline.MICROS, 20 * Timeline.MILLIS),
+                () -> then.accept(fails ? ServiceReply.failed(new IOException("refused")) : ServiceReply.of(request)));
     }
 
     private static <T> Result<T> attempt(Task<T> task) {

@@ -1,0 +1,171 @@
+package dev.tidewater.verify.sim.check;
+
+import dev.tidewater.api.Service;
+import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Rare;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.ServiceReply;
+import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.port.Witness;
+import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.verify.sim.cluster.Machine;
+import dev.tidewater.verify.sim.cluster.Wiretap;
+import dev.tidewater.verify.sim.jobs.Lookups;
+import dev.tidewater.verify.sim.jobs.Lookups.Request;
+import dev.tidewater.verify.sim.world.Coverage;
+import dev.tidewater.verify.sim.world.Situation;
+import dev.tidewater.verify.sim.world.Violation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * P16: a request to a service is one that a single pass over the log would make. A worker makes a key's requests in order, one at
+ * a time and once each, until it gives up a range, begins a new term, or is blocked by a call that throws. It keeps to each
+ * service's limit.
+ */
+public final class RequestChecker {
+    private static final Comparator<Request> ORDER =
+            Comparator.comparingLong(Request::turn).thenComparingInt(Request::step);
+
+    private record Step(String key, String call, int step) {}
+
+    private final Coverage coverage;
+    private final List<Request> requests = new ArrayList<>();
+
+    public RequestChecker(Coverage coverage) {
+        this.coverage = coverage;
+    }
+
+    /** Stands between one process and its ports. */
+    public Ports watch(Machine machine, Ports ports) {
+        if (machine.workerId() == null) {
+            return ports;
+        }
+        Watch watch = new Watch(machine.host(), ports);
+        return new Ports(
+                ports.loop(),
+                ports.log(),
+                new Wiretap(ports.network(), watch::onMessage),
+                watch,
+                ports.disk(),
+                ports.store(),
+                ports.random(),
+                watch);
+    }
+
+    /** Judges the requests that have been made since it was last called. */
+    public void audit(Predicate<Request> isDue) {
+        for (Request request : requests) {
+            if (!isDue.test(request)) {
+                throw new Violation("P16", request + " rests on a state that its key never had at that call");
+            }
+        }
+        requests.clear();
+    }
+
+    private final class Watch implements Tasks, Witness {
+        private final String host;
+        private final Ports ports;
+        private final Set<Epoch> released = new HashSet<>();
+        private final Map<String, Request> latest = new HashMap<>();
+        private final Set<Step> made = new HashSet<>();
+
+        // Replaced and not cleared, so that a late reply changes only what it was counted in.
+        private Set<String> waitingKeys = new HashSet<>();
+        private Map<String, Integer> inFlight = new HashMap<>();
+
+        Watch(String host, Ports ports) {
+            this.host = host;
+            this.ports = ports;
+        }
+
+        @Override
+        public void callService(Callable<?> call, Duration timeout, Consumer<ServiceReply> then) {
+            Request request =
+                    (Request) Objects.requireNonNull(ServiceReply.of(call).answer());
+            Service<?, ?> service = Lookups.serviceFor(request);
+            Set<String> keys = waitingKeys;
+            Map<String, Integer> counts = inFlight;
+            requests.add(request);
+            checkOrder(request);
+            int open = counts.merge(service.name(), 1, Integer::sum);
+            if (open > service.maxInFlight()) {
+                throw new Violation("P16", host + " has " + open + " requests open at service " + service.name());
+            }
+            if (open == service.maxInFlight()) {
+                coverage.reached(Situation.SERVICE_AT_ITS_LIMIT);
+            }
+            ports.tasks().callService(call, timeout, reply -> {
+                keys.remove(request.key());
+                counts.merge(service.name(), -1, Integer::sum);
+                then.accept(reply);
+            });
+        }
+
+        private void checkOrder(Request request) {
+            Request before = latest.put(request.key(), request);
+            if (!made.add(new Step(request.key(), request.call(), request.step()))) {
+                throw new Violation("P16", host + " repeated " + request + " with no move, failure or exception");
+            }
+            if (before != null && ORDER.compare(before, request) >= 0) {
+                throw new Violation("P16", host + " made " + request + " after " + before);
+            }
+            if (!waitingKeys.add(request.key())) {
+                throw new Violation("P16", host + " made " + request + " while " + before + " was open");
+            }
+        }
+
+        void onMessage(Message message) {
+            switch (message) {
+                case Message.Join _ -> {
+                    allowRepeats();
+                    inFlight = new HashMap<>();
+                }
+                case Message.Handover handover -> onReleased(handover.closing());
+                case Message.Heartbeat heartbeat ->
+                    heartbeat.report().released().forEach(this::onReleased);
+                default -> {}
+            }
+        }
+
+        private void onReleased(Checkpoint closing) {
+            if (released.add(closing.epoch())) {
+                allowRepeats();
+            }
+        }
+
+        private void allowRepeats() {
+            latest.clear();
+            made.clear();
+            waitingKeys = new HashSet<>();
+        }
+
+        @Override
+        public void sawJobThrow(Throwable error) {
+            allowRepeats();
+            ports.witness().sawJobThrow(error);
+        }
+
+        @Override
+        public void saw(Rare rare) {
+            ports.witness().saw(rare);
+        }
+
+        @Override
+        public <T> void submit(Kind kind, Task<T> task, Consumer<Result<T>> then) {
+            ports.tasks().submit(kind, task, then);
+        }
+    }
+}
