@@ -83,7 +83,12 @@ record Drills(Operator operator) {
         return true;
     }
 
+    /** The workers first fetch new copies, since a storm may have flipped a bit in what would be the last one. */
     private boolean lostObjects() throws IOException {
+        operator.restartFromNothing();
+        if (!operator.recovery().test("with new copies of its runs")) {
+            return false;
+        }
         operator.await(
                 "the store has its lost runs again",
                 TO_MEND_THE_STORE,

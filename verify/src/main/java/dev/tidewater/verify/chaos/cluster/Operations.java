@@ -45,10 +45,7 @@ public final class Operations {
         /** The offsets of the input below which the job needs nothing. */
         Map<TopicPartition, Long> dispensableInput();
 
-        /**
-         * Bytes a second, about a fifth of what the job writes. Kafka pauses a client until it has made up for the last eleven
-         * seconds, even if the quota is lifted meanwhile, so a tighter one would outlast the run's patience.
-         */
+        /** Bytes a second, about a fifth of what the job writes. Kafka's pauses outlast the quota, and grow as it shrinks. */
         long tightQuota();
 
         void sendHugeBadRecord();
