@@ -43,6 +43,22 @@ The other three were not run on 0.1, which has no way out of them.
 Four ways of aiming `deposed-broker` at savepoints all missed 0.1's incomplete savepoint. We do not know why. It may be that the later stage
 catches up while a job of eight stages is being cut. `DeposedLeaderIT` and the simulator are the evidence for that fix, and this check is not.
 
+## The first full runs
+These had every operation, 500 meters or customers, three partitions and up to three workers, on a 32-core machine whose load average was 50 to 140.
+
+| job | Kafka | seed | events/s | result |
+| --- | --- | --- | --- | --- |
+| metering | 3.9.2 | 1 | 300 | Passed. `resume-output` said that 51 records might repeat, and 44 did. |
+| shop | 4.4.0 | 2 | 150 | Passed, with 12 savepoints. An earlier run of this seed waited for a block that was not due: see below. |
+| metering | 4.4.0 | 3 | 300 | Spoiled twice by the checker. First it crashed on a dead letter with no value. Then it deleted a run whose local copy a storm had damaged; the job blocked and named the run. That run was stopped, and not judged. |
+| shop | 3.9.2 | 4 | 150 | **Failed** under `slow-follower`. Later a broker paused the job for 189 s over a quota that had been lifted, which ended the run early. |
+
+The failure is open. One worker had all 24 ranges, and each commit took seconds. The first stage went on at a fifth of the input's rate, but the interval
+join gave under ten results in ten seconds, and its event time stood still for 140 s. It went on when the follower was quick again. Our guess is
+that the few bytes which such commits carry are not shared fairly among ranges.
+
+The checker now gives workers fresh copies before the store loses its runs. It also sizes the quota by the load, and shortens the time that Kafka measures it over.
+
 ## Wrong guesses
 - **A plain kill would leave batches in doubt.** At a few hundred events a second it mostly leaves one, which Kafka recognises when it is resent.
   So 0.1 first passed all three losses of output. Now the workers hear nothing from the outputs' leader for their last second.

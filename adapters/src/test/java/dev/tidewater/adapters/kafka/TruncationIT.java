@@ -2,6 +2,7 @@ package dev.tidewater.adapters.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Records;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 class TruncationIT {
     @Test
     void aReaderIsToldThatWhatItReadIsGoneEvenOnceTheLogHasGrownPastIt(@TempDir Path directory) throws IOException {
+        assumeFalse(BrokerProcess.isKafka39(), "a lone Kafka 3.9 broker keeps its leader epoch through a restart");
         try (KafkaFixture kafka = new KafkaFixture(directory, 1)) {
             Partition partition = new Partition(kafka.createTopic(1), 0);
             append(kafka, partition, 2);
