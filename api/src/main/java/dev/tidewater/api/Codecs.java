@@ -54,6 +54,29 @@ public final class Codecs {
 
     private Codecs() {}
 
+    /**
+     * A compact codec for a record, or for a sealed interface of records. Make it once and keep it.
+     *
+     * <p>A field may be a primitive or its box, a {@code String}, an enum, a {@code BigDecimal}, {@code BigInteger} or {@code
+     * UUID}; an {@code Instant}, {@code Duration}, {@code Period}, {@code LocalDate}, {@code LocalTime}, {@code LocalDateTime},
+     * {@code OffsetDateTime}, {@code ZonedDateTime}, {@code ZoneId} or {@code YearMonth}; a record or a sealed interface of
+     * records; or an array, {@code List}, {@code Set}, {@code Map} or {@code Optional} of any of these. Anything may be null.
+     * Values may be nested 128 deep. Sets and maps do not keep their order.
+     *
+     * <p>Fields are known by their names, so a later version of a job may reorder, add and remove them. An added field reads as
+     * zero, false, an empty collection or optional, or else null; a compact constructor can put something else in its place.
+     * To rename a field is to remove one and add another. Enum constants and a sealed interface's cases may be added, and an
+     * {@code int} may become a {@code long}. An upgrade that makes any other change to declared state is refused.
+     *
+     * <p><b>It does not keep order.</b> As the key of a {@link MapSpec} it finds entries, but they come in no useful order, and
+     * a range of them means nothing. The record of any key can never change.
+     *
+     * @throws IllegalArgumentException if it cannot store one of the fields
+     */
+    public static <T> Codec<T> record(Class<T> type) {
+        return new RecordCodec<>(type);
+    }
+
     /** A negative floating-point number's bits grow as it falls. This undoes itself. */
     private static long flipIfNegative(long bits) {
         return bits < 0 ? bits ^ Long.MAX_VALUE : bits;

@@ -12,7 +12,10 @@ import java.time.Duration;
 
 /** Numbers each user's clicks within a visit, which ends a fixed time after its first click. */
 public final class Visits implements JobProvider {
-    static final ValueSpec<Long> CLICKS = new ValueSpec<>("clicks", Codecs.LONG);
+    /** A later version of the job may add fields to this, and remove them. */
+    record Visit(long clicks, String firstPage) {}
+
+    static final ValueSpec<Visit> VISIT = new ValueSpec<>("visit", Codecs.record(Visit.class));
 
     @Override
     public String name() {
@@ -26,20 +29,21 @@ public final class Visits implements JobProvider {
         Output<String, String> visits = Output.appends(topic, Codecs.STRING, Codecs.STRING);
 
         return Job.reading("clicks", Codecs.STRING, Codecs.STRING)
-                .keeping(CLICKS)
+                .keeping(VISIT)
                 .writing(visits)
                 .deadLetters(topic + "-rejects")
                 .answering((user, state) -> {
-                    Long clicks = state.state(CLICKS).get();
-                    return clicks == null ? null : ("{\"clicks\":" + clicks + "}").getBytes(StandardCharsets.UTF_8);
+                    Visit visit = state.state(VISIT).get();
+                    return visit == null ? null : ("{\"clicks\":" + visit.clicks() + "}").getBytes(StandardCharsets.UTF_8);
                 })
                 .onTimer((user, timer, context) -> {
-                    context.emit(visits, user, "left after " + context.state(CLICKS).get());
-                    context.state(CLICKS).clear();
+                    context.emit(visits, user, "left after " + context.state(VISIT).get().clicks());
+                    context.state(VISIT).clear();
                 })
                 .process((user, page, context) -> {
-                    long clicks = context.state(CLICKS).orElse(0L) + 1;
-                    context.state(CLICKS).set(clicks);
+                    Visit visit = context.state(VISIT).orElse(new Visit(0, page));
+                    long clicks = visit.clicks() + 1;
+                    context.state(VISIT).set(new Visit(clicks, visit.firstPage()));
                     context.emit(visits, user, clicks + " " + page);
                     if (clicks == 1) {
                         long endMillis = context.timers().nowMillis() + length.toMillis();

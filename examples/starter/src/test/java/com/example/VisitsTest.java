@@ -27,6 +27,6 @@ class VisitsTest {
         assertEquals(
                 List.of(entry("ann", "1 /"), entry("ann", "2 /cart"), entry("ann", "left after 2"), entry("ann", "1 /")),
                 harness.take("visits", Codecs.STRING, Codecs.STRING));
-        assertEquals(1L, harness.state("clicks", "ann", Visits.CLICKS));
+        assertEquals(new Visits.Visit(1, "/"), harness.state("clicks", "ann", Visits.VISIT));
     }
 }

@@ -76,14 +76,15 @@ public final class Compatibility {
             return Optional.of("gives %s keys of format '%s', but the stored ones are '%s'; use a new name"
                     .formatted(state, read.keyFormat(), written.keyFormat()));
         }
-        return read.values().canRead(written.values().written())
-                ? Optional.empty()
-                : Optional.of(
-                        "reads %s as '%s', but it is stored as '%s'; teach the codec that format and list it in olderFormats()"
-                                .formatted(
-                                        state,
-                                        read.values().written(),
-                                        written.values().written()));
+        String stored = written.values().written();
+        if (read.values().canRead(stored)) {
+            return Optional.empty();
+        }
+        return Optional.of(read.values()
+                .changeSince(stored)
+                .map(change -> "cannot read " + state + ": " + change)
+                .orElse("reads %s as '%s', but it is stored as '%s'; teach the codec that format and list it in olderFormats()"
+                        .formatted(state, read.values().written(), stored)));
     }
 
     private static Optional<String> unreadableRecords(StageSchema reader, StageSchema writer) {

@@ -5,6 +5,7 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.ListSpec;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.Partitioner;
+import dev.tidewater.api.RecordFormat;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.ValueSpec;
@@ -77,7 +78,15 @@ public record JobSchema(
         }
 
         public boolean canRead(String format) {
-            return areAlike(written, format) || older.contains(format);
+            return areAlike(written, format)
+                    || older.contains(format)
+                    || (RecordFormat.areVersions(written, format)
+                            && RecordFormat.obstacle(written, format).isEmpty());
+        }
+
+        /** The change to a record that keeps it from reading a format, if that is the trouble. */
+        Optional<String> changeSince(String format) {
+            return RecordFormat.areVersions(written, format) ? RecordFormat.obstacle(written, format) : Optional.empty();
         }
     }
 
