@@ -1,14 +1,14 @@
 package dev.tidewater.engine.placement;
 
 import dev.tidewater.engine.keyspace.Term;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
- * Calls off the smallest gifts to a worker that would otherwise take from many others. After a failover the survivors each
+ * Calls off or diverts the smallest gifts to a worker that would otherwise take from many others. After a failover the survivors each
  * hold a fragment or two, and handing every one back costs a connection and a hand-over for next to no weight.
  */
 final class FewerSources {
@@ -40,27 +40,44 @@ final class FewerSources {
                         .merge(transfer.from(), weight, Double::sum);
             }
         }
-        Set<Gift> calledOff = new HashSet<>();
+        Map<Term, Integer> sources = new TreeMap<>();
+        giftsTo.forEach((taker, gifts) -> sources.put(taker, gifts.size()));
+        Map<Gift, Term> diverted = new HashMap<>();
         giftsTo.forEach((taker, gifts) -> {
-            int sources = gifts.size();
             for (Map.Entry<Term, Double> gift : gifts.entrySet().stream()
                     .sorted(Map.Entry.comparingByValue())
                     .toList()) {
                 double weight = gift.getValue();
-                boolean bearable = weights.getOrDefault(gift.getKey(), Double.POSITIVE_INFINITY) + weight
-                                <= Math.max(band.ceiling(), BEARABLE * band.aim())
-                        && weights.getOrDefault(taker, 0.0) - weight >= band.floor();
-                if (sources > MOST_SOURCES && bearable) {
-                    sources--;
-                    weights.merge(gift.getKey(), weight, Double::sum);
-                    weights.merge(taker, -weight, Double::sum);
-                    calledOff.add(new Gift(gift.getKey(), taker));
+                if (sources.getOrDefault(taker, 0) <= MOST_SOURCES
+                        || weights.getOrDefault(taker, 0.0) - weight < band.floor()) {
+                    break;
                 }
+                otherHome(gift.getKey(), weight, weights, sources, band).ifPresent(home -> {
+                    sources.merge(taker, -1, Integer::sum);
+                    sources.merge(home, home.equals(gift.getKey()) ? 0 : 1, Integer::sum);
+                    weights.merge(home, weight, Double::sum);
+                    weights.merge(taker, -weight, Double::sum);
+                    diverted.put(new Gift(gift.getKey(), taker), home);
+                });
             }
         });
         return Ranges.joinNeighbours(transfers.stream()
-                .map(each -> new Placement(
-                        each.range(), calledOff.contains(new Gift(each.from(), each.to())) ? each.from() : each.to()))
+                .map(each ->
+                        new Placement(each.range(), diverted.getOrDefault(new Gift(each.from(), each.to()), each.to())))
                 .toList());
+    }
+
+    /** The giver, if it can bear its gift; or else the lightest worker that has room for it, and for another source. */
+    private static Optional<Term> otherHome(
+            Term giver, double weight, Map<Term, Double> weights, Map<Term, Integer> sources, Band band) {
+        if (weights.getOrDefault(giver, Double.POSITIVE_INFINITY) + weight
+                <= Math.max(band.ceiling(), BEARABLE * band.aim())) {
+            return Optional.of(giver);
+        }
+        return weights.entrySet().stream()
+                .filter(worker -> sources.getOrDefault(worker.getKey(), 0) < MOST_SOURCES
+                        && worker.getValue() + weight <= band.ceiling())
+                .min(Map.Entry.comparingByValue())
+                .map(Map.Entry::getKey);
     }
 }

@@ -10,7 +10,7 @@ import java.util.function.ToLongFunction;
  * What one stage of a {@link FleetSimulation} cost. Rates are by the simulated second.
  *
  * @param workerKafkaCalls the mean over all workers, spares included
- * @param mostPeers the most nodes that any one worker sent to, controllers included
+ * @param mostPeers the most nodes that any one worker sent to, controllers included, other than for reads by key
  */
 public record FleetStage(
         String name,

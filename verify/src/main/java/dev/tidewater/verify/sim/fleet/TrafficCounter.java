@@ -4,6 +4,8 @@ import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Network;
 import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.verify.sim.cluster.Machine;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
@@ -25,6 +27,9 @@ final class TrafficCounter {
         final Set<Address> peers = new HashSet<>();
     }
 
+    private record OpenRead(Address caller, long id) {}
+
+    private final Set<OpenRead> openReads = new HashSet<>();
     private Map<Machine, Count> counts = new HashMap<>();
 
     Ports watch(Machine machine, Ports ports) {
@@ -38,7 +43,7 @@ final class TrafficCounter {
         });
         Network network = spy(Network.class, ports.network(), arguments -> {
             Count count = countOf(machine);
-            if (arguments[0] instanceof Address peer) {
+            if (arguments[0] instanceof Address peer && !isOfARead(peer, arguments)) {
                 count.peers.add(peer);
             }
             if (arguments[arguments.length - 1] instanceof byte[] message) {
@@ -62,6 +67,25 @@ final class TrafficCounter {
         Map<Machine, Count> taken = counts;
         counts = new HashMap<>();
         return taken;
+    }
+
+    /**
+     * Whether a message is a read by key, or the one reply to it. Those go wherever the job's clients choose to ask, so the
+     * peers that they add show the clients' rate, and nothing about the fleet.
+     */
+    private boolean isOfARead(Address peer, Object[] arguments) {
+        if (arguments.length < 3 || !(arguments[2] instanceof byte[] bytes)) {
+            return false;
+        }
+        return switch (Message.FORMAT.decode(bytes)) {
+            case Message.Call call
+            when call.request() instanceof Request.Read -> {
+                openReads.add(new OpenRead(call.caller(), call.id()));
+                yield true;
+            }
+            case Message.Reply reply -> openReads.remove(new OpenRead(peer, reply.id()));
+            default -> false;
+        };
     }
 
     private Count countOf(Machine machine) {
