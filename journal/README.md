@@ -52,6 +52,7 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [Finding stalls without being told](truthful-health.md), and [skipping one record](remedies.md)
 
 ## Evidence, and the bugs that it found
+- [A codec for any record](record-codec.md)
 - [An engine that can be simulated](a-simulated-engine.md)
 - [One contract for the simulated Kafka and the real one](one-contract.md)
 - [Model checking](model-checking.md)

@@ -119,6 +119,11 @@ different takers. Letting givers go deeper changed nothing (11 to 13 peers in ei
 making them give in full (11 to 14). What worked was to look at the finished plan and call off a taker's smallest gifts beyond seven, where
 both sides stay within their limits: 9 to 12.
 
+The test failed again, with 16 to 19 peers, when parked calls gave each simulated process one more random draw. That had two causes. The run's rate of
+reads by key is drawn too, and went from one in 154 ms to one in 16, so the hottest key's owner replied to more nodes. That says nothing about the
+fleet, and reads between nodes no longer count; a worker at rest is held to three peers instead. Without them one worker still had 13 peers, ten of
+them sources: its givers were all at the ceiling, so no gift could be called off. Such a gift now goes to the lightest worker with room for it, which makes 12.
+
 ## A plan is measured in keys
 600 → 960 → 600 reported 7.9 and 8.7 GB where 200 → 320 had reported 7.5, and we took that for plans that moved 5 to 15% too much. We could not make the planner do so:
 with 400,000 separate keys and noise the model moves 37.5 to 37.7%, and a real controller with 960 idle workers 37.5%. A range's bytes include its changes since the last snapshot, and that

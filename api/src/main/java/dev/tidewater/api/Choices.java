@@ -71,8 +71,8 @@ final class Choices {
     private static <T> T choose(Class<?> type, Map<String, T> choices, String name) {
         T chosen = choices.get(name);
         if (chosen == null) {
-            throw new BadRecordException(
-                    type.getSimpleName() + " has nothing called '" + name.substring(0, Math.min(name.length(), 80)) + "'");
+            throw new BadRecordException(type.getSimpleName() + " has nothing called '"
+                    + name.substring(0, Math.min(name.length(), 80)) + "'");
         }
         return chosen;
     }

@@ -258,7 +258,8 @@ final class Containers {
 
     private static void requireDistinct(int distinct, int stored) {
         if (distinct < stored) {
-            throw new BadRecordException("two stored keys or elements read as equal; did they differ in a removed field?");
+            throw new BadRecordException(
+                    "two stored keys or elements read as equal; did they differ in a removed field?");
         }
     }
 }

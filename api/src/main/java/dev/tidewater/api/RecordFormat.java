@@ -83,7 +83,8 @@ public final class RecordFormat {
         }
         Definition now = define(readerType, reader);
         Definition then = define(storedType, stored);
-        boolean isWider = INTEGERS.contains(then.label()) && INTEGERS.indexOf(now.label()) > INTEGERS.indexOf(then.label());
+        boolean isWider =
+                INTEGERS.contains(then.label()) && INTEGERS.indexOf(now.label()) > INTEGERS.indexOf(then.label());
         if (!now.label().equals(then.label()) && !isWider) {
             return Optional.of("%s is declared as %s, but stored as %s; put the new type in a field of a new name"
                     .formatted(path, now.label(), then.label()));

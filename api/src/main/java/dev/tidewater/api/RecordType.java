@@ -81,7 +81,8 @@ final class RecordType implements ValueType {
         RecordComponent component = components[index];
         int hash = FieldTag.hashOf(component.getName());
         boolean sharesHash = Arrays.stream(components)
-                .anyMatch(other -> !other.getName().equals(component.getName()) && FieldTag.hashOf(other.getName()) == hash);
+                .anyMatch(other ->
+                        !other.getName().equals(component.getName()) && FieldTag.hashOf(other.getName()) == hash);
         Method accessor = component.getAccessor();
         accessor.setAccessible(true);
         MethodHandle getter = MethodHandles.lookup().unreflect(accessor);

@@ -122,8 +122,9 @@ final class ValueTypes {
         }
         int index = Arrays.<Type>asList(owner.type().getTypeParameters()).indexOf(type);
         if (index < 0 || index >= owner.arguments().size()) {
-            throw new IllegalArgumentException(place + " has the type " + type
-                    + ", and nothing says what that is. Put the generic record in a field of another, with its arguments");
+            throw new IllegalArgumentException(
+                    place + " has the type " + type
+                            + ", and nothing says what that is. Put the generic record in a field of another, with its arguments");
         }
         return owner.arguments().get(index);
     }

@@ -92,13 +92,14 @@ class RecordCodecTest {
                 Arrays.asList(1.0, null),
                 Set.of("b", "a"),
                 Map.of(new Pair<>("k", 1), List.of(new Fork(new Leaf(), null, Colour.GREEN))));
-        String golden = "f0ea1b100000000000000001000000000000000281aa1164d80432558000000000000000137fffffffffffffffffff17"
- + "efdfc5084a9f3fc000001b34012eb302ff0f0ff001ffbe0000f2b319010a82d4f136161ad08ca7f90b8094ebdc03a038"
- + "0d4575726f70652f4265726c696ef148170d4575726f70652f4265726c696ef3091103641230f529130780d4d7f9f28b"
- + "04f5841803c81f14f69b100ab1d4a6f90b8094ebdc03f72a120380a202f775150cd08ca7f90b8094ebdc03a038e7f30a"
- + "b0d4a6f90b8094ebdc03ff90140ad08ca7f90b8094ebdc030053a804e901ac41d58201050161c5ff0108514f016b1a52"
- + "02000a010904466f726bf27f007a9c05475245454e9fb9044c6561660000a6850283013ff000000000000000bcef0205"
- + "01610162fd6e1a0402ff6a04";
+        String golden =
+                "f0ea1b100000000000000001000000000000000281aa1164d80432558000000000000000137fffffffffffffffffff17"
+                        + "efdfc5084a9f3fc000001b34012eb302ff0f0ff001ffbe0000f2b319010a82d4f136161ad08ca7f90b8094ebdc03a038"
+                        + "0d4575726f70652f4265726c696ef148170d4575726f70652f4265726c696ef3091103641230f529130780d4d7f9f28b"
+                        + "04f5841803c81f14f69b100ab1d4a6f90b8094ebdc03f72a120380a202f775150cd08ca7f90b8094ebdc03a038e7f30a"
+                        + "b0d4a6f90b8094ebdc03ff90140ad08ca7f90b8094ebdc030053a804e901ac41d58201050161c5ff0108514f016b1a52"
+                        + "02000a010904466f726bf27f007a9c05475245454e9fb9044c6561660000a6850283013ff000000000000000bcef0205"
+                        + "01610162fd6e1a0402ff6a04";
 
         assertThat(HexFormat.of().formatHex(EVERYTHING.encode(value))).isEqualTo(golden);
         assertThat(decode(EVERYTHING, HexFormat.of().parseHex(golden))).isEqualTo(value);
@@ -302,7 +303,8 @@ class RecordCodecTest {
 
         Everything everything() {
             Map<Pair<String, Integer>, List<Tree>> map = new LinkedHashMap<>();
-            list(() -> new Pair<>(text(), orNull((int) number()))).forEach(key -> map.put(key, orNull(list(this::tree))));
+            list(() -> new Pair<>(text(), orNull((int) number())))
+                    .forEach(key -> map.put(key, orNull(list(this::tree))));
             Instant instant = Instant.ofEpochSecond(number() >> 24, random.nextInt(1_000_000_000));
             return new Everything(
                     orNull(numbers()),

@@ -2,9 +2,11 @@ package dev.tidewater.engine.placement;
 
 import dev.tidewater.engine.keyspace.Term;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -42,6 +44,7 @@ final class FewerSources {
         }
         Map<Term, Integer> sources = new TreeMap<>();
         giftsTo.forEach((taker, gifts) -> sources.put(taker, gifts.size()));
+        Set<Gift> joining = joining(transfers);
         Map<Gift, Term> diverted = new HashMap<>();
         giftsTo.forEach((taker, gifts) -> {
             for (Map.Entry<Term, Double> gift : gifts.entrySet().stream()
@@ -52,7 +55,11 @@ final class FewerSources {
                         || weights.getOrDefault(taker, 0.0) - weight < band.floor()) {
                     break;
                 }
-                otherHome(gift.getKey(), weight, weights, sources, band).ifPresent(home -> {
+                Optional<Term> other = canBear(gift.getKey(), weight, weights, band)
+                        ? Optional.of(gift.getKey())
+                        : otherTaker(weight, weights, sources, band)
+                                .filter(_ -> !joining.contains(new Gift(gift.getKey(), taker)));
+                other.ifPresent(home -> {
                     sources.merge(taker, -1, Integer::sum);
                     sources.merge(home, home.equals(gift.getKey()) ? 0 : 1, Integer::sum);
                     weights.merge(home, weight, Double::sum);
@@ -67,13 +74,28 @@ final class FewerSources {
                 .toList());
     }
 
-    /** The giver, if it can bear its gift; or else the lightest worker that has room for it, and for another source. */
-    private static Optional<Term> otherHome(
-            Term giver, double weight, Map<Term, Double> weights, Map<Term, Integer> sources, Band band) {
-        if (weights.getOrDefault(giver, Double.POSITIVE_INFINITY) + weight
-                <= Math.max(band.ceiling(), BEARABLE * band.aim())) {
-            return Optional.of(giver);
+    /** The gifts that join another of their taker's ranges. Anywhere else they would add a reader. */
+    private static Set<Gift> joining(List<Transfer> transfers) {
+        Set<Gift> joining = new HashSet<>();
+        for (int i = 1; i < transfers.size(); i++) {
+            Transfer before = transfers.get(i - 1);
+            Transfer after = transfers.get(i);
+            if (before.to().equals(after.to()) && Ranges.adjoin(before.range(), after.range())) {
+                joining.add(new Gift(before.from(), before.to()));
+                joining.add(new Gift(after.from(), after.to()));
+            }
         }
+        return joining;
+    }
+
+    private static boolean canBear(Term giver, double weight, Map<Term, Double> weights, Band band) {
+        return weights.getOrDefault(giver, Double.POSITIVE_INFINITY) + weight
+                <= Math.max(band.ceiling(), BEARABLE * band.aim());
+    }
+
+    /** The lightest worker that has room for a gift, and for another source. */
+    private static Optional<Term> otherTaker(
+            double weight, Map<Term, Double> weights, Map<Term, Integer> sources, Band band) {
         return weights.entrySet().stream()
                 .filter(worker -> sources.getOrDefault(worker.getKey(), 0) < MOST_SOURCES
                         && worker.getValue() + weight <= band.ceiling())

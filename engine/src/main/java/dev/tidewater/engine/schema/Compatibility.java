@@ -83,8 +83,9 @@ public final class Compatibility {
         return Optional.of(read.values()
                 .changeSince(stored)
                 .map(change -> "cannot read " + state + ": " + change)
-                .orElse("reads %s as '%s', but it is stored as '%s'; teach the codec that format and list it in olderFormats()"
-                        .formatted(state, read.values().written(), stored)));
+                .orElse(
+                        "reads %s as '%s', but it is stored as '%s'; teach the codec that format and list it in olderFormats()"
+                                .formatted(state, read.values().written(), stored)));
     }
 
     private static Optional<String> unreadableRecords(StageSchema reader, StageSchema writer) {

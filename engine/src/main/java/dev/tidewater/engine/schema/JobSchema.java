@@ -86,7 +86,9 @@ public record JobSchema(
 
         /** The change to a record that keeps it from reading a format, if that is the trouble. */
         Optional<String> changeSince(String format) {
-            return RecordFormat.areVersions(written, format) ? RecordFormat.obstacle(written, format) : Optional.empty();
+            return RecordFormat.areVersions(written, format)
+                    ? RecordFormat.obstacle(written, format)
+                    : Optional.empty();
         }
     }
 

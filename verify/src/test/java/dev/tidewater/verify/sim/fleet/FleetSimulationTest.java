@@ -35,6 +35,14 @@ class FleetSimulationTest {
         assertThat(large).allSatisfy(stage -> assertThat(stage.mostPeers()).isBetween(1, 12));
     }
 
+    /** The third is a client from outside the cluster. */
+    @Test
+    void atRestAWorkerTalksOnlyToTheTwoControllers() {
+        assertThat(large)
+                .filteredOn(stage -> stage.name().startsWith("steady"))
+                .allSatisfy(stage -> assertThat(stage.mostPeers()).isBetween(1, 3));
+    }
+
     @Test
     void theControllersWorkGrowsNoFasterThanTheFleet() {
         assertThat(atPeak(large).controllerMessages())
