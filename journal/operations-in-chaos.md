@@ -51,13 +51,15 @@ These had every operation, 500 meters or customers, three partitions and up to t
 | metering | 3.9.2 | 1 | 300 | Passed. `resume-output` said that 51 records might repeat, and 44 did. |
 | shop | 4.4.0 | 2 | 150 | Passed, with 12 savepoints. An earlier run of this seed waited for a block that was not due: see below. |
 | metering | 4.4.0 | 3 | 300 | Spoiled twice by the checker. First it crashed on a dead letter with no value. Then it deleted a run whose local copy a storm had damaged; the job blocked and named the run. That run was stopped, and not judged. |
-| shop | 3.9.2 | 4 | 150 | **Failed** under `slow-follower`. Later a broker paused the job for 189 s over a quota that had been lifted, which ended the run early. |
+| shop | 3.9.2 | 4 | 150 | **Failed** under `slow-follower`. Later a broker paused the job for 189 s over a quota that had been lifted, so the three operations after that were left out. At the end the store held 3.27 MB against a limit of 3, and the heir had not caught up after 120 s. |
 
 The failure is open. One worker had all 24 ranges, and each commit took seconds. The first stage went on at a fifth of the input's rate, but the interval
 join gave under ten results in ten seconds, and its event time stood still for 140 s. It went on when the follower was quick again. Our guess is
 that the few bytes which such commits carry are not shared fairly among ranges.
 
 The checker now gives workers fresh copies before the store loses its runs. It also sizes the quota by the load, and shortens the time that Kafka measures it over.
+Two short runs followed, with only `quota`, `lost-objects` and `doubled-partitions`, at a load average of 200. Metering on 4.4 passed. The shop on 3.9
+**failed**: it had not caught up 120 s after its storm, and the status named the interval join's ranges.
 
 ## Wrong guesses
 - **A plain kill would leave batches in doubt.** At a few hundred events a second it mostly leaves one, which Kafka recognises when it is resent.
