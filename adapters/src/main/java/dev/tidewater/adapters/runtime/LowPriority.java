@@ -28,14 +28,18 @@ public final class LowPriority {
     private LowPriority() {}
 
     static ThreadFactory of(ThreadFactory threads) {
-        // Elsewhere the call would slow the whole process: only Linux keeps a niceness for each thread.
-        if (!"Linux".equals(System.getProperty("os.name"))) {
-            return threads;
-        }
         return work -> threads.newThread(() -> {
-            lower(CALLER, NICENESS);
+            forThisThread();
             work.run();
         });
+    }
+
+    /** The threads that it starts afterwards inherit this. */
+    public static void forThisThread() {
+        // Elsewhere the call would slow the whole process: only Linux keeps a niceness for each thread.
+        if ("Linux".equals(System.getProperty("os.name"))) {
+            lower(CALLER, NICENESS);
+        }
     }
 
     /**

@@ -1,5 +1,6 @@
 package dev.tidewater.node.drill;
 
+import dev.tidewater.adapters.runtime.LowPriority;
 import dev.tidewater.adapters.disk.LocalDisk;
 import dev.tidewater.adapters.runtime.EventLoop;
 import dev.tidewater.adapters.runtime.TaskPools;
@@ -91,6 +92,8 @@ public final class Drill {
         this.storeIsS3 = storeIsS3;
         this.job = SampleFeed.drillable(job.job());
         loop.execute(job::claimThread);
+        // Other nodes may share these cores, and have a backlog or a failover to see to.
+        loop.execute(LowPriority::forThisThread);
         this.directory = directory;
         this.feed = new SampleFeed(this.job, log, loop, WORKERS);
     }
@@ -127,6 +130,7 @@ public final class Drill {
     }
 
     private void run(Duration longest) {
+        LowPriority.forThisThread();
         long startNanos = System.nanoTime();
         try (OpenStore store = Stores.open(emptied(directory).resolve("store").toString());
                 AutoCloseable _ = this::close) {

@@ -1,5 +1,6 @@
 package dev.tidewater.node.drill;
 
+import dev.tidewater.adapters.runtime.LowPriority;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.keyspace.Term;
@@ -25,6 +26,7 @@ public final class PlannerDrill {
     private PlannerDrill() {}
 
     public static void run() {
+        LowPriority.forThisThread();
         List<Holding> holdings = IntStream.range(0, PARTITIONS)
                 .mapToObj(partition -> new Holding(new Range(partition, Slice.ALL), Optional.empty(), List.of(), 0))
                 .toList();
