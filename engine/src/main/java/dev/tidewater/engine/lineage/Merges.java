@@ -93,6 +93,11 @@ final class Merges {
                 .findFirst();
     }
 
+    /** Reads have become dear and processing will soon wait, so the merge must not give way to other work any more. */
+    private boolean isUrgent() {
+        return lineage.layers(family).size() - inLongMerge.size() >= MOST_LAYERS / 2;
+    }
+
     private boolean mayJoinNewer(Layer layer) {
         return family == Family.VALUES || lineage.mayMergeWithNewer(layer);
     }
@@ -110,7 +115,7 @@ final class Merges {
         }
         shelf.draft(
                         Set.of(family),
-                        isLong ? Tasks.Kind.LONG_MERGE : Tasks.Kind.MERGE,
+                        isLong ? Tasks.Kind.LONG_MERGE : isUrgent() ? Tasks.Kind.RECOVERY : Tasks.Kind.MERGE,
                         backoff,
                         () -> !frozen.getAsBoolean())
                 .onSaved(run -> {

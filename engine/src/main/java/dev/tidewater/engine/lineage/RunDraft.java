@@ -38,6 +38,8 @@ final class RunDraft {
     private Consumer<List<Layer>> onWritten = _ -> {};
     private Consumer<List<Layer>> onSaved = _ -> {};
     private Runnable onFailed = () -> {};
+    private int uploading;
+    private Optional<String> damage = Optional.empty();
 
     RunDraft(
             Ports ports,
@@ -86,7 +88,7 @@ final class RunDraft {
             switch (result) {
                 case Result.Ok<List<Layer>>(List<Layer> layers) -> {
                     onWritten.accept(layers);
-                    upload(layers, 0);
+                    upload(layers);
                 }
                 case Result.Failed<List<Layer>> failed -> fail(failed.detail());
             }
@@ -102,12 +104,26 @@ final class RunDraft {
         return layers;
     }
 
-    private void upload(List<Layer> layers, int index) {
-        if (index == layers.size() || !wanted.getAsBoolean()) {
+    /** Side by side, since processing may be waiting for them. One that fails for good fails all, once the others have ended. */
+    private void upload(List<Layer> layers) {
+        uploading = layers.size();
+        if (layers.isEmpty()) {
             finish(layers);
+        }
+        for (Layer layer : layers) {
+            upload(layer.run(), () -> {
+                if (--uploading == 0) {
+                    damage.ifPresentOrElse(this::fail, () -> finish(layers));
+                }
+            });
+        }
+    }
+
+    private void upload(Run run, Runnable ended) {
+        if (!wanted.getAsBoolean()) {
+            ended.run();
             return;
         }
-        Run run = layers.get(index).run();
         DraftDisk.Checked file = Objects.requireNonNull(files.get(run.family())).content();
         Tasks.Task<Result.Done> upload = () -> {
             ports.store().upload(run.name(), file, run.size());
@@ -115,13 +131,14 @@ final class RunDraft {
         };
         ports.tasks().submit(kind, upload, result -> {
             switch (result) {
-                case Result.Ok<Result.Done> _ -> upload(layers, index + 1);
+                case Result.Ok<Result.Done> _ -> ended.run();
                 case Result.Failed<Result.Done> failed
                 when file.isDamaged() -> {
                     ports.witness().saw(Rare.RUN_DAMAGED_BEFORE_UPLOAD);
-                    fail(failed.detail());
+                    damage = Optional.of(failed.detail());
+                    ended.run();
                 }
-                case Result.Failed<Result.Done> failed -> backoff.retry(failed.detail(), () -> upload(layers, index));
+                case Result.Failed<Result.Done> failed -> backoff.retry(failed.detail(), () -> upload(run, ended));
             }
         });
     }

@@ -91,8 +91,12 @@ public final class Upkeep {
         return snapshotting && !frozen;
     }
 
-    /** Starts a snapshot of the commits that count, if one is due or wanted early. Returns whether it did. */
-    public boolean snapshotIfDue(long countedCommit, boolean early) {
+    /**
+     * Starts a snapshot of the commits that count, if one is due or wanted early. Returns whether it did.
+     *
+     * @param urgent whether processing will soon wait for it, so that it must not give way to other work on a busy machine
+     */
+    public boolean snapshotIfDue(long countedCommit, boolean early, boolean urgent) {
         Lineage.Change oldest = lineage.oldestChange();
         if (snapshotting
                 || frozen
@@ -107,7 +111,7 @@ public final class Upkeep {
             }
             ports.witness().saw(Rare.IDLE_RANGE_SNAPSHOT);
         }
-        snapshot(countedCommit);
+        snapshot(countedCommit, urgent ? Tasks.Kind.RECOVERY : Tasks.Kind.UPKEEP);
         return true;
     }
 
@@ -165,13 +169,13 @@ public final class Upkeep {
         closed = true;
     }
 
-    private void snapshot(long throughCommit) {
+    private void snapshot(long throughCommit, Tasks.Kind kind) {
         List<byte[]> sections = lineage.recent().stream()
                 .filter(change -> change.commit() <= throughCommit)
                 .map(Lineage.Change::groups)
                 .toList();
         snapshotting = true;
-        shelf.draft(Family.ofState(), Tasks.Kind.UPKEEP, snapshotBackoff, () -> !frozen)
+        shelf.draft(Family.ofState(), kind, snapshotBackoff, () -> !frozen)
                 .onSaved(runs -> {
                     snapshotting = false;
                     tally.snapshots++;

@@ -13,7 +13,7 @@ public interface Tasks {
         LOCAL_READ,
         /** Reads that an event is waiting for and that may go to the store, many at a time. */
         REMOTE_READ,
-        /** Bringing back a lost owner's newest state, which many events are waiting for. */
+        /** Heavy work that many events are waiting for: bringing back a lost owner's newest state, or freeing memory. */
         RECOVERY,
 
         /** Snapshots, transfers and clean-up. */

@@ -43,7 +43,7 @@ final class JournalWaiver {
                 if (state.lineage().spans().isEmpty()) {
                     range.release();
                 } else {
-                    state.upkeep().snapshotIfDue(committer.counted(), true);
+                    state.upkeep().snapshotIfDue(committer.counted(), true, true);
                 }
             });
         }

@@ -44,7 +44,7 @@ final class Snapshots {
                 open.stream().filter(state -> state.upkeep().isSnapshotting()).count();
         for (RangeState state : open) {
             boolean early = pressure() > 1.5 || (running == 0 && turnIsDue(open));
-            if (running < MOST_AT_ONCE && state.upkeep().snapshotIfDue(countedCommit, early)) {
+            if (running < MOST_AT_ONCE && state.upkeep().snapshotIfDue(countedCommit, early, pressure() > 1.5)) {
                 running++;
                 journalBytesAtLastStart = facilities.tally().journalBytes;
             }

@@ -70,6 +70,7 @@ final class WorkingSetSaver {
         Last before = last.computeIfAbsent(epoch, _ -> new Last(loop.nanos(), bytesOf(files), 0, 0));
         if (loop.nanos() - before.nanos() < 2 * settings.snapshotAge().toNanos()
                 || !state.hasLanded()
+                || state.upkeep().isSnapshotting()
                 || lineage.hasInheritedSpans()) {
             return false;
         }

@@ -95,7 +95,7 @@ class UpkeepTest implements Loop, Tasks, Upkeep.Listener {
         byte[] keyBytes = key.getBytes(StandardCharsets.UTF_8);
         Groups.write(groups, Keys.hash(keyBytes), keyBytes, cells);
         lineage.add(new Lineage.Change(commit, commit, 0, 0, groups.toArray()));
-        assertThat(upkeep.snapshotIfDue(commit, true)).isTrue();
+        assertThat(upkeep.snapshotIfDue(commit, true, false)).isTrue();
         runReady();
         upkeep.mergeIfDue();
         runReady();

@@ -1,8 +1,8 @@
 package dev.tidewater.node.drill;
 
-import dev.tidewater.adapters.runtime.LowPriority;
 import dev.tidewater.adapters.disk.LocalDisk;
 import dev.tidewater.adapters.runtime.EventLoop;
+import dev.tidewater.adapters.runtime.LowPriority;
 import dev.tidewater.adapters.runtime.TaskPools;
 import dev.tidewater.adapters.snapshots.OpenStore;
 import dev.tidewater.adapters.snapshots.Stores;
