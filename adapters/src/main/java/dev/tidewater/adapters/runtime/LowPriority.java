@@ -44,12 +44,14 @@ public final class LowPriority {
 
     /**
      * New traffic makes the JVM compile some methods again, for seconds. On one core that would take half the time from
-     * the events, which can do with the first tier's code meanwhile.
+     * the events, which can do with the first tier's code meanwhile. The collector's marking takes a whole core for seconds
+     * too, and is in no hurry either.
      */
-    public static void forOptimizingCompiler() {
+    public static void forJvmBackgroundWork() {
         try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
             for (Path thread : threads.toList()) {
-                if (nameOf(thread).startsWith("C2 Compiler")) {
+                String name = nameOf(thread);
+                if (name.startsWith("C2 Compiler") || name.startsWith("G1 Conc#")) {
                     lower(Integer.parseInt(thread.getFileName().toString()), COMPILER_NICENESS);
                 }
             }

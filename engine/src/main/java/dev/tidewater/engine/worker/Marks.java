@@ -39,6 +39,7 @@ final class Marks {
         final Layout.Input input;
         List<Mark> sent = List.of();
         long sentNanos;
+        long sentInCommit;
 
         Feed(IntStream senders, Layout.Input input, long nowNanos) {
             senders.forEach(this.senders::set);
@@ -64,7 +65,11 @@ final class Marks {
     void sendIfDue() {
         for (Feed feed : feeds) {
             long sinceNanos = nanos() - feed.sentNanos;
-            if (sinceNanos >= roundNanos(feed) && workshop.committer().hasRoom()) {
+            // When commits are slow, a round every tenth of a second would take up much of each.
+            boolean isInDraft = feed.sentInCommit == workshop.draft().number();
+            if (sinceNanos >= roundNanos(feed)
+                    && !isInDraft
+                    && workshop.committer().hasRoom()) {
                 List<Mark> marks = marksFor(feed);
                 // A reader that has just moved knows nothing, so even marks that have not changed are repeated.
                 if (!marks.isEmpty() && (sinceNanos >= repeatNanos || !marks.equals(feed.sent))) {
@@ -93,6 +98,7 @@ final class Marks {
         workshop.draft().addToEveryPartition(feed.input.topic(), Envelope.ofMarks(marks));
         workshop.committer().commitSoon();
         feed.sent = marks;
+        feed.sentInCommit = workshop.draft().number();
         feed.sentNanos = nanos();
     }
 

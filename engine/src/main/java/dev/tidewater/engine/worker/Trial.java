@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -91,10 +92,7 @@ final class Trial {
                 trial.run(group);
             }
         }
-        for (Layer layer : sample.layers()) {
-            if (layer.run().family() == Family.WORKING_SET) {
-                continue;
-            }
+        for (Layer layer : newestAndOldest(sample)) {
             int[] seen = {0};
             files.scan(layer, next -> {
                 trial.run(next);
@@ -102,5 +100,17 @@ final class Trial {
             });
         }
         return trial.obstacle();
+    }
+
+    /** Those between them cost several requests each while the job waits, and are unlikely to show another format. */
+    private static List<Layer> newestAndOldest(Checkpoint sample) {
+        return Family.ofState().stream()
+                .map(family -> sample.layers().stream()
+                        .filter(layer -> layer.run().family() == family)
+                        .toList())
+                .filter(layers -> !layers.isEmpty())
+                .flatMap(layers -> Stream.of(layers.getFirst(), layers.getLast()))
+                .distinct()
+                .toList();
     }
 }

@@ -114,7 +114,7 @@ public final class Node {
         CompletableFuture<Boolean> granted = new CompletableFuture<>();
         var _ = granted.thenRunAsync(() -> {
             drill.ifPresent(Drill::stop);
-            LowPriority.forOptimizingCompiler();
+            LowPriority.forJvmBackgroundWork();
         });
         BooleanSupplier warm = () -> drill.filter(Drill::isRunning).isEmpty();
         run(() -> warm.getAsBoolean() && monitor.hasJoined(), () -> {

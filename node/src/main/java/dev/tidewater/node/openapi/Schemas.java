@@ -18,6 +18,7 @@ final class Schemas {
             boolean.class, Map.of("type", "boolean"),
             Boolean.class, Map.of("type", "boolean"),
             int.class, Map.of("type", "integer", "format", "int32"),
+            Integer.class, Map.of("type", "integer", "format", "int32"),
             long.class, Map.of("type", "integer", "format", "int64"),
             Long.class, Map.of("type", "integer", "format", "int64"));
 

@@ -79,7 +79,7 @@ public final class Decisions {
     }
 
     public Optional<String> problem() {
-        return appendProblem().or(() -> throttling().or(this::slowness).map(why -> "the leading controller " + why));
+        return appendProblem().or(() -> throttling().or(this::slowness));
     }
 
     /** Whether the record in flight, or the last one, has taken longer than a client waits for an answer. */
