@@ -100,6 +100,16 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/SavepointInfoDeleted"}}}
         "404": *noSavepoint
         "409": {$ref: "#/components/responses/Refused"}
+  /v1/detachments/{id}:
+    post:
+      operationId: detachSavepoint
+      summary: Asks the jobs that started from a savepoint to copy what they still read of it, so that it can be deleted.
+      parameters:
+        - $ref: "#/components/parameters/savepoint"
+      responses:
+        "200": {description: They have been asked. It is in use until they are done., content: *savepoint}
+        "404": *noSavepoint
+        "409": {$ref: "#/components/responses/Refused"}
   /v1/exports/{id}:
     get:
       operationId: exportSavepoint

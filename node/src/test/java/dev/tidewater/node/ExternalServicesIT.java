@@ -167,6 +167,7 @@ class ExternalServicesIT {
                             "--store=" + s3.location())
                     .succeeds());
 
+            inStore("detach", id).succeeds();
             RemoteSavepoints savepoints = new RemoteSavepoints(new LocalCluster(heir.directory()).job());
             await().atMost(Run.PATIENCE)
                     .until(() -> savepoints.find(id).usedBy().isEmpty());

@@ -188,6 +188,7 @@ class SavepointsIT {
                             "--set=collection-interval=200ms")
                     .succeeds();
             awaitSales("sales-again", soldAtSavepoint, soldAtSavepoint);
+            again.run("savepoint", "detach", savepoint).succeeds();
             RemoteSavepoints savepoints = new RemoteSavepoints(new LocalCluster(again.directory()).job());
             await().atMost(Run.PATIENCE)
                     .until(() -> savepoints.find(savepoint).usedBy().isEmpty());
@@ -232,6 +233,7 @@ class SavepointsIT {
             assertThat(second.run("get", "--state=last", "c0").succeeds())
                     .containsPattern("\"value\":\"i\\d\",\"expires\":\\d+");
 
+            second.run("savepoint", "detach", savepoint).succeeds();
             RemoteSavepoints savepoints = new RemoteSavepoints(new LocalCluster(second.directory()).job());
             await().atMost(Run.PATIENCE)
                     .until(() -> savepoints.find(savepoint).usedBy().isEmpty());

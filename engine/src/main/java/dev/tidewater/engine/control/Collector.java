@@ -148,7 +148,7 @@ final class Collector {
         }
     }
 
-    /** Withdraws the job's claim on the savepoint that it started from, once it has rewritten all its runs. */
+    /** Withdraws the job's claim on the savepoint that it started from, once merges have replaced all its runs. */
     private void letGoOf(SavepointId origin, List<Checkpoint> roots) {
         if (originReleased
                 || roots.stream().flatMap(root -> root.layers().stream()).anyMatch(layer -> origin.owns(layer.run()))) {

@@ -82,10 +82,10 @@ final class Merges {
         return backoff.problem().map(why -> "cannot merge runs: " + why);
     }
 
-    /** The runs of the savepoint that the job started from are rewritten as soon as they are here, and so are lost ones. */
+    /** Lost runs are rewritten as soon as they are here, and so are those of a savepoint that is being detached. */
     private Optional<MergePolicy.Choice> toRewrite(List<Layer> layers) {
         return IntStream.range(0, layers.size())
-                .filter(i -> (SavepointId.anyOwns(layers.get(i).run())
+                .filter(i -> ((shelf.detachesSavepoint() && SavepointId.anyOwns(layers.get(i).run()))
                                 || shelf.toRewrite()
                                         .contains(layers.get(i).run().name()))
                         && shelf.files().isLocal(layers.get(i)))

@@ -33,6 +33,7 @@ public final class RunShelf {
     private final TreeSet<Long> unsettled = new TreeSet<>();
     private final Set<String> toRewrite = new HashSet<>();
     private long nextNumber;
+    private boolean detachesSavepoint;
     private boolean closed;
 
     public RunShelf(Ports ports, Settings settings, String instance, Term term) {
@@ -91,6 +92,15 @@ public final class RunShelf {
     /** The runs that the store has lost, and of which this disk has only a part. Each range writes its part as a new run. */
     public Set<String> toRewrite() {
         return toRewrite;
+    }
+
+    /** From now on a savepoint's runs are rewritten as soon as they are here. Until then they wait for an ordinary merge. */
+    public void detachSavepoint() {
+        detachesSavepoint = true;
+    }
+
+    boolean detachesSavepoint() {
+        return detachesSavepoint;
     }
 
     public boolean isHeld(String name) {

@@ -125,4 +125,8 @@ public sealed interface Message {
     /** Controller to worker: some of the runs that the job needs and the store lacks; none only if it lacks none. */
     @Case(16)
     record LostRuns(@Field(1) long nonce, @Field(2) List<Run> runs) implements Notice {}
+
+    /** Controller to worker: the operator wants the runs of the savepoint that the job started from to be rewritten now. */
+    @Case(17)
+    record DetachSavepoint(@Field(1) long nonce) implements Notice {}
 }

@@ -43,6 +43,7 @@ public final class Catalog {
 
     private static final String MANIFEST = "manifest";
     private static final String DELETING = "deleting";
+    private static final String DETACH = "detach";
     private static final String CLAIM = ".claim";
     private static final int MOST_MANIFEST_BYTES = 256 << 20;
 
@@ -113,6 +114,16 @@ public final class Catalog {
         return Optional.of(entry.problem());
     }
 
+    /** Asks every job that reads a savepoint's runs, now or later, to rewrite them as its own without waiting for compaction. */
+    public void detach(SavepointId id) throws IOException {
+        put(id.prefix() + DETACH, new byte[1]);
+    }
+
+    /** Whether a listing of the store has the mark that {@link #detach} leaves. */
+    public static boolean asksToDetach(SavepointId id, Set<String> names) {
+        return names.contains(id.prefix() + DETACH);
+    }
+
     /** Withdraws the claims of all the job's controllers. */
     public void release(SavepointId id, String instance) throws IOException {
         for (String name : store.list(id.prefix())) {
@@ -175,7 +186,8 @@ public final class Catalog {
         Set<String> names = objects.keySet();
         List<String> usedBy = claimsAmong(id, names);
         String subject = "savepoint " + id;
-        if (names.contains(id.prefix() + DELETING)) {
+        // A request to detach may land after the deletion that it was meant to allow.
+        if (names.contains(id.prefix() + DELETING) || (asksToDetach(id, names) && !names.contains(id.prefix() + MANIFEST))) {
             return new Entry(id, Condition.DELETING, Optional.empty(), subject + " is being deleted", usedBy);
         }
         if (!names.contains(id.prefix() + MANIFEST)) {
@@ -218,6 +230,6 @@ public final class Catalog {
 
     private static String inUse(SavepointId id, List<String> instances) {
         return "savepoint " + id + " is still read by " + String.join(", ", instances)
-                + ", which started from it. Wait until that job has made its own copy, or force the deletion if the job is gone for good";
+                + ", which started from it. Run 'tidewater savepoint detach' to have that job make its own copy, or force the deletion if the job is gone for good";
     }
 }

@@ -109,7 +109,25 @@ final class SavepointCommand {
         }
         StringBuilder text = new StringBuilder(table.toString());
         all.forEach(info -> info.problem().ifPresent(why -> text.append("  ! " + info.id() + ": " + why + "\n")));
+        all.stream()
+                .filter(info -> !info.usedBy().isEmpty())
+                .forEach(info -> text.append("  %s is read by %s until compaction has replaced its files. 'savepoint detach' does that now.\n".formatted(info.id(), String.join(", ", info.usedBy()))));
         return text.toString();
+    }
+
+    @Command(description = "Has the jobs that started from a savepoint copy what they still read of it, so that it can be deleted.")
+    void detach(@Parameters(paramLabel = "ID") String id, @ArgGroup(multiplicity = "1") Where where, @Mixin Output output) {
+        SavepointId checked = JobOptions.savepointId(id);
+        Optional<StoredSavepoints> stored = where.stored();
+        SavepointInfo info;
+        try {
+            info = stored.isPresent() ? stored.get().detach(checked) : where.remote().detach(id);
+        } catch (IOException e) {
+            throw new ProblemException("cannot detach " + id + ": " + e.getMessage(), e);
+        }
+        output.print(info, () -> info.usedBy().isEmpty()
+                ? "No job reads " + id + ".\n"
+                : "Asked " + String.join(", ", info.usedBy()) + " to copy its files. 'savepoint list' shows it in use until then.\n");
     }
 
     @Command(description = "Deletes a savepoint, or gives up on one that is being taken.")

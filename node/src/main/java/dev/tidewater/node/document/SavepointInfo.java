@@ -21,6 +21,7 @@ public record SavepointInfo(
         List<String> usedBy,
         Optional<String> problem) {
     public static final String PATH = "/v1/savepoints";
+    public static final String DETACH_PATH = "/v1/detachments";
 
     /** The body of {@code POST /v1/savepoints}. */
     public record Order(Optional<String> label) {}

@@ -35,6 +35,10 @@ public final class RemoteSavepoints {
         return job.fetch(SavepointInfo.PATH, SavepointInfo.All.class).savepoints();
     }
 
+    public SavepointInfo detach(String id) {
+        return job.send("POST", SavepointInfo.DETACH_PATH + "/" + id, new byte[0], SavepointInfo.class);
+    }
+
     public void delete(String id, boolean force) {
         job.send(
                 "DELETE",

@@ -53,6 +53,7 @@ public final class SavepointRoutes {
                 route("GET", SavepointInfo.PATH, Route.Access.READ, _ -> list()),
                 route("GET", one, Route.Access.READ, request -> find(idIn(request))),
                 route("DELETE", one, Route.Access.OPERATE, this::delete),
+                route("POST", SavepointInfo.DETACH_PATH + "/{id}", Route.Access.OPERATE, this::detach),
                 route("GET", EXPORTS + "/{id}", Route.Access.OPERATE, this::export));
     }
 
@@ -109,6 +110,13 @@ public final class SavepointRoutes {
                 saves -> saves.refusal()
                         .map(why -> Response.error(HTTP_CONFLICT, why))
                         .orElseGet(() -> Response.ok(new SavepointInfo.Deleted(id.text()))));
+    }
+
+    private Response detach(Request request) throws IOException {
+        SavepointId id = idIn(request);
+        return stored.find(id).isEmpty()
+                ? Response.error(HTTP_NOT_FOUND, StoredSavepoints.unknown(id))
+                : Response.ok(stored.detach(id));
     }
 
     private Response export(Request request) throws IOException {

@@ -49,6 +49,18 @@ public final class StoredSavepoints {
         }
     }
 
+    /** See {@link Catalog#detach}. Returns the savepoint as it was when that was asked. */
+    public SavepointInfo detach(SavepointId id) throws IOException {
+        Catalog.Entry entry = entryOf(id);
+        if (entry.manifest().isEmpty()) {
+            throw new ProblemException(entry.problem());
+        }
+        if (!entry.usedBy().isEmpty()) {
+            catalog.detach(id);
+        }
+        return describe(entry);
+    }
+
     /** Throws a {@link ProblemException} unless it is complete. */
     public Savepoint manifest(SavepointId id) throws IOException {
         Catalog.Entry entry = entryOf(id);

@@ -155,6 +155,9 @@ final class SaveAndRestore {
         life.fences.listen(event -> {
             if (event instanceof ControlEvent.Planned planned && planned.plan().number() == 1) {
                 world.timeline().after(0, () -> tryToDelete(savepoint.id()));
+                if (world.dice().chance(0.5)) {
+                    world.timeline().after(world.dice().uniform(0, scenario.stormNanos()), () -> detach(savepoint.id()));
+                }
             }
         });
         damagedReadsSpent = damagedReadsOfManifest(savepoint.id());
@@ -164,8 +167,9 @@ final class SaveAndRestore {
         life.storm();
     }
 
-    /** The second job must come to need nothing of its savepoint. */
+    /** Once it is asked to, the second job must come to need nothing of its savepoint. */
     void awaitIndependence(Savepoint savepoint) {
+        detach(savepoint.id());
         patience.await(
                 "the job to let go of its savepoint",
                 () -> remainsOf(savepoint.id()).map(name -> "the store has " + name));
@@ -188,6 +192,12 @@ final class SaveAndRestore {
 
     private int damagedReadsOfManifest(SavepointId id) {
         return cluster.store().damagedReadsOf(id.instance() + ".manifest");
+    }
+
+    private void detach(SavepointId id) {
+        if (remainsOf(id).isPresent() && saver.detach(id).isPresent()) {
+            world.timeline().after(100 * Timeline.MILLIS, () -> detach(id));
+        }
     }
 
     private void tryToDelete(SavepointId id) {

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.control.storage;
 
+import dev.tidewater.engine.savepoint.Catalog;
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.control.log.ControlState;
 import dev.tidewater.engine.control.log.LeaderContext;
@@ -94,6 +95,9 @@ public final class StoreAudit {
                     objects,
                     run -> run.name().startsWith(prefix)
                             || borrowed.filter(id -> id.owns(run)).isPresent()));
+            if (borrowed.filter(id -> Catalog.asksToDetach(id, objects.keySet())).isPresent()) {
+                audience.forEach(member -> context.exchange().send(member.address(), new Message.DetachSavepoint(member.admission().nonce())));
+            }
             // A worker deletes its old files on a clean report, which a leader that has been deposed cannot give.
             List<Loss> found = losses;
             context.decisions().whenConfirmed(() -> audience.forEach(member -> tell(member, found)));

@@ -153,6 +153,19 @@ public final class Saver {
                         .findFirst());
     }
 
+    /** Asks that a savepoint's job let go of it. Returns why that could not be asked, if it could not. */
+    public Optional<String> detach(SavepointId id) {
+        try {
+            if (catalog.find(id).flatMap(Catalog.Entry::manifest).isPresent()) {
+                catalog.detach(id);
+                return Optional.empty();
+            }
+            return Optional.of("its manifest cannot be read");
+        } catch (IOException e) {
+            return Optional.of(e.toString());
+        }
+    }
+
     /** Returns why it was not deleted, if it was not. */
     public Optional<String> delete(SavepointId id) {
         try {
