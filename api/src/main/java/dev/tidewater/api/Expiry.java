@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Expiry {
     /** No tag that a person would choose starts with this. */
-    private static final String TAG_START = "\u0001";
+    static final String TAG_START = "\u0001";
 
     static final String STAMPED = ".ttl";
     static final String QUEUE = ".ttl-queue";
@@ -27,7 +27,19 @@ final class Expiry {
         void sweep();
     }
 
-    private record Rule(Class<?> kind, Ttl ttl, String tag, BiFunction<KeyState, Lease, Handle> open) {}
+    private record Rule(StateSpec declared, Ttl ttl, String tag, BiFunction<KeyState, Lease, Handle> open) {
+        Class<?> kind() {
+            return declared.getClass();
+        }
+    }
+
+    /** A class of its own, so that {@link StoredExpiry} can find a stage's rules. */
+    record AroundEvents<K, V>(Expiry expiry, KeyedFunction<K, V> function) implements KeyedFunction<K, V> {
+        @Override
+        public void process(K key, V value, Context context) throws Exception {
+            function.process(key, value, new Call(expiry, context));
+        }
+    }
 
     private final Map<String, Rule> rules = new HashMap<>();
     private final List<StateSpec> storage = new ArrayList<>();
@@ -35,7 +47,7 @@ final class Expiry {
     <T> void add(ValueSpec<T> spec, Ttl ttl) {
         ValueSpec<Stamped<T>> cell = new ValueSpec<>(spec.name() + STAMPED, Stamped.codec(spec.codec()));
         storage.add(cell);
-        add(spec.name(), ValueSpec.class, ttl, (state, lease) -> new ExpiringValue<>(state.state(cell), lease));
+        add(spec, ttl, (state, lease) -> new ExpiringValue<>(state.state(cell), lease));
     }
 
     <K, V> void add(MapSpec<K, V> spec, Ttl ttl) {
@@ -44,8 +56,7 @@ final class Expiry {
         DueQueue.Spec<K> queue = new DueQueue.Spec<>(spec.name() + QUEUE, spec.keyCodec());
         storage.addAll(List.of(cells, queue.ends(), queue.items()));
         add(
-                spec.name(),
-                MapSpec.class,
+                spec,
                 ttl,
                 (state, lease) ->
                         new ExpiringMap<>(state.state(cells), spec.valueCodec(), queue.open(state, lease), lease));
@@ -54,7 +65,7 @@ final class Expiry {
     <T> void add(ListSpec<T> spec, Ttl ttl) {
         DueQueue.Spec<T> queue = new DueQueue.Spec<>(spec.name() + QUEUE, spec.codec());
         storage.addAll(List.of(queue.ends(), queue.items()));
-        add(spec.name(), ListSpec.class, ttl, (state, lease) -> new ExpiringList<>(queue.open(state, lease)));
+        add(spec, ttl, (state, lease) -> new ExpiringList<>(queue.open(state, lease)));
     }
 
     /** The states as they are really stored, so that an upgrade which adds or removes a time to live is refused. */
@@ -64,9 +75,14 @@ final class Expiry {
     }
 
     <K, V> KeyedFunction<K, V> aroundEvents(KeyedFunction<K, V> function) {
-        return rules.isEmpty()
-                ? function
-                : (key, value, context) -> function.process(key, value, new Call(this, context));
+        return rules.isEmpty() ? function : new AroundEvents<>(this, function);
+    }
+
+    Map<String, StoredExpiry> stored() {
+        Map<String, StoredExpiry> stored = new HashMap<>();
+        rules.forEach((name, rule) ->
+                stored.put(name, new StoredExpiry(rule.declared(), rule.ttl().domain())));
+        return stored;
     }
 
     /** For reading only, and with no clock. */
@@ -93,8 +109,9 @@ final class Expiry {
         };
     }
 
-    private void add(String name, Class<?> kind, Ttl ttl, BiFunction<KeyState, Lease, Handle> open) {
-        if (rules.putIfAbsent(name, new Rule(kind, ttl, TAG_START + name, open)) != null) {
+    private void add(StateSpec declared, Ttl ttl, BiFunction<KeyState, Lease, Handle> open) {
+        String name = declared.name();
+        if (rules.putIfAbsent(name, new Rule(declared, ttl, TAG_START + name, open)) != null) {
             throw new IllegalArgumentException("state '" + name + "' is given a time to live twice");
         }
     }

@@ -44,6 +44,18 @@ final class Account {
         return reads;
     }
 
+    void expectImported(int days) {
+        for (int day = 0; day < days; day++) {
+            oracle.apply(new Event.HistoryDay(day));
+            if (reads != null) {
+                reads.oracleReached(oracle.usage());
+            }
+        }
+        if (reads != null) {
+            reads.expectAtLeast(days);
+        }
+    }
+
     void sending(Event event, long scheduledMicros, long nowMicros) {
         timeline.noteSent(scheduledMicros, nowMicros);
         Sent sent = new Sent(event, scheduledMicros);

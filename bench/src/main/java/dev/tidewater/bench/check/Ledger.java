@@ -55,6 +55,11 @@ public final class Ledger {
         return accounts[index].watch();
     }
 
+    /** Says that the job has had so many days of every meter's history. Must be called after {@link #watch}, before anything is sent. */
+    public void expectImported(int days) {
+        Arrays.stream(accounts).parallel().forEach(account -> account.expectImported(days));
+    }
+
     public void sending(int index, Event event, long scheduledMicros, long nowMicros) {
         accounts[index].sending(event, scheduledMicros, nowMicros);
     }

@@ -44,6 +44,11 @@ public final class Reads {
         oracleFingerprints.add(usage.fingerprint());
     }
 
+    /** No read may show fewer events than were imported. */
+    synchronized void expectAtLeast(long events) {
+        saw(events);
+    }
+
     synchronized void settle() {
         long[] expected = oracleFingerprints.build().toArray();
         for (Usage answer : answers) {

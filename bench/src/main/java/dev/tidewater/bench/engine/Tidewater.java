@@ -18,12 +18,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Drives Tidewater as an operator would: the launcher to start and stop it, and HTTP for the rest. */
 final class Tidewater implements Engine {
+    private static final String HISTORY_GENERATOR = "dev.tidewater.examples.metering.MadeUpHistory";
     private static final int RESCALE_ATTEMPTS = 4;
     private static final List<Map.Entry<String, String>> COUNTER_LABELS = List.of(
             Map.entry("moved_bytes", "moved bytes"),
@@ -232,7 +234,11 @@ final class Tidewater implements Engine {
         up.add("--partitions=" + spec.partitions());
         up.add("--unflushed");
         spec.bootstrap().ifPresent(bootstrap -> up.add("--bootstrap=" + bootstrap));
-        spec.store().ifPresent(store -> up.add("--store=" + store));
+        if (spec.importArguments().isPresent()) {
+            up.addAll(importHistory(spec.importArguments().get()));
+        } else {
+            spec.store().ifPresent(store -> up.add("--store=" + store));
+        }
         spec.workerHeap().ifPresent(heap -> up.add("--worker-heap=" + heap));
         spec.settings().forEach(setting -> up.add("--set=" + setting));
         spec.workerJvmOptions().forEach(option -> up.add("--worker-jvm-option=" + option));
@@ -243,6 +249,21 @@ final class Tidewater implements Engine {
         Processes.run(up);
         String json = Processes.run(command("status", "--json"));
         return URI.create(TidewaterApi.JSON.readValue(json, Status.class).http());
+    }
+
+    /** Returns the options that start a job from it. */
+    private List<String> importHistory(List<String> arguments) throws IOException, InterruptedException {
+        String store = "--store="
+                + spec.store().orElse(spec.directory().resolve("store").toString());
+        List<String> command = new ArrayList<>(List.of(spec.launcher().toString(), "savepoint", "import", store));
+        command.addAll(List.of("--job=metering", "--generator=" + HISTORY_GENERATOR, "--start=earliest"));
+        command.add("--partitions=" + spec.partitions());
+        command.add("--scratch=" + Files.createDirectories(spec.directory()));
+        String id = "history-" + UUID.randomUUID();
+        command.add("--id=" + id);
+        arguments.forEach(argument -> command.add("--arg=" + argument));
+        Processes.run(command);
+        return List.of(store, "--from-savepoint=" + id);
     }
 
     private void refresh() throws IOException, InterruptedException {

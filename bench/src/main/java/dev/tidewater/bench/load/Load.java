@@ -67,6 +67,9 @@ public final class Load {
         List<Ledger> ledgers = lanes.stream().map(lane -> lane.ledger).toList();
         badRecords = new BadRecords(spec, partitionCount, ledgers, kafka, findings);
         reads = keys.map(uri -> new HttpReads(uri, ledgers, credentials));
+        if (spec.imported()) {
+            ledgers.forEach(ledger -> ledger.expectImported(spec.history().days()));
+        }
         housekeeping = new Housekeeping(
                 brokers, own, lanes, badRecords.rejects, spec.shard().leads());
         cues = spec.shard().count() == 1 ? Optional.empty() : Optional.of(new Cues(kafka, brokers, this::hear));

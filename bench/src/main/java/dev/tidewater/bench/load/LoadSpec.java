@@ -2,15 +2,33 @@ package dev.tidewater.bench.load;
 
 import dev.tidewater.bench.oracle.History;
 import java.time.Duration;
+import java.util.List;
 
 /**
  * What a load is made of. All shards of a run must agree on the seed, the meters, the slots and the traffic.
  *
+ * @param imported whether the job has the history already, so that none is sent
  * @param lanes pairs of a sender and a receiver thread
  * @param linger how long the producer may wait to fill a batch; it counts as latency
  */
 public record LoadSpec(
-        long seed, int meters, int historySlots, Traffic traffic, Shard shard, int lanes, Duration linger) {
+        long seed,
+        int meters,
+        int historySlots,
+        boolean imported,
+        Traffic traffic,
+        Shard shard,
+        int lanes,
+        Duration linger) {
+
+    /** What the metering job's own generator needs, to make the history that the oracle expects. */
+    public List<String> generatorArguments() {
+        return List.of(
+                "seed=" + seed,
+                "meters=" + meters,
+                "slots=" + historySlots,
+                "first-slot=" + history().firstSlot());
+    }
 
     History history() {
         return new History(seed, MeterClock.FIRST_LIVE_SLOT - historySlots, historySlots);

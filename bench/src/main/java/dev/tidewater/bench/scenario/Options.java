@@ -31,6 +31,12 @@ final class Options {
             description = "Quarter hours of history a meter; 24 is short.")
     int historySlots;
 
+    @Option(
+            names = "--import",
+            description =
+                    "Import the history as a savepoint instead of sending it. With --url, the job must have started from one.")
+    boolean importHistory;
+
     @Option(names = "--rate", defaultValue = "75000", description = "Events a second, in all shards together.")
     int rate;
 
@@ -188,6 +194,7 @@ final class Options {
         require(rate > 0 && (lanes == null || lanes > 0), "--rate and --lanes must be positive");
         require(workers > 0 && peak > 0, "--workers and --peak must be positive");
         require(steady.toSeconds() > 0 && window.toSeconds() > 0, "--steady and --window must be at least 1s");
+        require(!importHistory || engine.equals("tidewater"), "--import is only for Tidewater");
         require(shard.count() == 1 || url != null, "--shard needs --url");
         require(
                 !secure || (engine.equals("tidewater") && url == null && bootstrap == null),
@@ -196,7 +203,7 @@ final class Options {
 
     LoadSpec load() {
         int laneCount = lanes != null ? lanes : Math.ceilDiv(rate, shard.count() * EVENTS_PER_SECOND_PER_LANE);
-        return new LoadSpec(seed, meters, historySlots, traffic, shard, laneCount, linger);
+        return new LoadSpec(seed, meters, historySlots, importHistory, traffic, shard, laneCount, linger);
     }
 
     EngineSpec engineSpec(Path clusterDirectory) {
@@ -210,7 +217,8 @@ final class Options {
                 settings,
                 Optional.ofNullable(workerHeap),
                 workerJvmOptions,
-                secure);
+                secure,
+                importHistory ? Optional.of(load().generatorArguments()) : Optional.empty());
     }
 
     private static void require(boolean condition, String otherwise) {

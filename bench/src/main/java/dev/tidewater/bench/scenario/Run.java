@@ -84,10 +84,19 @@ final class Run {
     }
 
     void loadHistory() throws InterruptedException {
-        long profiles = load.sendHistory();
-        display.expectHistory(profiles);
-        announce(narrator.history(profiles));
-        observer.await("the history's results", load::idle, load::answered);
+        if (options.importHistory) {
+            note("history: imported as a savepoint");
+            announce("Waiting for the workers to copy the imported history");
+            observer.await(
+                    "the imported history to be copied",
+                    () -> progress().finished(),
+                    () -> progress().bytesLeft());
+        } else {
+            long profiles = load.sendHistory();
+            display.expectHistory(profiles);
+            announce(narrator.history(profiles));
+            observer.await("the history's results", load::idle, load::answered);
+        }
         if (options.pin) {
             Processes.pinEach(engine.workerProcesses());
         }

@@ -131,7 +131,7 @@ final class Leader implements Exchange.Handler {
                     Message.Trial _,
                     Message.ExpectMarker _,
                     Message.LostRuns _,
-Message.DetachSavepoint _,
+                    Message.DetachSavepoint _,
                     Message.Unfit _ -> {}
         }
     }

@@ -85,7 +85,8 @@ final class Merges {
     /** Lost runs are rewritten as soon as they are here, and so are those of a savepoint that is being detached. */
     private Optional<MergePolicy.Choice> toRewrite(List<Layer> layers) {
         return IntStream.range(0, layers.size())
-                .filter(i -> ((shelf.detachesSavepoint() && SavepointId.anyOwns(layers.get(i).run()))
+                .filter(i -> ((shelf.detachesSavepoint()
+                                        && SavepointId.anyOwns(layers.get(i).run()))
                                 || shelf.toRewrite()
                                         .contains(layers.get(i).run().name()))
                         && shelf.files().isLocal(layers.get(i)))

@@ -27,7 +27,7 @@ public final class Catalog {
     /** Whether a savepoint can be used. */
     public enum Condition {
         COMPLETE,
-        /** It has no manifest: it is being taken, or its job was stopped for good meanwhile. */
+        /** It has no manifest: it is being taken or imported, or that was stopped for good meanwhile. */
         INCOMPLETE,
         /** A run is missing, or this build cannot read its manifest. */
         UNREADABLE,
@@ -88,10 +88,15 @@ public final class Catalog {
 
     /** Makes a savepoint exist. All its runs must be in the store. */
     public void publish(Savepoint savepoint) throws IOException {
+        putManifest(savepoint.id().prefix() + MANIFEST, savepoint);
+    }
+
+    /** Stores a manifest under any name, as an import does with each shard's share of one. */
+    public void putManifest(String name, Savepoint savepoint) throws IOException {
         byte[] body = Savepoint.FORMAT.encode(savepoint);
         // A store does not say how long an object is.
         put(
-                savepoint.id().prefix() + MANIFEST,
+                name,
                 new ByteWriter(body.length + 4)
                         .writeInt(body.length)
                         .write(body)
@@ -187,14 +192,15 @@ public final class Catalog {
         List<String> usedBy = claimsAmong(id, names);
         String subject = "savepoint " + id;
         // A request to detach may land after the deletion that it was meant to allow.
-        if (names.contains(id.prefix() + DELETING) || (asksToDetach(id, names) && !names.contains(id.prefix() + MANIFEST))) {
+        if (names.contains(id.prefix() + DELETING)
+                || (asksToDetach(id, names) && !names.contains(id.prefix() + MANIFEST))) {
             return new Entry(id, Condition.DELETING, Optional.empty(), subject + " is being deleted", usedBy);
         }
         if (!names.contains(id.prefix() + MANIFEST)) {
             return new Entry(id, Condition.INCOMPLETE, Optional.empty(), subject + " is not complete", usedBy);
         }
         try {
-            Savepoint savepoint = readManifest(id);
+            Savepoint savepoint = readManifest(id.prefix() + MANIFEST);
             String problem = lostRunOf(savepoint, objects)
                     .map(run -> subject + " has lost its run " + run)
                     .orElse("");
@@ -206,8 +212,7 @@ public final class Catalog {
         }
     }
 
-    private Savepoint readManifest(SavepointId id) throws IOException {
-        String name = id.prefix() + MANIFEST;
+    public Savepoint readManifest(String name) throws IOException {
         int length = new ByteReader(store.read(name, 0, Integer.BYTES)).readInt();
         if (length <= 0 || length > MOST_MANIFEST_BYTES) {
             throw new MalformedException("its manifest claims to have " + length + " bytes");

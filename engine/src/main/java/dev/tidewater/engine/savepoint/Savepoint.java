@@ -19,7 +19,7 @@ import java.util.Optional;
  * @param label whatever the operator wanted to remember it by
  * @param inputs one for each stage; their partitions are numbered one after another in the parts' ranges
  * @param writers all code that may have written its state
- * @param parts together they cover every key once; none has spans, and each has at most one run of each family
+ * @param parts together they cover every key once; none has spans, and no two of a part's runs of one family overlap
  */
 public record Savepoint(
         @Field(1) SavepointId id,
@@ -77,6 +77,7 @@ public record Savepoint(
         return parts.stream()
                 .flatMap(part -> part.layers().stream())
                 .map(Layer::run)
+                .distinct()
                 .toList();
     }
 

@@ -201,12 +201,12 @@ final class WorkerTerm implements Exchange.Handler {
             when nonce == facilities.admission().nonce() -> guard.expect(marker);
             case Message.LostRuns(long nonce, List<Run> runs)
             when nonce == facilities.admission().nonce() -> repairs.onLost(runs);
-case Message.DetachSavepoint(long nonce)
+            case Message.DetachSavepoint(long nonce)
             when nonce == facilities.admission().nonce() -> facilities.shelf().detachSavepoint();
             case Message.Handover _,
                     Message.ExpectMarker _,
                     Message.LostRuns _,
-Message.DetachSavepoint _,
+                    Message.DetachSavepoint _,
                     Message.Evicted _,
                     Message.Join _,
                     Message.Heartbeat _,

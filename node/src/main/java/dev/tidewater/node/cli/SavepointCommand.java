@@ -31,8 +31,9 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         synopsisSubcommandLabel = "ACTION",
+        subcommands = ImportCommand.class,
         description = {
-            "Takes, lists, deletes and exports savepoints, and copies what one has not read.",
+            "Takes, lists, deletes, exports and imports savepoints, and copies what one has not read.",
             "'tidewater up --from-savepoint' starts a job from one."
         })
 final class SavepointCommand {
@@ -111,23 +112,33 @@ final class SavepointCommand {
         all.forEach(info -> info.problem().ifPresent(why -> text.append("  ! " + info.id() + ": " + why + "\n")));
         all.stream()
                 .filter(info -> !info.usedBy().isEmpty())
-                .forEach(info -> text.append("  %s is read by %s until compaction has replaced its files. 'savepoint detach' does that now.\n".formatted(info.id(), String.join(", ", info.usedBy()))));
+                .forEach(info -> text.append(
+                        "  %s is read by %s until compaction has replaced its files. 'savepoint detach' does that now.\n"
+                                .formatted(info.id(), String.join(", ", info.usedBy()))));
         return text.toString();
     }
 
-    @Command(description = "Has the jobs that started from a savepoint copy what they still read of it, so that it can be deleted.")
-    void detach(@Parameters(paramLabel = "ID") String id, @ArgGroup(multiplicity = "1") Where where, @Mixin Output output) {
+    @Command(
+            description =
+                    "Has the jobs that started from a savepoint copy what they still read of it, so that it can be deleted.")
+    void detach(
+            @Parameters(paramLabel = "ID") String id, @ArgGroup(multiplicity = "1") Where where, @Mixin Output output) {
         SavepointId checked = JobOptions.savepointId(id);
         Optional<StoredSavepoints> stored = where.stored();
         SavepointInfo info;
         try {
-            info = stored.isPresent() ? stored.get().detach(checked) : where.remote().detach(id);
+            info = stored.isPresent()
+                    ? stored.get().detach(checked)
+                    : where.remote().detach(id);
         } catch (IOException e) {
             throw new ProblemException("cannot detach " + id + ": " + e.getMessage(), e);
         }
-        output.print(info, () -> info.usedBy().isEmpty()
-                ? "No job reads " + id + ".\n"
-                : "Asked " + String.join(", ", info.usedBy()) + " to copy its files. 'savepoint list' shows it in use until then.\n");
+        output.print(
+                info,
+                () -> info.usedBy().isEmpty()
+                        ? "No job reads " + id + ".\n"
+                        : "Asked " + String.join(", ", info.usedBy())
+                                + " to copy its files. 'savepoint list' shows it in use until then.\n");
     }
 
     @Command(description = "Deletes a savepoint, or gives up on one that is being taken.")
@@ -151,6 +162,23 @@ final class SavepointCommand {
             throw new ProblemException("cannot delete " + id + ": " + e.getMessage(), e);
         }
         output.print(new SavepointInfo.Deleted(id), () -> "Deleted " + id + ".\n");
+    }
+
+    @Command(name = "finish-import", description = "Makes a savepoint of the shards of an import, once all are done.")
+    void finishImport(
+            @Parameters(paramLabel = "ID") String id,
+            @Option(
+                            names = "--store",
+                            required = true,
+                            paramLabel = "LOCATION",
+                            description = "The store that has the shards.")
+                    String store,
+            @Mixin Output output) {
+        try {
+            output.print(Services.savepointsIn(store).finishImport(JobOptions.savepointId(id)), () -> id + "\n");
+        } catch (IOException e) {
+            throw new ProblemException("cannot finish " + id + ": " + e.getMessage(), e);
+        }
     }
 
     @Command(

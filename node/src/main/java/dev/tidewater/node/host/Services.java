@@ -63,7 +63,8 @@ public final class Services {
         return new StoredSavepoints(openStore(location));
     }
 
-    static OpenStore openStore(String location) {
+    public static OpenStore openStore(String location) {
+        Logs.start();
         if (location.matches("(?i)s3://(.*@|.*[?&][^=&]*(key|secret|token|password)[^=&]*=).*")) {
             // Any other complaint would quote the location.
             throw new ProblemException("--store must not hold credentials, which anybody on this machine could read;"

@@ -1,14 +1,19 @@
 package dev.tidewater.node.state;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.tidewater.api.Codec;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.Stage;
+import dev.tidewater.api.Stamped;
+import dev.tidewater.api.StoredExpiry;
 import dev.tidewater.engine.cell.CellNames;
 import dev.tidewater.engine.cell.CellReader;
 import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.checkpoint.Lead;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.Store;
+import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.savepoint.SavedCells;
 import dev.tidewater.engine.savepoint.Savepoint;
 import dev.tidewater.engine.schema.Compatibility;
@@ -18,23 +23,27 @@ import dev.tidewater.engine.time.WatermarkRule;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A savepoint as JSON lines: a header, then each range followed by its values, entries and timers, then an end. A line is
  * never more than one cell, so neither end needs the memory for a whole key.
  */
 final class Export {
-    private static final int FORMAT = 1;
+    static final int FORMAT = 1;
 
     private final Savepoint savepoint;
     private final Optional<Job> job;
     private final JsonGenerator out;
     private final Map<String, Optional<NamedState>> statesOfPart = new HashMap<>();
+    private final Map<Codec<?>, ExactJson> forms = new HashMap<>();
+    private Map<String, StoredExpiry> expiring = Map.of();
     private long cells;
 
     private Export(Savepoint savepoint, Optional<Job> job, JsonGenerator out) {
@@ -88,6 +97,7 @@ final class Export {
                     .findFirst();
             writeRange(part, place);
             statesOfPart.clear();
+            expiring = stage.map(StoredExpiry::of).orElse(Map.of());
             saved.forEach(part, (key, cell) -> writeCell(part, stageName, stage, key, cell));
         }
         begin("end");
@@ -100,12 +110,27 @@ final class Export {
         out.writeStringField("stage", place.input().stage());
         out.writeStringField("topic", place.input().topic());
         out.writeNumberField("partition", place.partition());
-        out.writeStringField("slice", part.range().slice().toString());
-        out.writeNumberField("offset", part.offset());
-        if (part.watermark() != WatermarkRule.NONE) {
-            out.writeNumberField("watermark", part.watermark());
+        writePosition(new Lead(part.range().slice(), part.offset(), part.watermark()));
+        Optional<TopicId> topicId = place.input().topicId();
+        if (topicId.isPresent()) {
+            out.writeStringField("topic_id", topicId.get().toString());
         }
+        out.writeArrayFieldStart("ahead");
+        for (Lead lead : part.leads()) {
+            out.writeStartObject();
+            writePosition(lead);
+            out.writeEndObject();
+        }
+        out.writeEndArray();
         end();
+    }
+
+    private void writePosition(Lead position) throws IOException {
+        out.writeStringField("slice", position.slice().toString());
+        out.writeNumberField("offset", position.offset());
+        if (position.watermark() != WatermarkRule.NONE) {
+            out.writeNumberField("watermark", position.watermark());
+        }
     }
 
     private void writeCell(
@@ -128,8 +153,7 @@ final class Export {
         begin(timer.isPresent() ? "timer" : isEntry ? "entry" : "value");
         byte[] key = timer.map(KeyedTimer::key).orElse(holder);
         out.writeStringField("stage", stageName);
-        out.writeFieldName("key");
-        JsonValues.write(out, stage.isPresent() ? stage.get().keyCodec() : null, key, 0, key.length);
+        writeField("key", stage.isPresent() ? stage.get().keyCodec() : null, key);
         out.writeNumberField("offset", part.offsetOf(Keys.hash(key)));
         if (timer.isPresent()) {
             out.writeStringField("domain", timer.get().timer().domain().name().toLowerCase(Locale.ROOT));
@@ -138,13 +162,43 @@ final class Export {
         } else {
             out.writeStringField("state", state.name());
             if (isEntry) {
-                out.writeFieldName("at");
-                state.writeSubKey(out, cell);
+                writeField(
+                        "at",
+                        state.spec() == null ? null : state.subKeyCodec(),
+                        Arrays.copyOfRange(name, CellNames.stateLength(name, name.length), name.length));
             }
-            out.writeFieldName("value");
-            state.writeValue(out, cell);
+            writeValue(state, cell);
         }
         end();
+    }
+
+    private void writeValue(NamedState state, CellReader cell) throws IOException {
+        StoredExpiry expiry = state.spec() == null ? null : expiring.get(state.name());
+        if (expiry == null) {
+            writeField(
+                    "value",
+                    state.valueCodec(),
+                    Arrays.copyOfRange(cell.array(), cell.valueStart(), cell.valueStart() + cell.valueLength()));
+            return;
+        }
+        Stamped<byte[]> stamped = StoredExpiry.unstamp(cell.array(), cell.valueStart(), cell.valueLength());
+        byte[] value = stamped.value();
+        if (value == null) {
+            out.writeNullField("value");
+        } else {
+            writeField("value", new NamedState(state.name(), expiry.declared()).valueCodec(), value);
+            out.writeNumberField("expires", stamped.endMillis());
+        }
+    }
+
+    /** Bytes are shown as they are, even if they look like JSON, where no codec is known. */
+    private void writeField(String field, @Nullable Codec<?> codec, byte[] bytes) throws IOException {
+        if (codec == null) {
+            out.writeFieldName(field);
+            JsonValues.write(out, bytes);
+        } else {
+            forms.computeIfAbsent(codec, ExactJson::new).write(out, field, bytes);
+        }
     }
 
     private void begin(String type) throws IOException {

@@ -79,12 +79,7 @@ record NamedState(String name, @Nullable StateSpec spec) {
 
     /** State with a time to live is followed by a field that says when it ends. */
     void writeValue(JsonGenerator out, CellReader cell) throws IOException {
-        Codec<?> codec = switch (spec) {
-            case null -> null;
-            case ValueSpec<?> value -> value.codec();
-            case MapSpec<?, ?> map -> map.valueCodec();
-            case ListSpec<?> list -> list.codec();
-        };
+        Codec<?> codec = valueCodec();
         if (codec != null && !storedName().equals(name) && decode(codec, cell) instanceof Stamped<?> stamped) {
             JsonValues.write(out, stamped.value());
             if (stamped.value() != null) {
@@ -93,6 +88,16 @@ record NamedState(String name, @Nullable StateSpec spec) {
         } else {
             JsonValues.write(out, codec, cell.array(), cell.valueStart(), cell.valueLength());
         }
+    }
+
+    @Nullable
+    Codec<?> valueCodec() {
+        return switch (spec) {
+            case null -> null;
+            case ValueSpec<?> value -> value.codec();
+            case MapSpec<?, ?> map -> map.valueCodec();
+            case ListSpec<?> list -> list.codec();
+        };
     }
 
     private static @Nullable Object decode(Codec<?> codec, CellReader cell) {
@@ -107,7 +112,7 @@ record NamedState(String name, @Nullable StateSpec spec) {
         return spec == null ? name : spec.name();
     }
 
-    private Codec<?> subKeyCodec() {
+    Codec<?> subKeyCodec() {
         return switch (spec) {
             case MapSpec<?, ?> map -> map.keyCodec();
             case ListSpec<?> _ -> Codecs.LONG;

@@ -9,6 +9,7 @@ import dev.tidewater.engine.savepoint.SavedPositions;
 import dev.tidewater.engine.savepoint.Savepoint;
 import dev.tidewater.engine.savepoint.SavepointId;
 import dev.tidewater.node.document.SavepointInfo;
+import dev.tidewater.node.importing.ImportedShards;
 import dev.tidewater.node.problem.ProblemException;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -47,6 +48,12 @@ public final class StoredSavepoints {
         if (refusal.isPresent()) {
             throw new ProblemException(refusal.get());
         }
+    }
+
+    /** Joins the shards of an import into a savepoint. Throws a {@link ProblemException} unless all are there. */
+    public SavepointInfo finishImport(SavepointId id) throws IOException {
+        new ImportedShards(store, id).publish();
+        return describe(entryOf(id));
     }
 
     /** See {@link Catalog#detach}. Returns the savepoint as it was when that was asked. */

@@ -156,7 +156,8 @@ final class SaveAndRestore {
             if (event instanceof ControlEvent.Planned planned && planned.plan().number() == 1) {
                 world.timeline().after(0, () -> tryToDelete(savepoint.id()));
                 if (world.dice().chance(0.5)) {
-                    world.timeline().after(world.dice().uniform(0, scenario.stormNanos()), () -> detach(savepoint.id()));
+                    world.timeline()
+                            .after(world.dice().uniform(0, scenario.stormNanos()), () -> detach(savepoint.id()));
                 }
             }
         });

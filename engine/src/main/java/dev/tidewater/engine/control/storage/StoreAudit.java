@@ -1,6 +1,5 @@
 package dev.tidewater.engine.control.storage;
 
-import dev.tidewater.engine.savepoint.Catalog;
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.control.log.ControlState;
 import dev.tidewater.engine.control.log.LeaderContext;
@@ -17,6 +16,7 @@ import dev.tidewater.engine.protocol.StoreCheck;
 import dev.tidewater.engine.protocol.StoreMarker;
 import dev.tidewater.engine.run.Layer;
 import dev.tidewater.engine.run.Run;
+import dev.tidewater.engine.savepoint.Catalog;
 import dev.tidewater.engine.savepoint.SavepointId;
 import dev.tidewater.engine.store.StoreGuard;
 import java.util.ArrayList;
@@ -95,8 +95,12 @@ public final class StoreAudit {
                     objects,
                     run -> run.name().startsWith(prefix)
                             || borrowed.filter(id -> id.owns(run)).isPresent()));
-            if (borrowed.filter(id -> Catalog.asksToDetach(id, objects.keySet())).isPresent()) {
-                audience.forEach(member -> context.exchange().send(member.address(), new Message.DetachSavepoint(member.admission().nonce())));
+            if (borrowed.filter(id -> Catalog.asksToDetach(id, objects.keySet()))
+                    .isPresent()) {
+                audience.forEach(member -> context.exchange()
+                        .send(
+                                member.address(),
+                                new Message.DetachSavepoint(member.admission().nonce())));
             }
             // A worker deletes its old files on a clean report, which a leader that has been deposed cannot give.
             List<Loss> found = losses;

@@ -1,0 +1,65 @@
+package dev.tidewater.api;
+
+import java.util.Map;
+
+/**
+ * For tools, not for jobs: lays out a state that has a {@link Ttl} as a job would have, with its stamps, its queue and its timer.
+ *
+ * @param declared as its author gave it
+ */
+public record StoredExpiry(StateSpec declared, Timer.Domain domain) {
+    private static final Codec<Stamped<byte[]>> STAMPED = Stamped.codec(Codecs.BYTES);
+    private static final byte[] WHOLE = {};
+
+    /** Takes one key's cells, under the names that they are stored by. */
+    public interface Cells {
+        void put(String state, byte[] subKey, byte[] value);
+
+        void setTimer(Timer timer);
+    }
+
+    /** A stage's states that expire, by their authors' names for them. */
+    public static Map<String, StoredExpiry> of(Stage<?, ?> stage) {
+        return stage.function() instanceof Expiry.AroundEvents<?, ?> around
+                ? around.expiry().stored()
+                : Map.of();
+    }
+
+    /** Takes a stored cell apart, leaving its value encoded. */
+    public static Stamped<byte[]> unstamp(byte[] bytes, int offset, int length) {
+        return STAMPED.decode(bytes, offset, length);
+    }
+
+    /**
+     * Writes a value, an entry or an element. After a key's last one, call {@link #finish}.
+     *
+     * @param position one more than that of the one before
+     * @param mapKey used only for a map
+     */
+    public void write(Cells out, long position, byte[] mapKey, byte[] value, long expiresMillis) {
+        String cells = declared.name() + Expiry.STAMPED;
+        String queue = declared.name() + Expiry.QUEUE;
+        if (declared instanceof ValueSpec<?>) {
+            out.put(cells, WHOLE, STAMPED.encode(new Stamped<>(expiresMillis, value)));
+        } else if (declared instanceof ListSpec<?>) {
+            out.put(queue, Codecs.LONG.encode(position), STAMPED.encode(new Stamped<>(expiresMillis, value)));
+        } else {
+            out.put(cells, mapKey, STAMPED.encode(new Stamped<>(expiresMillis, position, value)));
+            out.put(queue, Codecs.LONG.encode(position), STAMPED.encode(new Stamped<>(expiresMillis, mapKey)));
+        }
+    }
+
+    /** Closes a key's state, whose positions ran from one up to but not including another. */
+    public void finish(Cells out, long first, long end, long firstExpiresMillis) {
+        if (!(declared instanceof ValueSpec<?>)) {
+            ValueSpec<DueQueue.Ends> ends = new DueQueue.Spec<>(declared.name() + Expiry.QUEUE, Codecs.BYTES).ends();
+            out.put(ends.name(), WHOLE, ends.codec().encode(new DueQueue.Ends(first, end)));
+        }
+        out.setTimer(new Timer(domain, firstExpiresMillis, Expiry.TAG_START + declared.name()));
+    }
+
+    /** Whether a timer is one that deletes expired state. */
+    public static boolean isSweep(Timer timer) {
+        return timer.tag().startsWith(Expiry.TAG_START);
+    }
+}

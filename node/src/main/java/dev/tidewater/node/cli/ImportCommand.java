@@ -1,0 +1,288 @@
+package dev.tidewater.node.cli;
+
+import dev.tidewater.adapters.disk.LocalDisk;
+import dev.tidewater.adapters.kafka.KafkaSetupException;
+import dev.tidewater.adapters.kafka.TopicOffsets;
+import dev.tidewater.adapters.snapshots.OpenStore;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Stage;
+import dev.tidewater.engine.port.Store;
+import dev.tidewater.engine.port.TopicId;
+import dev.tidewater.engine.savepoint.Savepoint;
+import dev.tidewater.engine.savepoint.SavepointId;
+import dev.tidewater.engine.time.WatermarkRule;
+import dev.tidewater.node.document.SavepointInfo;
+import dev.tidewater.node.host.Services;
+import dev.tidewater.node.importing.GeneratedState;
+import dev.tidewater.node.importing.Import;
+import dev.tidewater.node.importing.StartPositions;
+import dev.tidewater.node.problem.ProblemException;
+import dev.tidewater.node.security.KafkaAccess;
+import dev.tidewater.node.setup.Endpoint;
+import dev.tidewater.node.setup.Inheritance;
+import dev.tidewater.node.setup.Jobs;
+import dev.tidewater.node.setup.LoadedJob;
+import dev.tidewater.node.state.ExportFiles;
+import dev.tidewater.node.state.StoredSavepoints;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "import",
+        sortOptions = false,
+        footerHeading = "%nExample:%n",
+        footer =
+                "  tidewater savepoint import state.jsonl --jar shop.jar --store /tmp/store --partitions 12 --start offsets.csv",
+        description = {
+            "Writes a savepoint from files in the format of an export, or from a generator, and prints its id.",
+            "It needs no running job."
+        })
+final class ImportCommand implements Runnable {
+    private static final Pattern SHARD = Pattern.compile("(\\d{1,6})/(\\d{1,6})");
+    private static final Pattern PARTITIONS = Pattern.compile("(?:(.+)=)?([1-9]\\d{0,5})");
+
+    /** A buffer takes twice its size while it grows, and again while it is sorted. */
+    private static final int HEAP_PER_BUFFER = 6;
+
+    @Parameters(paramLabel = "FILE", description = "JSON lines, in any order. A name that ends in .gz is unpacked.")
+    private List<Path> files = List.of();
+
+    @Option(
+            names = "--generator",
+            paramLabel = "CLASS",
+            description = "A StateGenerator in the job's jars, in place of files.")
+    private @Nullable String generator;
+
+    @Option(names = "--arg", paramLabel = "NAME=VALUE", description = "Gives the generator an argument.")
+    private Map<String, String> arguments = Map.of();
+
+    @Mixin
+    private CodeOptions code;
+
+    @Option(
+            names = "--store",
+            required = true,
+            paramLabel = "LOCATION",
+            description = "The store that the job is to use.")
+    private String store;
+
+    @Option(
+            names = "--partitions",
+            required = true,
+            paramLabel = "[STAGE=]N",
+            description = "Of every stage's input, or of one.")
+    private List<String> partitions;
+
+    @Option(
+            names = "--start",
+            required = true,
+            paramLabel = "WHERE",
+            description =
+                    "Where the job is to start reading: earliest, latest, exported (as the files' ranges say), or a file of TOPIC,PARTITION,OFFSET lines.")
+    private String start;
+
+    @Option(
+            names = "--watermark",
+            paramLabel = "MILLIS",
+            description = "Events up to this time will be late. Default: none will.")
+    private @Nullable Long watermark;
+
+    @Option(
+            names = "--bootstrap",
+            split = ",",
+            paramLabel = "HOST:PORT",
+            description = "Kafka, to look up the offsets. Without it, earliest means 0.")
+    private List<Endpoint> bootstrap = List.of();
+
+    @Option(names = "--kafka-config", paramLabel = "FILE", description = SecurityOptions.KAFKA_CONFIG)
+    private @Nullable Path kafkaConfig;
+
+    @Option(
+            names = "--id",
+            paramLabel = "ID",
+            description = "The savepoint's id, which shards need. Default: a new one.")
+    private @Nullable String id;
+
+    @Option(names = "--label", paramLabel = "TEXT", description = "To remember it by.")
+    private String label = "";
+
+    @Option(
+            names = "--shard",
+            paramLabel = "I/N",
+            description = "Writes only every Nth partition, from I = 0 on. After all N, run finish-import.")
+    private @Nullable String shard;
+
+    @Option(names = "--threads", paramLabel = "N", description = "Default: one for each core.")
+    private int threads = Runtime.getRuntime().availableProcessors();
+
+    @Option(
+            names = "--scratch",
+            paramLabel = "DIR",
+            description = "Room for sorting. Default: the temporary directory.")
+    private Path scratch = Path.of(System.getProperty("java.io.tmpdir"));
+
+    @Mixin
+    private Output output;
+
+    @Override
+    public void run() {
+        if (files.isEmpty() == (generator == null)) {
+            throw new ProblemException("give either files or a --generator");
+        }
+        LoadedJob job = Jobs.load(code.toChoice(Optional.empty(), Inheritance.NONE), Path.of(""));
+        Import.Plan plan = plan(job);
+        Import.Source source =
+                generator == null ? new ExportFiles(files) : GeneratedState.load(generator, job.loader(), arguments);
+        long startNanos = System.nanoTime();
+        try (OpenStore opened = Services.openStore(store)) {
+            StartPositions positions = positions(plan, source);
+            Savepoint share = write(plan, source, positions, job, opened);
+            System.err.printf(
+                    "Wrote %s in %.1f s.%n", Words.bytes(share.bytes()), (System.nanoTime() - startNanos) / 1e9);
+            StoredSavepoints stored = new StoredSavepoints(opened);
+            SavepointInfo info = shard == null
+                    ? stored.finishImport(plan.id())
+                    : stored.find(plan.id()).orElseThrow();
+            output.print(
+                    info,
+                    () -> shard == null
+                            ? info.id() + "\n"
+                            : "Shard " + shard + " is done. Once all are, run 'tidewater savepoint finish-import "
+                                    + info.id() + "'.\n");
+        } catch (IOException | KafkaSetupException e) {
+            throw new ProblemException("the import failed: " + e, e);
+        }
+    }
+
+    private Savepoint write(Import.Plan plan, Import.Source source, StartPositions positions, LoadedJob job, Store to)
+            throws IOException {
+        Path directory = Files.createTempDirectory(scratch, "tidewater-import-");
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> deleteScratch(directory)));
+        // The lanes inherit this thread's class loader.
+        ClassLoader own = Thread.currentThread().getContextClassLoader();
+        job.claimThread();
+        try (LocalDisk disk = new LocalDisk(directory)) {
+            return Import.writeShard(plan, source, positions, disk, to);
+        } finally {
+            Thread.currentThread().setContextClassLoader(own);
+        }
+    }
+
+    /** After a signal the lanes may still be writing, so the directory is first moved from under them. */
+    private static void deleteScratch(Path directory) {
+        try {
+            Path moved = Files.move(directory, directory.resolveSibling(directory.getFileName() + "-ended"));
+            try (Stream<Path> left = Files.list(moved)) {
+                for (Path file : left.toList()) {
+                    Files.deleteIfExists(file);
+                }
+            }
+            Files.delete(moved);
+        } catch (IOException e) {
+            System.err.println("Could not delete " + directory + ": " + e);
+        }
+    }
+
+    private Import.Plan plan(LoadedJob job) {
+        Matcher share = SHARD.matcher(shard == null ? "0/1" : shard);
+        if (!share.matches() || Integer.parseInt(share.group(1)) >= Integer.parseInt(share.group(2))) {
+            throw new ProblemException("--shard " + shard + ": four shards are 0/4, 1/4, 2/4 and 3/4");
+        }
+        if (shard != null && id == null) {
+            throw new ProblemException("--shard needs an --id, the same for all shards");
+        }
+        if (threads < 1) {
+            throw new ProblemException("--threads must be at least 1");
+        }
+        return new Import.Plan(
+                id == null ? SavepointId.of(job.name(), new SecureRandom().nextLong()) : JobOptions.savepointId(id),
+                job.name(),
+                job.job(),
+                label,
+                partitionsOf(job.job()),
+                Integer.parseInt(share.group(1)),
+                Integer.parseInt(share.group(2)),
+                threads,
+                Runtime.getRuntime().maxMemory() / HEAP_PER_BUFFER);
+    }
+
+    private List<Integer> partitionsOf(Job job) {
+        List<String> stages = job.stages().stream().map(Stage::name).toList();
+        Map<String, Integer> given = new HashMap<>();
+        for (String text : partitions) {
+            Matcher count = PARTITIONS.matcher(text);
+            if (!count.matches() || (count.group(1) != null && !stages.contains(count.group(1)))) {
+                throw new ProblemException(
+                        "--partitions " + text + ": give a number, or STAGE=NUMBER with one of " + stages);
+            }
+            given.put(Objects.requireNonNullElse(count.group(1), ""), Integer.valueOf(count.group(2)));
+        }
+        return stages.stream()
+                .map(stage -> Optional.ofNullable(given.getOrDefault(stage, given.get("")))
+                        .orElseThrow(() -> new ProblemException("--partitions has no number for stage " + stage)))
+                .toList();
+    }
+
+    private StartPositions positions(Import.Plan plan, Import.Source source) throws IOException {
+        if (start.equals("exported")) {
+            if (source instanceof ExportFiles exported && watermark == null) {
+                return exported.positions();
+            }
+            throw new ProblemException(
+                    "--start exported takes offsets and watermarks from files, so give no --generator or --watermark");
+        }
+        boolean latest = start.equals("latest");
+        boolean listed = !latest && !start.equals("earliest");
+        if (listed ? !Files.exists(Path.of(start)) : latest && bootstrap.isEmpty()) {
+            throw new ProblemException(
+                    "--start " + start + ": give earliest, latest with --bootstrap, exported, or a file of offsets");
+        }
+        Map<String, Map<Integer, Long>> offsets =
+                listed ? StartPositions.AtOffsets.read(Path.of(start)) : new HashMap<>();
+        Map<String, TopicId> ids = new HashMap<>();
+        StartPositions.AtOffsets positions =
+                new StartPositions.AtOffsets(offsets, ids, Objects.requireNonNullElse(watermark, WatermarkRule.NONE));
+        for (int number = 0; number < plan.partitions().size(); number++) {
+            Stage<?, ?> stage = plan.job().stages().get(number);
+            int count = plan.partitions().get(number);
+            if (stage.isInternal()) {
+                continue;
+            }
+            Map<Integer, Long> found = IntStream.range(0, count).boxed().collect(Collectors.toMap(it -> it, _ -> 0L));
+            if (!bootstrap.isEmpty()) {
+                TopicOffsets topic = TopicOffsets.fetch(
+                        new KafkaAccess(bootstrap, Optional.ofNullable(kafkaConfig)).clientConfig(),
+                        stage.input(),
+                        latest);
+                if (topic.byPartition().size() != count) {
+                    throw new ProblemException("topic " + stage.input() + " has "
+                            + topic.byPartition().size() + " partitions, not " + count);
+                }
+                ids.put(stage.input(), topic.id());
+                found = topic.byPartition();
+            }
+            if (!listed) {
+                offsets.put(stage.input(), found);
+            }
+            positions.requireCovers(stage, count);
+        }
+        return positions;
+    }
+}

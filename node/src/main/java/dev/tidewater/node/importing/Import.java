@@ -1,0 +1,182 @@
+package dev.tidewater.node.importing;
+
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Stage;
+import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.checkpoint.RunName;
+import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.Disk;
+import dev.tidewater.engine.port.Store;
+import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.run.Layer;
+import dev.tidewater.engine.savepoint.RunSorter;
+import dev.tidewater.engine.savepoint.Savepoint;
+import dev.tidewater.engine.savepoint.SavepointId;
+import dev.tidewater.engine.schema.JobSchema;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** One shard of an import. Each of its partitions belongs to one lane, which sorts and uploads it. */
+public final class Import {
+    /** Where the state comes from. */
+    public interface Source {
+        /** Gives all of it, and returns once nothing more will be given. Throws {@link ProblemException} if it is bad. */
+        void feed(Import into) throws IOException;
+
+        /** Says that something was given at two origins. */
+        String describeRepeat(StageLayout stage, byte[] key, long firstOrigin, long secondOrigin);
+    }
+
+    /**
+     * What is to be written.
+     *
+     * @param partitions for each stage
+     * @param shard it has every partition that leaves this remainder when divided by the number of shards
+     * @param bufferBytes for the sorting of all threads together
+     */
+    public record Plan(
+            SavepointId id,
+            String jobName,
+            Job job,
+            String label,
+            List<Integer> partitions,
+            int shard,
+            int shards,
+            int threads,
+            long bufferBytes) {}
+
+    private static final int QUEUE_LENGTH = 256;
+    private static final int MAX_BUFFER_BYTES = 128 << 20;
+
+    private final Plan plan;
+    private final Map<String, StageLayout> stages = new LinkedHashMap<>();
+    private final List<PartitionWriter> writers = new ArrayList<>();
+    private final Lanes lanes;
+
+    /** Makes this attempt's runs differ in name from those of any other. */
+    private final Term attempt = new Term(new SecureRandom().nextLong(1L << 50));
+
+    private Import(Plan plan, Disk scratch, Store store) {
+        this.plan = plan;
+        int all = 0;
+        for (int number = 0; number < plan.partitions().size(); number++) {
+            Stage<?, ?> stage = plan.job().stages().get(number);
+            stages.put(
+                    stage.name(),
+                    new StageLayout(plan.job(), stage, all, plan.partitions().get(number)));
+            all += plan.partitions().get(number);
+        }
+        int count = Math.min(plan.threads(), Math.ceilDiv(all, plan.shards()));
+        int bufferBytes = (int) Math.min(MAX_BUFFER_BYTES, plan.bufferBytes() / count);
+        AtomicLong lastRun = new AtomicLong();
+        Supplier<String> names = () -> new RunName(plan.id().instance(), attempt, lastRun.incrementAndGet()).toString();
+        for (int lane = 0; lane < count; lane++) {
+            writers.add(new PartitionWriter(
+                    new RunSorter(scratch, store, Settings.DEFAULTS.blockBytes(), bufferBytes, names)));
+        }
+        this.lanes = new Lanes("import", count, QUEUE_LENGTH);
+    }
+
+    /**
+     * Writes a shard to the store, and returns its share of the manifest. If that fails, nothing of it is left there.
+     *
+     * @param scratch is left for the caller to empty
+     */
+    public static Savepoint writeShard(Plan plan, Source source, StartPositions start, Disk scratch, Store store)
+            throws IOException {
+        ImportedShards shards = new ImportedShards(store, plan.id());
+        shards.requireUnwritten(plan.shard(), plan.shards());
+        Import work = new Import(plan, scratch, store);
+        Savepoint share;
+        try {
+            source.feed(work);
+            share = work.finish(source, start);
+        } catch (IOException | RuntimeException e) {
+            work.lanes.close();
+            try {
+                store.deleteAll(store.list(plan.id().instance() + "." + work.attempt + "."));
+            } catch (IOException notDeleted) {
+                e.addSuppressed(notDeleted);
+            }
+            throw e;
+        }
+        shards.add(plan.shard(), plan.shards(), share);
+        return share;
+    }
+
+    /** @throws IllegalArgumentException if the job has none of that name */
+    public StageLayout stage(String name) {
+        StageLayout stage = stages.get(name);
+        if (stage == null) {
+            throw new IllegalArgumentException("the job has no stage '" + name + "'; it has " + stages.keySet());
+        }
+        return stage;
+    }
+
+    public int threads() {
+        return plan.threads();
+    }
+
+    /** Whether a partition is this shard's. */
+    public boolean has(int partition) {
+        return partition % plan.shards() == plan.shard();
+    }
+
+    public int laneOf(int partition) {
+        return partition / plan.shards() % writers.size();
+    }
+
+    /** Has a lane do something with its writer. Any thread may call this, and it waits while the lane is behind. */
+    public void submit(int lane, Consumer<PartitionWriter> work) {
+        lanes.submit(lane, () -> work.accept(writers.get(lane)));
+    }
+
+    private Savepoint finish(Source source, StartPositions start) {
+        List<Savepoint.Input> inputs =
+                stages.values().stream().map(start::inputOf).toList();
+        Map<Integer, List<Checkpoint>> parts = new ConcurrentHashMap<>();
+        for (StageLayout stage : stages.values()) {
+            for (int own = 0; own < stage.partitions(); own++) {
+                int partition = stage.firstPartition() + own;
+                if (has(partition)) {
+                    List<Checkpoint> empty = start.partsOf(stage, own);
+                    PartitionWriter writer = writers.get(laneOf(partition));
+                    lanes.submit(
+                            laneOf(partition),
+                            () -> parts.put(partition, filled(empty, writer.finish(stage, partition, source))));
+                }
+            }
+        }
+        lanes.finish();
+        return new Savepoint(
+                plan.id(),
+                plan.jobName(),
+                plan.label(),
+                System.currentTimeMillis(),
+                inputs,
+                List.of(JobSchema.of(plan.job(), List.of())),
+                parts.values().stream().flatMap(List::stream).toList());
+    }
+
+    private static List<Checkpoint> filled(List<Checkpoint> parts, List<Layer> layers) {
+        return parts.stream()
+                .map(part -> part.withLineage(within(part.range().slice(), layers), List.of()))
+                .toList();
+    }
+
+    private static List<Layer> within(Slice slice, List<Layer> layers) {
+        return layers.stream()
+                .filter(layer -> layer.slice().overlaps(slice))
+                .map(layer -> new Layer(layer.run(), layer.slice().intersect(slice)))
+                .toList();
+    }
+}

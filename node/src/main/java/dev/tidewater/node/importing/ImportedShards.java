@@ -1,0 +1,124 @@
+package dev.tidewater.node.importing;
+
+import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.port.Store;
+import dev.tidewater.engine.savepoint.Catalog;
+import dev.tidewater.engine.savepoint.Savepoint;
+import dev.tidewater.engine.savepoint.SavepointId;
+import dev.tidewater.node.problem.ProblemException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** The shards of one import that are whole in the store. Each is a manifest with only its own parts. */
+public final class ImportedShards {
+    private static final String SHARD = "shard-";
+
+    private final Store store;
+    private final Catalog catalog;
+    private final SavepointId id;
+
+    public ImportedShards(Store store, SavepointId id) {
+        this.store = store;
+        this.catalog = new Catalog(store);
+        this.id = id;
+    }
+
+    void requireUnwritten(int shard, int shards) throws IOException {
+        if (catalog.find(id)
+                .filter(entry -> entry.condition() != Catalog.Condition.INCOMPLETE)
+                .isPresent()) {
+            throw new ProblemException("the store has a savepoint " + id + " already; delete it, or give another --id");
+        }
+        if (written().contains(nameOf(shard, shards))) {
+            throw new ProblemException(
+                    "shard %d/%d of %s is in the store already. Run 'tidewater savepoint finish-import', or start over after 'savepoint delete --force'"
+                            .formatted(shard, shards, id));
+        }
+    }
+
+    void add(int shard, int shards, Savepoint share) throws IOException {
+        catalog.putManifest(nameOf(shard, shards), share);
+    }
+
+    /** Makes the savepoint exist, if all its shards do. It does no harm to call this again. */
+    public Savepoint publish() throws IOException {
+        Catalog.Entry entry =
+                catalog.find(id).orElseThrow(() -> new ProblemException("no shard of " + id + " is in the store"));
+        Savepoint whole = switch (entry.condition()) {
+            case COMPLETE -> entry.manifest().orElseThrow();
+            case UNREADABLE, DELETING -> throw new ProblemException(entry.problem());
+            case INCOMPLETE -> {
+                Savepoint joined = join();
+                catalog.publish(joined);
+                yield joined;
+            }
+        };
+        store.deleteAll(written());
+        catalog.sweep(id, false);
+        return whole;
+    }
+
+    private Savepoint join() throws IOException {
+        List<Savepoint> shares = readAll();
+        Savepoint first = shares.getFirst();
+        if (shares.stream()
+                .anyMatch(share -> !share.inputs().equals(first.inputs())
+                        || !share.writers().equals(first.writers()))) {
+            throw new ProblemException(
+                    "the shards of " + id
+                            + " were written for different jobs, topics or numbers of partitions. Delete it with --force, and give all shards the same options");
+        }
+        List<Checkpoint> parts = shares.stream()
+                .flatMap(share -> share.parts().stream())
+                .sorted(Comparator.comparing(Checkpoint::range))
+                .toList();
+        Savepoint whole = new Savepoint(
+                id, first.job(), first.label(), System.currentTimeMillis(), first.inputs(), first.writers(), parts);
+        Optional<String> lost = catalog.findLostRun(whole);
+        if (lost.isPresent()) {
+            throw new ProblemException(
+                    "the store has lost " + lost.get() + ". Delete " + id + " with --force, and import it again");
+        }
+        return whole;
+    }
+
+    private List<Savepoint> readAll() throws IOException {
+        List<String> names = written();
+        List<Integer> counts = names.stream()
+                .map(name -> Integer.valueOf(name.substring(name.lastIndexOf('-') + 1)))
+                .distinct()
+                .toList();
+        if (counts.size() != 1) {
+            throw new ProblemException(
+                    counts.isEmpty()
+                            ? "no shard of " + id + " has finished"
+                            : "the shards of " + id + " disagree on how many they are: " + counts
+                                    + ". Delete it with --force");
+        }
+        int shards = counts.getFirst();
+        List<String> missing = IntStream.range(0, shards)
+                .filter(shard -> !names.contains(nameOf(shard, shards)))
+                .mapToObj(shard -> shard + "/" + shards)
+                .toList();
+        if (!missing.isEmpty()) {
+            throw new ProblemException("these shards of " + id + " have not finished: " + String.join(", ", missing));
+        }
+        List<Savepoint> shares = new ArrayList<>();
+        for (String name : names) {
+            shares.add(catalog.readManifest(name));
+        }
+        return shares;
+    }
+
+    private List<String> written() throws IOException {
+        return store.list(id.instance() + "." + SHARD);
+    }
+
+    private String nameOf(int shard, int shards) {
+        return id.instance() + "." + SHARD + shard + "-of-" + shards;
+    }
+}

@@ -1,0 +1,133 @@
+package dev.tidewater.node.importing;
+
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.ListSpec;
+import dev.tidewater.api.MapSpec;
+import dev.tidewater.api.Partitioner;
+import dev.tidewater.api.Stage;
+import dev.tidewater.api.StateSpec;
+import dev.tidewater.api.StoredExpiry;
+import dev.tidewater.api.StoredState;
+import dev.tidewater.api.Timer;
+import dev.tidewater.api.ValueSpec;
+import dev.tidewater.engine.cell.CellNames;
+import dev.tidewater.engine.keyspace.Keys;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/** What an import may write for one stage, and where. Methods throw {@link IllegalArgumentException} for what it may not. */
+public final class StageLayout {
+    /**
+     * One state.
+     *
+     * @param spec as its author gave it
+     * @param start what the names of its cells begin with, unless it expires
+     */
+    public record State(StateSpec spec, byte[] start, Optional<StoredExpiry> expiry) {
+        State(StateSpec spec, Optional<StoredExpiry> expiry) {
+            this(spec, CellNames.startOf(spec.name()), expiry);
+        }
+
+        public Codec<?> valueCodec() {
+            return switch (spec) {
+                case ValueSpec<?> value -> value.codec();
+                case MapSpec<?, ?> map -> map.valueCodec();
+                case ListSpec<?> list -> list.codec();
+            };
+        }
+
+        public String kind() {
+            return switch (spec) {
+                case ValueSpec<?> _ -> "a value";
+                case MapSpec<?, ?> _ -> "a map";
+                case ListSpec<?> _ -> "a list";
+            };
+        }
+
+        /** Whether its cells are stored with others that can be worked out only once they are sorted. */
+        boolean hasBookkeeping() {
+            return expiry.isPresent() || spec instanceof ListSpec<?>;
+        }
+    }
+
+    private final Stage<?, ?> stage;
+    private final boolean hasEventTime;
+    private final int firstPartition;
+    private final int partitions;
+    private final Map<String, State> states = new LinkedHashMap<>();
+
+    StageLayout(Job job, Stage<?, ?> stage, int firstPartition, int partitions) {
+        this.stage = stage;
+        this.hasEventTime = job.hasEventTime(stage);
+        this.firstPartition = firstPartition;
+        this.partitions = partitions;
+        Map<String, StoredExpiry> expiring = StoredExpiry.of(stage);
+        StoredState.of(stage).forEach((name, stored) -> {
+            Optional<StoredExpiry> expiry = Optional.ofNullable(expiring.get(name));
+            State state = new State(expiry.map(StoredExpiry::declared).orElse(stored), expiry);
+            states.put(state.spec().name(), state);
+        });
+    }
+
+    public Stage<?, ?> stage() {
+        return stage;
+    }
+
+    boolean hasEventTime() {
+        return hasEventTime;
+    }
+
+    public int partitions() {
+        return partitions;
+    }
+
+    /** Among the partitions of all stages. */
+    public int firstPartition() {
+        return firstPartition;
+    }
+
+    /** Among the partitions of all stages. */
+    public int partitionOf(byte[] key) {
+        if (stage.partitioner() == Partitioner.NONE) {
+            throw new IllegalArgumentException("stage " + stage.name() + " has no keys, so it can have no state");
+        }
+        return firstPartition + Keys.partition(stage.partitioner(), key, 0, key.length, partitions);
+    }
+
+    public boolean declares(String name) {
+        return states.containsKey(name);
+    }
+
+    public State state(String name) {
+        State state = states.get(name);
+        if (state == null) {
+            throw new IllegalArgumentException(
+                    "stage " + stage.name() + " declares no state '" + name + "'; it has " + states.keySet());
+        }
+        return state;
+    }
+
+    /** State that the job keeps without declaring it, whose cells are taken as they are. */
+    public State undeclared(String name) {
+        if (name.startsWith("\u0001")
+                || stage.states().stream().anyMatch(spec -> spec.name().equals(name))) {
+            throw new IllegalArgumentException(
+                    "the state '" + name + "' is kept by Tidewater itself, and cannot be given");
+        }
+        return new State(new MapSpec<>(name, Codecs.BYTES, Codecs.BYTES), Optional.empty());
+    }
+
+    public void requireCanFire(Timer timer) {
+        if (stage.onTimer() == null) {
+            throw new IllegalArgumentException(
+                    "stage " + stage.name() + " has no onTimer(...), so it can have no timers");
+        }
+        if (timer.domain() == Timer.Domain.EVENT_TIME && !hasEventTime) {
+            throw new IllegalArgumentException(
+                    "stage " + stage.name() + " has no event time, so this timer would never fire");
+        }
+    }
+}

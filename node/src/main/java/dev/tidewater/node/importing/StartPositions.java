@@ -1,0 +1,91 @@
+package dev.tidewater.node.importing;
+
+import dev.tidewater.api.Stage;
+import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.port.TopicId;
+import dev.tidewater.engine.savepoint.Savepoint;
+import dev.tidewater.node.problem.ProblemException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Where a job that starts from an import is to begin reading. Methods throw {@link ProblemException} if they cannot tell. */
+public interface StartPositions {
+    Savepoint.Input inputOf(StageLayout stage);
+
+    /** The parts that cover one of the stage's partitions, without their state. */
+    List<Checkpoint> partsOf(StageLayout stage, int partition);
+
+    /**
+     * One offset for each partition. Internal topics need none, since they are the new job's own.
+     *
+     * @param offsets by topic, then by partition
+     * @param topicIds those that are known
+     * @param watermark of every stage that has event time
+     */
+    record AtOffsets(Map<String, Map<Integer, Long>> offsets, Map<String, TopicId> topicIds, long watermark)
+            implements StartPositions {
+        private static final Pattern LINE = Pattern.compile("([^,:]+)[,:](\\d{1,9})[,:](\\d{1,18})");
+
+        /** Reads lines of {@code topic,partition,offset}, as Kafka's tools print them, with commas or colons. */
+        public static Map<String, Map<Integer, Long>> read(Path file) throws IOException {
+            Map<String, Map<Integer, Long>> offsets = new TreeMap<>();
+            List<String> lines = Files.readAllLines(file);
+            for (int index = 0; index < lines.size(); index++) {
+                String line = lines.get(index).strip();
+                if (line.isEmpty()) {
+                    continue;
+                }
+                Matcher fields = LINE.matcher(line);
+                if (!fields.matches()) {
+                    throw new ProblemException(file + ":" + (index + 1) + ": expected TOPIC,PARTITION,OFFSET");
+                }
+                Map<Integer, Long> ofTopic = offsets.computeIfAbsent(fields.group(1), _ -> new TreeMap<>());
+                if (ofTopic.put(Integer.valueOf(fields.group(2)), Long.valueOf(fields.group(3))) != null) {
+                    throw new ProblemException(file + ":" + (index + 1) + ": this partition has an offset already");
+                }
+            }
+            return offsets;
+        }
+
+        /** Throws unless exactly the partitions of a stage's input have offsets. */
+        public void requireCovers(Stage<?, ?> stage, int partitions) {
+            Set<Integer> given = offsets.getOrDefault(stage.input(), Map.of()).keySet();
+            if (!stage.isInternal()
+                    && !given.equals(IntStream.range(0, partitions).boxed().collect(Collectors.toSet()))) {
+                throw new ProblemException(
+                        "topic %s is to have %d partitions, but there are offsets for the partitions %s"
+                                .formatted(stage.input(), partitions, given));
+            }
+        }
+
+        @Override
+        public Savepoint.Input inputOf(StageLayout layout) {
+            Stage<?, ?> stage = layout.stage();
+            requireCovers(stage, layout.partitions());
+            Optional<TopicId> id =
+                    stage.isInternal() ? Optional.empty() : Optional.ofNullable(topicIds.get(stage.input()));
+            return new Savepoint.Input(stage.name(), stage.input(), stage.isInternal(), layout.partitions(), id);
+        }
+
+        @Override
+        public List<Checkpoint> partsOf(StageLayout layout, int partition) {
+            long offset = layout.stage().isInternal()
+                    ? 0
+                    : offsets.getOrDefault(layout.stage().input(), Map.of()).getOrDefault(partition, 0L);
+            Checkpoint empty = Checkpoint.empty(new Epoch(0), Range.whole(layout.firstPartition() + partition), offset);
+            return List.of(layout.hasEventTime() ? empty.advancedTo(offset, watermark) : empty);
+        }
+    }
+}

@@ -1,0 +1,161 @@
+package dev.tidewater.node.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.tidewater.api.BadRecordException;
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.Codecs;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.lang.reflect.Type;
+import java.lang.reflect.TypeVariable;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A field of an export that an import turns back into the same bytes. What {@link JsonValues} shows is meant for people and can lose
+ * something. Where it would, the bytes follow in a second field, which counts for as long as the first has not been edited.
+ */
+final class ExactJson {
+    private static final String BYTES = "_bytes";
+
+    /** These share a class, which cannot tell their types. */
+    private static final Map<Codec<?>, Type> FIXED_WIDTH = Map.of(
+            Codecs.INT, Integer.class,
+            Codecs.KAFKA_INT, Integer.class,
+            Codecs.KAFKA_LONG, Long.class,
+            Codecs.SHORT, Short.class,
+            Codecs.DOUBLE, Double.class,
+            Codecs.FLOAT, Float.class,
+            Codecs.BOOLEAN, Boolean.class);
+
+    private final Codec<Object> codec;
+    private final Optional<Type> type;
+
+    /** Once a value has failed to come back, the rest are not tried, since failing is slow. */
+    private boolean isLossy;
+
+    @SuppressWarnings("unchecked") // A value of another type fails in the codec.
+    ExactJson(Codec<?> codec) {
+        this.codec = (Codec<Object>) codec;
+        this.type = typeOf(codec);
+    }
+
+    /** Only one thread may write. */
+    void write(JsonGenerator out, String field, byte[] bytes) throws IOException {
+        byte[] shown = show(bytes);
+        out.writeFieldName(field);
+        out.writeRawValue(new String(shown, UTF_8));
+        if (isLossy || !comesBack(shown, bytes)) {
+            out.writeBinaryField(field + BYTES, bytes);
+        }
+    }
+
+    /** Any thread may read. Throws {@link IllegalArgumentException} unless the field holds something that the codec reads. */
+    byte[] read(Map<?, ?> line, String field) {
+        Object json = line.get(field);
+        if (json == null) {
+            throw new IllegalArgumentException("it has no \"" + field + "\"");
+        }
+        try {
+            if (line.get(field + BYTES) instanceof String text) {
+                byte[] exported = Base64.getDecoder().decode(text);
+                Class<?> found = decode(exported).getClass();
+                byte[] shown = show(exported);
+                return json.equals(JsonTree.parse(shown, 0, shown.length))
+                        ? exported
+                        : encode(json, type.or(() -> Optional.of(found)));
+            }
+            return encode(json, type);
+        } catch (IOException | RuntimeException e) {
+            String why = e instanceof IllegalArgumentException || e instanceof BadRecordException
+                    ? e.getMessage()
+                    : e.toString();
+            throw new IllegalArgumentException("its \"" + field + "\" does not suit its codec: " + why, e);
+        }
+    }
+
+    private boolean comesBack(byte[] shown, byte[] bytes) {
+        try {
+            return Arrays.equals(bytes, encode(JsonTree.parse(shown, 0, shown.length), type));
+        } catch (IOException | RuntimeException e) {
+            isLossy = true;
+            return false;
+        }
+    }
+
+    private byte[] encode(@Nullable Object json, Optional<Type> as) throws IOException {
+        Optional<byte[]> raw = JsonBinder.bytesOf(json);
+        if (raw.isPresent() && !as.equals(Optional.of(byte[].class))) {
+            decode(raw.get());
+            return raw.get();
+        }
+        if (codec.format().equals("json")) {
+            return codec.encode(decode(JsonTree.toBytes(json)));
+        }
+        try {
+            Type known = as.orElseThrow(() ->
+                    new IllegalArgumentException("its class is not known, so give its bytes as {\"base64\":\"...\"}"));
+            return codec.encode(Objects.requireNonNull(JsonBinder.bind(json, known)));
+        } catch (IllegalArgumentException e) {
+            return asStoredJson(json).orElseThrow(() -> e);
+        }
+    }
+
+    /** What is stored as JSON is shown as it is. A binary codec may make something of any bytes, but it does not write JSON. */
+    private Optional<byte[]> asStoredJson(@Nullable Object json) {
+        if (!(json instanceof Map<?, ?> || json instanceof List<?>)) {
+            return Optional.empty();
+        }
+        try {
+            byte[] bytes = codec.encode(decode(JsonTree.toBytes(json)));
+            return json.equals(JsonTree.parse(bytes, 0, bytes.length)) ? Optional.of(bytes) : Optional.empty();
+        } catch (IOException | RuntimeException e) {
+            return Optional.empty();
+        }
+    }
+
+    private Object decode(byte[] bytes) {
+        return codec.decode(bytes, 0, bytes.length);
+    }
+
+    private byte[] show(byte[] bytes) throws IOException {
+        ByteArrayOutputStream shown = new ByteArrayOutputStream();
+        try (JsonGenerator out = JsonValues.FACTORY.createGenerator(shown)) {
+            JsonValues.write(out, codec, bytes, 0, bytes.length);
+        }
+        return shown.toByteArray();
+    }
+
+    /** What its {@code decode} is declared to return or, if the codec is generic, the one class that it was given. */
+    private static Optional<Type> typeOf(Codec<?> codec) {
+        try {
+            Type declared = FIXED_WIDTH.getOrDefault(
+                    codec,
+                    codec.getClass()
+                            .getMethod("decode", byte[].class, int.class, int.class)
+                            .getGenericReturnType());
+            if (!(declared instanceof TypeVariable<?>) && !declared.equals(Object.class)) {
+                return Optional.of(declared);
+            }
+            List<Field> given = Arrays.stream(codec.getClass().getDeclaredFields())
+                    .filter(field -> field.getType() == Class.class
+                            && !Modifier.isStatic(field.getModifiers())
+                            && field.trySetAccessible())
+                    .toList();
+            return given.size() == 1
+                    ? Optional.ofNullable((Type) given.getFirst().get(codec))
+                    : Optional.empty();
+        } catch (ReflectiveOperationException e) {
+            return Optional.empty();
+        }
+    }
+}

@@ -1,0 +1,239 @@
+package dev.tidewater.node.state;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.ListSpec;
+import dev.tidewater.api.MapSpec;
+import dev.tidewater.api.StoredExpiry;
+import dev.tidewater.api.Timer;
+import dev.tidewater.api.ValueSpec;
+import dev.tidewater.node.importing.Cell;
+import dev.tidewater.node.importing.Import;
+import dev.tidewater.node.importing.Lanes;
+import dev.tidewater.node.importing.StageLayout;
+import dev.tidewater.node.importing.StartPositions;
+import dev.tidewater.node.problem.ProblemException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Files in the format of an {@link Export}, as the source of an import. One thread cuts them into chunks of whole lines, and others
+ * parse those. A cell's origin is its file's number and its line.
+ */
+public final class ExportFiles implements Import.Source {
+    private static final int CHUNK_BYTES = 256 << 10;
+    private static final int MAX_LINE_BYTES = 64 << 20;
+    private static final int LINE_BITS = 40;
+    private static final byte[] WHOLE = {};
+
+    private record Placed(int partition, byte[] key, Cell cell) {}
+
+    private final List<Path> files;
+    private final Map<Codec<?>, ExactJson> forms = new ConcurrentHashMap<>();
+    private final AtomicInteger unendedExports = new AtomicInteger();
+    private @Nullable ExportedRanges ranges;
+
+    public ExportFiles(List<Path> files) {
+        this.files = files;
+    }
+
+    /** Where the files' ranges say to start. It must be asked for before they are read, and can be used after. */
+    public StartPositions positions() {
+        ranges = new ExportedRanges();
+        return ranges;
+    }
+
+    @Override
+    public void feed(Import into) {
+        try (Lanes parsers = new Lanes("parser", into.threads(), 2)) {
+            int chunks = 0;
+            for (int file = 0; file < files.size(); file++) {
+                try (InputStream in = open(files.get(file))) {
+                    chunks = cut(in, ((long) file << LINE_BITS) + 1, chunks, parsers, into);
+                } catch (IOException e) {
+                    throw new ProblemException("cannot read " + files.get(file) + ": " + e, e);
+                }
+            }
+            parsers.finish();
+        }
+        if (unendedExports.get() > 0) {
+            throw new ProblemException(files.getLast()
+                    + ": an export begins but has no \"end\" line, so it was cut short or a file is missing");
+        }
+    }
+
+    @Override
+    public String describeRepeat(StageLayout stage, byte[] key, long firstOrigin, long secondOrigin) {
+        return describe(secondOrigin) + ": this was given before, at " + describe(firstOrigin);
+    }
+
+    private static InputStream open(Path file) throws IOException {
+        InputStream in = Files.newInputStream(file);
+        return file.toString().endsWith(".gz") ? new GZIPInputStream(in, CHUNK_BYTES) : in;
+    }
+
+    /** Returns the number of the next chunk. */
+    private int cut(InputStream in, long firstOrigin, int firstChunk, Lanes parsers, Import into) throws IOException {
+        long origin = firstOrigin;
+        int number = firstChunk;
+        byte[] rest = {};
+        for (boolean ended = false; !ended; ) {
+            if (rest.length > MAX_LINE_BYTES) {
+                throw new ProblemException(
+                        describe(origin) + ": the line is longer than " + (MAX_LINE_BYTES >> 20) + " MiB");
+            }
+            byte[] chunk = Arrays.copyOf(rest, Math.max(CHUNK_BYTES, 2 * rest.length));
+            int filled = rest.length + in.readNBytes(chunk, rest.length, chunk.length - rest.length);
+            ended = filled < chunk.length;
+            long chunkOrigin = origin;
+            int wholeLines = 0;
+            for (int at = 0; at < filled; at++) {
+                if (chunk[at] == '\n') {
+                    wholeLines = at + 1;
+                    origin++;
+                }
+            }
+            int length = ended ? filled : wholeLines;
+            rest = Arrays.copyOfRange(chunk, length, filled);
+            number = (number + 1) % into.threads();
+            parsers.submit(number, () -> parse(chunk, length, chunkOrigin, into));
+        }
+        return number;
+    }
+
+    private void parse(byte[] chunk, int length, long firstOrigin, Import into) {
+        Map<Integer, List<Placed>> byLane = new HashMap<>();
+        long origin = firstOrigin;
+        for (int start = 0, end = 0; start < length; start = ++end, origin++) {
+            boolean blank = true;
+            for (; end < length && chunk[end] != '\n'; end++) {
+                blank &= chunk[end] == ' ' || chunk[end] == '\r';
+            }
+            try {
+                Optional<Placed> found = blank
+                        ? Optional.empty()
+                        : read(ExportLine.of(JsonTree.parse(chunk, start, end - start)), origin, into);
+                found.ifPresent(
+                        placed -> byLane.computeIfAbsent(into.laneOf(placed.partition()), _ -> new ArrayList<>())
+                                .add(placed));
+            } catch (IOException | IllegalArgumentException e) {
+                String why = e instanceof JsonProcessingException json
+                        ? "it is not JSON: " + json.getOriginalMessage()
+                        : e.getMessage();
+                throw new ProblemException(describe(origin) + ": " + why, e);
+            }
+        }
+        byLane.forEach((lane, cells) ->
+                into.submit(lane, writer -> cells.forEach(it -> writer.stage(it.partition(), it.key(), it.cell()))));
+    }
+
+    private Optional<Placed> read(ExportLine line, long origin, Import into) {
+        String type = line.text("type");
+        switch (type) {
+            case "savepoint" -> readHeader(line);
+            case "end" -> unendedExports.decrementAndGet();
+            case "range" -> {
+                if (ranges != null) {
+                    ranges.add(into.stage(line.text("stage")), line);
+                }
+            }
+            case "value", "entry", "timer" -> {
+                StageLayout stage = into.stage(line.text("stage"));
+                byte[] key = bytesOf(line, "key", stage.stage().keyCodec());
+                int partition = stage.partitionOf(key);
+                if (into.has(partition)) {
+                    Optional<Cell> cell = type.equals("timer")
+                            ? readTimer(stage, key, line, origin)
+                            : readState(stage, type.equals("entry"), line, origin);
+                    return cell.map(it -> new Placed(partition, key, it));
+                }
+            }
+            default ->
+                throw new IllegalArgumentException(
+                        "'" + type + "' is not a type; state is a value, an entry or a timer");
+        }
+        return Optional.empty();
+    }
+
+    private void readHeader(ExportLine line) {
+        if (line.number("format") != Export.FORMAT) {
+            throw new IllegalArgumentException("the export has format " + line.number("format")
+                    + ", but this build reads format " + Export.FORMAT);
+        }
+        if (Objects.equals(line.fields().get("decoded"), false)) {
+            throw new IllegalArgumentException(
+                    "the export was made without its job's code; export it again with --jar or --job");
+        }
+        unendedExports.incrementAndGet();
+    }
+
+    /** The timers that delete expired state are set afresh, for the state that is really there. */
+    private static Optional<Cell> readTimer(StageLayout stage, byte[] key, ExportLine line, long origin) {
+        Timer.Domain domain = switch (line.text("domain")) {
+            case "event_time" -> Timer.Domain.EVENT_TIME;
+            case "processing_time" -> Timer.Domain.PROCESSING_TIME;
+            default -> throw new IllegalArgumentException("a timer's domain is event_time or processing_time");
+        };
+        Timer timer = new Timer(domain, line.number("at"), line.fields().containsKey("tag") ? line.text("tag") : "");
+        if (StoredExpiry.isSweep(timer)) {
+            return Optional.empty();
+        }
+        stage.requireCanFire(timer);
+        return Optional.of(Cell.of(key, timer, origin));
+    }
+
+    private Optional<Cell> readState(StageLayout stage, boolean isEntry, ExportLine line, long origin) {
+        String name = line.text("state");
+        Object value = line.fields().get("value");
+        boolean isRaw = !stage.declares(name) && JsonBinder.bytesOf(value).isPresent();
+        StageLayout.State state = isRaw ? stage.undeclared(name) : stage.state(name);
+        if (!isRaw && isEntry == state.spec() instanceof ValueSpec<?>) {
+            throw new IllegalArgumentException("the state '" + name + "' is " + state.kind() + ", so its type is "
+                    + (isEntry ? "value" : "entry"));
+        }
+        boolean wasCleared = !isEntry
+                && state.expiry().isPresent()
+                && value == null
+                && line.fields().containsKey("value");
+        if (wasCleared) {
+            return Optional.empty();
+        }
+        byte[] subKey = switch (state.spec()) {
+            case MapSpec<?, ?> map when isEntry -> bytesOf(line, "at", map.keyCodec());
+            case ListSpec<?> _ -> positionOf(line);
+            default -> WHOLE;
+        };
+        return Optional.of(Cell.of(
+                state, subKey, bytesOf(line, "value", state.valueCodec()), line.optionalNumber("expires"), origin));
+    }
+
+    private static byte[] positionOf(ExportLine line) {
+        long position = line.number("at");
+        if (position < 0 || position > Long.MAX_VALUE / 2) {
+            throw new IllegalArgumentException("a list has no position " + position);
+        }
+        return Codecs.LONG.encode(position);
+    }
+
+    private byte[] bytesOf(ExportLine line, String field, Codec<?> codec) {
+        return forms.computeIfAbsent(codec, ExactJson::new).read(line.fields(), field);
+    }
+
+    private String describe(long origin) {
+        return files.get((int) (origin >>> LINE_BITS)) + ":" + (origin & ((1L << LINE_BITS) - 1));
+    }
+}

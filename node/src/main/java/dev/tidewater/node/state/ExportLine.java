@@ -1,0 +1,37 @@
+package dev.tidewater.node.state;
+
+import java.util.Map;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/** One object of an export. Methods throw {@link IllegalArgumentException} for a field that is missing or of another type. */
+record ExportLine(Map<?, ?> fields) {
+    static ExportLine of(@Nullable Object json) {
+        if (json instanceof Map<?, ?> fields) {
+            return new ExportLine(fields);
+        }
+        throw new IllegalArgumentException("it is not a JSON object");
+    }
+
+    String text(String name) {
+        if (fields.get(name) instanceof String text) {
+            return text;
+        }
+        throw new IllegalArgumentException("it needs a string for \"" + name + "\"");
+    }
+
+    long number(String name) {
+        try {
+            if (fields.get(name) instanceof JsonTree.Digits digits) {
+                return Long.parseLong(digits.text());
+            }
+        } catch (NumberFormatException _) {
+            // It is refused below, with the field's name.
+        }
+        throw new IllegalArgumentException("it needs a whole number for \"" + name + "\"");
+    }
+
+    OptionalLong optionalNumber(String name) {
+        return fields.containsKey(name) ? OptionalLong.of(number(name)) : OptionalLong.empty();
+    }
+}

@@ -1,0 +1,109 @@
+package dev.tidewater.node.state;
+
+import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.checkpoint.Lead;
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.port.TopicId;
+import dev.tidewater.engine.savepoint.Savepoint;
+import dev.tidewater.engine.time.WatermarkRule;
+import dev.tidewater.node.importing.StageLayout;
+import dev.tidewater.node.importing.StartPositions;
+import dev.tidewater.node.problem.ProblemException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** The offsets and watermarks of an export's ranges, so that a job can go on exactly where its savepoint was cut. Thread-safe. */
+final class ExportedRanges implements StartPositions {
+    private final Map<String, Savepoint.Input> inputs = new HashMap<>();
+    private final Map<Integer, List<Checkpoint>> parts = new HashMap<>();
+
+    /** Throws {@link IllegalArgumentException} if it is not a range of this stage. */
+    synchronized void add(StageLayout stage, ExportLine line) {
+        long partition = line.number("partition");
+        if (partition < 0 || partition >= stage.partitions()) {
+            throw new IllegalArgumentException(
+                    "stage %s is to have %d partitions, so it has no partition %d. Give --partitions as the export has them"
+                            .formatted(stage.stage().name(), stage.partitions(), partition));
+        }
+        if (!(line.fields().get("ahead") instanceof List<?> ahead)) {
+            throw new IllegalArgumentException(
+                    "this range does not say which of its keys are ahead; export the savepoint again with this build");
+        }
+        Optional<TopicId> id =
+                line.fields().get("topic_id") instanceof String text ? Optional.of(topicId(text)) : Optional.empty();
+        Savepoint.Input input = new Savepoint.Input(
+                stage.stage().name(), line.text("topic"), stage.stage().isInternal(), stage.partitions(), id);
+        if (!inputs.computeIfAbsent(input.stage(), _ -> input).equals(input)) {
+            throw new IllegalArgumentException("another range of stage " + input.stage() + " is of another topic");
+        }
+        Lead whole = leadOf(line);
+        List<Lead> leads =
+                ahead.stream().map(ExportLine::of).map(ExportedRanges::leadOf).toList();
+        if (leads.stream().anyMatch(lead -> !whole.slice().covers(lead.slice()) || lead.offset() <= whole.offset())) {
+            throw new IllegalArgumentException("what is ahead must lie within its range, and have a higher offset");
+        }
+        Range range = new Range(stage.firstPartition() + (int) partition, whole.slice());
+        parts.computeIfAbsent(range.partition(), _ -> new ArrayList<>())
+                .add(new Checkpoint(
+                        new Epoch(0), range, whole.offset(), whole.watermark(), leads, List.of(), List.of()));
+    }
+
+    @Override
+    public synchronized Savepoint.Input inputOf(StageLayout stage) {
+        Savepoint.Input input = inputs.get(stage.stage().name());
+        if (input == null) {
+            throw new ProblemException("the files have no range of stage "
+                    + stage.stage().name() + ", so they do not say where it is to start; give another --start");
+        }
+        return input;
+    }
+
+    @Override
+    public synchronized List<Checkpoint> partsOf(StageLayout stage, int partition) {
+        List<Checkpoint> own = parts.getOrDefault(stage.firstPartition() + partition, List.of()).stream()
+                .sorted(Comparator.comparing(Checkpoint::range))
+                .toList();
+        int covered = 0;
+        for (Checkpoint part : own) {
+            covered = part.range().slice().from() == covered
+                    ? part.range().slice().until()
+                    : -1;
+        }
+        if (covered != Keys.HASH_LIMIT) {
+            throw new ProblemException(
+                    "the files' ranges do not cover partition %d of stage %s exactly once. Keep all the export's ranges, and give --partitions as it has them"
+                            .formatted(partition, stage.stage().name()));
+        }
+        return own;
+    }
+
+    private static Lead leadOf(ExportLine line) {
+        String slice = line.text("slice");
+        if (!slice.matches("\\p{XDigit}{8}-\\p{XDigit}{8}") || line.number("offset") < 0) {
+            throw new IllegalArgumentException(
+                    "a range needs a slice such as 00000000-40000000, and an offset of 0 or more");
+        }
+        return new Lead(
+                new Slice(HexFormat.fromHexDigits(slice, 0, 8), HexFormat.fromHexDigits(slice, 9, 17)),
+                line.number("offset"),
+                line.optionalNumber("watermark").orElse(WatermarkRule.NONE));
+    }
+
+    private static TopicId topicId(String text) {
+        ByteBuffer bytes = ByteBuffer.wrap(Base64.getUrlDecoder().decode(text));
+        if (bytes.remaining() != 2 * Long.BYTES) {
+            throw new IllegalArgumentException("'" + text + "' is not a topic's id");
+        }
+        return new TopicId(bytes.getLong(), bytes.getLong());
+    }
+}

@@ -1,0 +1,398 @@
+package dev.tidewater.node.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidewater.adapters.disk.LocalDisk;
+import dev.tidewater.adapters.snapshots.OpenStore;
+import dev.tidewater.adapters.snapshots.Stores;
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.ListSpec;
+import dev.tidewater.api.MapSpec;
+import dev.tidewater.api.Output;
+import dev.tidewater.api.Parameters;
+import dev.tidewater.api.SavepointWriter;
+import dev.tidewater.api.StateGenerator;
+import dev.tidewater.api.Timer;
+import dev.tidewater.api.Ttl;
+import dev.tidewater.api.ValueSpec;
+import dev.tidewater.engine.cell.CellNames;
+import dev.tidewater.engine.cell.CellWriter;
+import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.port.TopicId;
+import dev.tidewater.engine.run.Family;
+import dev.tidewater.engine.run.Layer;
+import dev.tidewater.engine.savepoint.RunSorter;
+import dev.tidewater.engine.savepoint.SavedCells;
+import dev.tidewater.engine.savepoint.Savepoint;
+import dev.tidewater.engine.savepoint.SavepointId;
+import dev.tidewater.node.importing.GeneratedState;
+import dev.tidewater.node.importing.Import;
+import dev.tidewater.node.importing.ImportedShards;
+import dev.tidewater.node.importing.StartPositions;
+import dev.tidewater.node.problem.ProblemException;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ImportTest {
+    private static final int KEYS = 300;
+
+    enum Tier {
+        PLAIN,
+        GOLD
+    }
+
+    record Card(String holder, Tier tier, List<Integer> limits, Instant issued) {}
+
+    /** Shows less than it holds. */
+    static final class Secret {
+        final String text;
+
+        Secret(String text) {
+            this.text = text;
+        }
+
+        @Override
+        public String toString() {
+            return "hidden";
+        }
+    }
+
+    private static final class CardCodec implements Codec<Card> {
+        @Override
+        public byte[] encode(Card card) {
+            return Codecs.STRING.encode(
+                    card.holder + " " + card.tier + " " + card.limits.getFirst() + " " + card.issued);
+        }
+
+        @Override
+        public Card decode(byte[] bytes, int offset, int length) {
+            String[] parts = Codecs.STRING.decode(bytes, offset, length).split(" ", 4);
+            return new Card(
+                    parts[0], Tier.valueOf(parts[1]), List.of(Integer.valueOf(parts[2])), Instant.parse(parts[3]));
+        }
+    }
+
+    private static final class SecretCodec implements Codec<Secret> {
+        @Override
+        public byte[] encode(Secret secret) {
+            return Codecs.STRING.encode(secret.text);
+        }
+
+        @Override
+        public Secret decode(byte[] bytes, int offset, int length) {
+            return new Secret(Codecs.STRING.decode(bytes, offset, length));
+        }
+    }
+
+    private static final ValueSpec<Card> CARD = new ValueSpec<>("card", new CardCodec());
+    private static final ValueSpec<Secret> SECRET = new ValueSpec<>("secret", new SecretCodec());
+    private static final MapSpec<String, Double> PRICES = new MapSpec<>("prices", Codecs.STRING, Codecs.DOUBLE);
+    private static final ListSpec<byte[]> BLOBS = new ListSpec<>("blobs", Codecs.BYTES);
+    private static final ValueSpec<Long> LEASE = new ValueSpec<>("lease", Codecs.LONG);
+    private static final MapSpec<String, Integer> RECENT = new MapSpec<>("recent", Codecs.STRING, Codecs.INT);
+    private static final ListSpec<String> TRAIL = new ListSpec<>("trail", Codecs.STRING);
+    private static final ValueSpec<Long> TOTAL = new ValueSpec<>("total", Codecs.LONG);
+    private static final Output<Long, String> BY_NUMBER = Output.internal("by-number", Codecs.LONG, Codecs.STRING);
+    private static final Ttl HOUR = Ttl.inProcessingTime(Duration.ofHours(1));
+    private static final Job JOB = Job.reading("users", Codecs.STRING, Codecs.STRING)
+            .keeping(CARD, SECRET, PRICES, BLOBS)
+            .expiring(LEASE, HOUR)
+            .expiring(RECENT, HOUR)
+            .expiring(TRAIL, HOUR)
+            .writing(BY_NUMBER)
+            .onTimer((_, _, _) -> {})
+            .process((_, _, _) -> {})
+            .then(Job.reading(BY_NUMBER).keeping(TOTAL).process((_, _, _) -> {}));
+    private static final StartPositions OFFSETS = new StartPositions.AtOffsets(
+            Map.of("users", Map.of(0, 5L, 1, 6L, 2, 7L)), Map.of("users", new TopicId(1, 2)), Long.MIN_VALUE);
+
+    @TempDir
+    Path directory;
+
+    private OpenStore store;
+
+    @BeforeEach
+    void open() throws IOException {
+        store = Stores.open(directory.resolve("store").toString());
+    }
+
+    @AfterEach
+    void close() {
+        store.close();
+    }
+
+    private static void everyKind(Parameters unused, SavepointWriter savepoint) {
+        for (int next = 0; next < KEYS; next++) {
+            int n = next;
+            savepoint.write("by-number", (long) n, state -> state.set(TOTAL, -7L * n));
+            savepoint.write("users", "u" + n, state -> {
+                state.set(CARD, new Card("h" + n, Tier.PLAIN, List.of(n), Instant.ofEpochSecond(n)));
+                state.set(SECRET, new Secret("s" + n));
+                state.expiringAt(1000 + n).set(LEASE, 9L);
+                state.setTimer(Timer.inProcessingTime(n).tagged("call"));
+                for (int i = 10; i > 0; i--) {
+                    state.put(PRICES, "p".repeat(i - 1), i / 3.0);
+                    state.add(BLOBS, new byte[i]);
+                    state.expiringAt(2000 + i).put(RECENT, "r".repeat(i), i);
+                    state.expiringAt(3000 - i).add(TRAIL, "t" + i);
+                }
+            });
+        }
+    }
+
+    @Test
+    void aGeneratorsStateIsExportedAsItWasGiven() throws IOException {
+        List<String> lines = export(generate("made", ImportTest::everyKind));
+
+        assertThat(lines).filteredOn(line -> line.contains("\"key\":")).hasSize(KEYS * (1 + 3 + 40 + 4));
+        assertThat(String.join("\n", lines).replaceAll(",\"offset\":\\d+,", ",").replace('"', '\''))
+                .contains(
+                        "'key':'u7','state':'card','value':{'holder':'h7','tier':'PLAIN','limits':[7],'issued':'1970-01-01T00:00:07Z'}}",
+                        "'key':'u7','state':'secret','value':'hidden','value_bytes':'czc='}",
+                        "'key':'u7','state':'prices','at':'','value':0.3333333333333333}",
+                        "'key':'u7','state':'blobs','at':9,'value':{'base64':'AA=='}}",
+                        "'key':'u7','state':'lease','value':9,'expires':1007}",
+                        "'key':'u7','state':'recent','at':'rr','value':2,'expires':2002}",
+                        "'key':'u7','state':'trail','at':0,'value':'t10','expires':2990}",
+                        "'key':'u7','domain':'processing_time','at':7,'tag':'call'}",
+                        "'key':'u7','domain':'processing_time','at':1007,'tag':'\\u0001lease'}",
+                        "'stage':'by-number','key':7,'state':'total','value':-49}");
+    }
+
+    @Test
+    void aShuffledExportComesBackCellForCellWithItsOffsets() throws IOException {
+        Savepoint made = generate("made", ImportTest::everyKind);
+        List<String> lines = new ArrayList<>(export(made));
+        Collections.shuffle(lines, new Random(1));
+
+        ExportFiles files = new ExportFiles(
+                List.of(file("a", lines.subList(0, 5000)), file("b", lines.subList(5000, lines.size()))));
+        Savepoint again = write("again", files, files.positions());
+
+        assertThat(cellsOf(again)).isEqualTo(cellsOf(made));
+        assertThat(again.inputs()).isEqualTo(made.inputs());
+        assertThat(again.parts()).extracting(Checkpoint::offset).containsExactly(5L, 6L, 7L, 0L, 0L);
+    }
+
+    @Test
+    void keysThatWereAheadOfTheirRangeStayAhead() throws IOException {
+        List<String> lines = export(generate("made", ImportTest::everyKind)).stream()
+                .flatMap(line -> !line.contains("\"range\"") || !line.contains("\"offset\":5")
+                        ? Stream.of(line)
+                        : Stream.of(
+                                line.replace("-40000000", "-10000000"),
+                                line.replace("00000000-", "10000000-")
+                                        .replace(
+                                                "[]",
+                                                "[{\"slice\":\"20000000-30000000\",\"offset\":9,\"watermark\":4}]")))
+                .toList();
+
+        ExportFiles files = new ExportFiles(List.of(file("a", lines)));
+        List<String> again = export(write("again", files, files.positions()));
+
+        assertThat(again)
+                .hasSameSizeAs(lines)
+                .containsAll(lines.stream()
+                        .filter(line -> line.contains("\"range\""))
+                        .toList());
+    }
+
+    @Test
+    void editsCountAndAListClosesItsGaps() throws IOException {
+        List<String> edited = export(generate("made", ImportTest::everyKind)).stream()
+                .map(line -> line.replace("PLAIN", "GOLD"))
+                .filter(line -> !line.contains("\"value\":\"t5\""))
+                .toList();
+
+        assertThat(export(write("edited", new ExportFiles(List.of(file("a", edited))), OFFSETS)))
+                .noneMatch(line -> line.contains("PLAIN"))
+                .anyMatch(line -> line.contains("GOLD"))
+                .anyMatch(line -> line.contains("\"state\":\"trail\",\"at\":5,\"value\":\"t4\""));
+    }
+
+    @Test
+    void shardsAreNoSavepointUntilAllAreJoined() throws IOException {
+        SavepointId id = new SavepointId("sharded");
+        StoredSavepoints stored = new StoredSavepoints(store);
+        for (int shard = 0; shard < 3; shard++) {
+            writeShard(id, shard, 3, new GeneratedState(ImportTest::everyKind, Map.of()), OFFSETS);
+            assertThat(stored.find(id).orElseThrow().status()).isEqualTo("incomplete");
+            if (shard == 0) {
+                assertThatThrownBy(() -> stored.finishImport(id)).hasMessageContaining("have not finished: 1/3, 2/3");
+            }
+        }
+        stored.finishImport(id);
+
+        Savepoint joined = stored.manifest(id);
+        assertThat(store.list(id.instance())).hasSize(joined.runs().size() + 1);
+        assertThat(cellsOf(joined)).isEqualTo(cellsOf(generate("whole", ImportTest::everyKind)));
+        assertThatThrownBy(() -> generate("sharded", ImportTest::everyKind)).hasMessageContaining("already");
+    }
+
+    @Test
+    void aKeyFarLargerThanTheBufferKeepsTheLastValueOfEachEntry() throws IOException {
+        Savepoint made = generate(
+                "large",
+                (_, savepoint) -> savepoint.write("users", "big", state -> {
+                    for (int round = 0; round < 3; round++) {
+                        for (int i = 0; i < 20_000; i++) {
+                            state.put(PRICES, "p" + i * 7919 % 20_000, (double) round);
+                        }
+                    }
+                }));
+
+        assertThat(export(made))
+                .filteredOn(line -> line.contains("prices"))
+                .hasSize(20_000)
+                .allMatch(line -> line.endsWith("\"value\":2.0}"));
+    }
+
+    @Test
+    void aLargeFamilyIsCutIntoRunsThatDoNotOverlap() throws IOException {
+        Iterator<String> names =
+                IntStream.range(0, 1000).mapToObj(n -> "run" + n).iterator();
+        CellWriter cell = new CellWriter();
+        cell.add(CellNames.startOf("a"), 2, new byte[1], 0, 1);
+        try (LocalDisk disk = new LocalDisk(directory.resolve("scratch"));
+                RunSorter sorter = new RunSorter(disk, store, 4096, 64 << 10, names::next)) {
+            for (long key = 0; key < 5000; key++) {
+                sorter.add(0, Family.VALUES, Codecs.LONG.encode(key), cell.array(), 0, cell.size());
+            }
+            List<Layer> layers = sorter.upload(0, 100);
+
+            assertThat(layers).hasSize(8);
+            assertThat(disk.list()).isEmpty();
+            List<Long> keys = new ArrayList<>();
+            new SavedCells(store)
+                    .forEach(
+                            Checkpoint.empty(new Epoch(0), Range.whole(0), 0).withLineage(layers, List.of()),
+                            (key, _) -> keys.add(Codecs.LONG.decode(key, 0, key.length)));
+            assertThat(keys).hasSize(5000).doesNotHaveDuplicates();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            'type':'value',                                                         | it is not JSON
+            'type':'valve'                                                          | 'valve' is not a type
+            'type':'value','stage':'usres'                                          | the job has no stage 'usres'
+            'type':'value','stage':'by-number','key':1.5                            | its "key" does not suit its codec: '1.5' is not a Long
+            'type':'value','stage':'by-number','key':1,'state':'totl','value':1     | stage by-number declares no state 'totl'
+            'type':'value','stage':'by-number','key':7,'state':'total','value':1    | this was given before, at
+            'type':'value',USER,'state':'prices','value':1                          | the state 'prices' is a map
+            'type':'value',USER,'state':'lease','value':1                           | say when this expires
+            'type':'value',USER,'state':'lease.ttl','value':{'base64':''}           | kept by Tidewater itself
+            'type':'value',USER,'state':'card','value':{'holder':'x'}               | a Card has the fields [holder, tier, limits, issued]
+            'type':'value',USER,'state':'card','value':{'base64':'AA=='}            | its "value" does not suit its codec
+            'type':'value',USER,'state':'secret','value':'x','value_bytes':'czc='   | 'x' is not a Secret
+            'type':'entry',USER,'state':'trail','at':-1,'value':'x','expires':1     | a list has no position -1
+            'type':'timer',USER,'domain':'event_time','at':1                        | has no event time
+            """)
+    void aBadLineIsRefusedByItsNumberAndLeavesNothing(String fields, String reason) throws IOException {
+        List<String> lines = new ArrayList<>(export(generate("made", ImportTest::everyKind)));
+        lines.add("{" + fields.replace("USER", "'stage':'users','key':'new'").replace('\'', '"') + "}");
+        Path file = file("a", lines);
+
+        assertThatThrownBy(() -> write("bad", new ExportFiles(List.of(file)), OFFSETS))
+                .isInstanceOf(ProblemException.class)
+                .hasMessageStartingWith(file + ":" + lines.size() + ": ")
+                .hasMessageContaining(reason);
+        assertThat(store.list("savepoint.bad")).isEmpty();
+    }
+
+    @Test
+    void anExportThatWasCutShortIsRefused() throws IOException {
+        Path file = file("a", export(generate("made", ImportTest::everyKind)).subList(0, 100));
+
+        assertThatThrownBy(() -> write("bad", new ExportFiles(List.of(file)), OFFSETS))
+                .hasMessageContaining("cut short");
+    }
+
+    @Test
+    void aGeneratorsMistakesAreRefusedWithTheirKey() throws IOException {
+        assertThatThrownBy(() -> generate("bad", (arguments, savepoint) -> {
+                    everyKind(arguments, savepoint);
+                    savepoint.write("by-number", 7L, _ -> {});
+                }))
+                .hasMessageContaining("the key '7' of stage by-number twice");
+        assertThatThrownBy(() -> generate(
+                        "bad", (_, savepoint) -> savepoint.write("users", "u1", state -> state.set(TOTAL, 1L))))
+                .hasMessageContainingAll("at the key 'u1' (ImportTest.java:", "declares no state 'total'");
+        assertThat(store.list("savepoint.")).isEmpty();
+    }
+
+    private Savepoint generate(String id, StateGenerator generator) throws IOException {
+        return write(id, new GeneratedState(generator, Map.of()), OFFSETS);
+    }
+
+    private Savepoint write(String id, Import.Source source, StartPositions start) throws IOException {
+        writeShard(new SavepointId(id), 0, 1, source, start);
+        return new ImportedShards(store, new SavepointId(id)).publish();
+    }
+
+    private void writeShard(SavepointId id, int shard, int shards, Import.Source source, StartPositions start)
+            throws IOException {
+        try (LocalDisk disk = new LocalDisk(Files.createTempDirectory(directory, "scratch"))) {
+            Import.writeShard(
+                    new Import.Plan(id, "test", JOB, "", List.of(3, 2), shard, shards, 2, 200 << 10),
+                    source,
+                    start,
+                    disk,
+                    store);
+        }
+    }
+
+    private List<String> export(Savepoint savepoint) throws IOException {
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        Export.write(savepoint, store, Optional.of(JOB), out);
+        return out.toString(UTF_8).lines().toList();
+    }
+
+    /** As they are stored, bookkeeping included. */
+    private List<String> cellsOf(Savepoint savepoint) throws IOException {
+        List<String> cells = new ArrayList<>();
+        HexFormat hex = HexFormat.of();
+        for (Checkpoint part : savepoint.parts()) {
+            new SavedCells(store)
+                    .forEach(
+                            part,
+                            (key, cell) -> cells.add(String.join(
+                                    " ",
+                                    part.range().toString(),
+                                    hex.formatHex(key),
+                                    hex.formatHex(cell.copyName()),
+                                    hex.formatHex(cell.array(), cell.valueStart(), cell.end()))));
+        }
+        return cells;
+    }
+
+    private Path file(String name, List<String> lines) throws IOException {
+        return Files.write(directory.resolve(name), lines);
+    }
+}
