@@ -97,6 +97,7 @@ final class CallRunner {
         }
         pending.phase = Phase.IDLE;
         pending.hasAsked = false;
+        pending.predatesBlock = false;
     }
 
     void retire(PendingCall pending) {

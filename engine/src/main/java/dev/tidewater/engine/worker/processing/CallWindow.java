@@ -155,6 +155,15 @@ final class CallWindow {
             runner.reset(head);
             head = null;
         }
+        // An outage fails many calls at once, and each would otherwise block the range again when its turn came.
+        for (PendingCall pending : calls.all()) {
+            if (pending.phase != Phase.IDLE && !pending.predatesBlock) {
+                pending.predatesBlock = true;
+                if (pending.hasFailed()) {
+                    woken.add(pending);
+                }
+            }
+        }
     }
 
     /** Says that the event at the head of the input is not to be run. */
@@ -210,6 +219,11 @@ final class CallWindow {
             pending.watermark = Math.max(pending.watermark, watermark());
         }
         runner.advance(pending, hot);
+        if (pending.predatesBlock && pending.hasFailed()) {
+            workshop.facilities().ports().witness().saw(Rare.FAILED_CALL_RETRIED_EARLY);
+            runner.reset(pending);
+            advance(pending, hot);
+        }
         prefetchIfMissed(pending);
     }
 

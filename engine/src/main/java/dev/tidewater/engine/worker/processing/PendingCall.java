@@ -89,6 +89,9 @@ final class PendingCall {
     /** Whether it has made a request. Nothing can then go before it, even if its range forgets how it knew that. */
     boolean hasAsked;
 
+    /** Whether its range has been blocked since it began. If it throws, that may be for the same cause, which may be over. */
+    boolean predatesBlock;
+
     /** Whether it waits to be started ahead of its turn. */
     boolean isQueued;
 
@@ -100,6 +103,10 @@ final class PendingCall {
         this.watermark = watermark;
         this.rank = rank;
         this.share = share;
+    }
+
+    boolean hasFailed() {
+        return phase == Phase.DONE && outcome instanceof Outcome.Failed;
     }
 
     boolean isStale() {

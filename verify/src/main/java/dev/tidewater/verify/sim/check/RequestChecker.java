@@ -32,7 +32,7 @@ import java.util.function.Predicate;
 
 /**
  * P16: a request to a service is one that a single pass over the log would make. A worker makes a key's requests in order, one at
- * a time and once each, until it gives up a range, begins a new term, or is blocked by a call that throws. It keeps to each
+ * a time and once each, until it gives up a range, begins a new term, or tries again a call that threw. It keeps to each
  * service's limit.
  */
 public final class RequestChecker {
@@ -160,6 +160,9 @@ public final class RequestChecker {
 
         @Override
         public void saw(Rare rare) {
+            if (rare == Rare.FAILED_CALL_RETRIED_EARLY) {
+                allowRepeats();
+            }
             ports.witness().saw(rare);
         }
 
