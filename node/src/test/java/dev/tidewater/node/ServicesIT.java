@@ -55,7 +55,9 @@ class ServicesIT {
                 server.goOn();
                 awaitResults(kafka, server);
             }
-            assertThat(server.requests()).as("requests, of which some were cut off").isGreaterThan(sent);
+            assertThat(server.requests())
+                    .as("requests, of which some were cut off")
+                    .isGreaterThan(sent);
             assertThat(server.requestsTooEarly()).isEmpty();
         }
     }
@@ -63,7 +65,8 @@ class ServicesIT {
     private void send(KafkaProducer<byte[], byte[]> producer, LookupServer server, String prefix, int rounds) {
         for (int i = 0; i < rounds * KEYS; i++, sent++) {
             byte[] key = (prefix + i % KEYS).getBytes(UTF_8);
-            var _ = producer.send(new ProducerRecord<>("events", key, server.url().getBytes(UTF_8)));
+            var _ = producer.send(
+                    new ProducerRecord<>("events", key, server.url().getBytes(UTF_8)));
         }
         producer.flush();
     }
@@ -75,7 +78,8 @@ class ServicesIT {
         Map<String, Integer> counts = new HashMap<>();
         for (ConsumerRecord<byte[], byte[]> result : results) {
             String key = new String(result.key(), UTF_8);
-            assertThat(new String(result.value(), UTF_8)).isEqualTo("/" + key + "/" + counts.merge(key, 1, Integer::sum));
+            assertThat(new String(result.value(), UTF_8))
+                    .isEqualTo("/" + key + "/" + counts.merge(key, 1, Integer::sum));
         }
         assertThat(results.size()).isEqualTo(sent);
     }

@@ -2,6 +2,7 @@ package dev.tidewater.verify.sim;
 
 import dev.tidewater.verify.sim.check.AlarmChecker;
 import dev.tidewater.verify.sim.check.FenceChecker;
+import dev.tidewater.verify.sim.check.MarkChecker;
 import dev.tidewater.verify.sim.check.OwnershipChecker;
 import dev.tidewater.verify.sim.check.Patience;
 import dev.tidewater.verify.sim.check.ProgressChecker;
@@ -58,6 +59,7 @@ final class AlarmSimulation extends Simulation {
         LOG.info("seed {}: {} {}", seed, timing, scenario);
         cluster.kafka().observe(new FenceChecker(world.coverage(), ownership));
         cluster.kafka().observe(checker);
+        cluster.kafka().observe(new MarkChecker(scenario));
         cluster.tap(requests::watch);
         storm();
         calm();

@@ -15,6 +15,7 @@ import dev.tidewater.verify.sim.check.ReadChecker;
 import dev.tidewater.verify.sim.check.RequestChecker;
 import dev.tidewater.verify.sim.check.ResumptionChecker;
 import dev.tidewater.verify.sim.check.TwinChecker;
+import dev.tidewater.verify.sim.check.WorkingSetChecker;
 import dev.tidewater.verify.sim.clients.LedgerSenders;
 import dev.tidewater.verify.sim.clients.Operator;
 import dev.tidewater.verify.sim.clients.Readers;
@@ -78,6 +79,7 @@ final class LedgerSimulation extends Simulation {
     void play() {
         LOG.info("seed {}: {}", seed, scenario);
         cluster.tap(requests::watch);
+        twins.listen(new WorkingSetChecker(cluster.store(), oracle)::check);
         cluster.kafka().observe(fences);
         cluster.kafka().observe((partition, _, entry) -> checkOutput(partition, entry));
         storm();

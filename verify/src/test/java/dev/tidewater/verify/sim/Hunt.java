@@ -24,7 +24,7 @@ final class Hunt {
     static SimulatedJob jobFor(String checker) {
         return switch (checker) {
             case "TallyChecker", "InputSimulation" -> SimulatedJob.INPUTS;
-            case "AlarmChecker", "RequestChecker" -> SimulatedJob.ALARMS;
+            case "AlarmChecker", "MarkChecker", "RequestChecker" -> SimulatedJob.ALARMS;
             case "SkipChecker", "Skipper", "HealthChecker" -> SimulatedJob.POISON;
             case "SavedAlarmsSimulation" -> SimulatedJob.SAVED_ALARMS;
             case "SavepointChecker", "Upgrader", "StateReaders", "Patience" -> SimulatedJob.SAVED_LEDGER;

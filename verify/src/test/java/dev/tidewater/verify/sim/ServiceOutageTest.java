@@ -1,9 +1,5 @@
 package dev.tidewater.verify.sim;
 
-import dev.tidewater.engine.protocol.Command;
-import dev.tidewater.verify.sim.clients.Operator;
-import java.util.Optional;
-import dev.tidewater.engine.port.OutputRecords.Entry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
@@ -11,6 +7,9 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.Service;
 import dev.tidewater.api.ServiceException;
+import dev.tidewater.engine.port.OutputRecords.Entry;
+import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.verify.sim.clients.Operator;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Scenario;
 import dev.tidewater.verify.sim.world.Dice;
@@ -19,6 +18,7 @@ import dev.tidewater.verify.sim.world.Trace;
 import dev.tidewater.verify.sim.world.World;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
@@ -34,7 +34,8 @@ class ServiceOutageTest {
     @Test
     void theCallsThatFailedTogetherAreTriedAgainTogether() {
         Trace.silence();
-        cluster.kafka().observe((partition, _, _) -> results += partition.topic().equals(OUT.topic()) ? 1 : 0);
+        cluster.kafka()
+                .observe((partition, _, _) -> results += partition.topic().equals(OUT.topic()) ? 1 : 0);
         cluster.start();
         new Operator(world, scenario, cluster, Optional::empty).client().command(new Command.Rescale(1), _ -> {});
         world.timeline().runFor(10 * Timeline.SECONDS);
@@ -44,7 +45,10 @@ class ServiceOutageTest {
             cluster.kafka()
                     .partitions("in")
                     .get(scenario.partitionOf("k" + i))
-                    .produce(List.of(new Entry(key, key, List.of())), world.timeline().wallMillis(), 0);
+                    .produce(
+                            List.of(new Entry(key, key, List.of())),
+                            world.timeline().wallMillis(),
+                            0);
         }
         world.timeline().runFor(10 * Timeline.SECONDS);
         assertThat(results).isZero();

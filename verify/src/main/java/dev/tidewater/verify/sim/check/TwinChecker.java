@@ -8,6 +8,7 @@ import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.Violation;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
@@ -20,12 +21,18 @@ public final class TwinChecker {
     private final Timeline timeline;
     private final Cluster cluster;
     private final OwnershipChecker ownership;
+    private Consumer<Checkpoint> listener = _ -> {};
     private boolean stopped;
 
     public TwinChecker(Timeline timeline, Cluster cluster, OwnershipChecker ownership) {
         this.timeline = timeline;
         this.cluster = cluster;
         this.ownership = ownership;
+    }
+
+    /** Sets who else is shown each checkpoint that it looks at. */
+    public void listen(Consumer<Checkpoint> newListener) {
+        listener = newListener;
     }
 
     public void stop() {
@@ -60,5 +67,6 @@ public final class TwinChecker {
                 throw new Violation("P8", "the journal has been trimmed past " + span + " of " + checkpoint);
             }
         }
+        listener.accept(checkpoint);
     }
 }

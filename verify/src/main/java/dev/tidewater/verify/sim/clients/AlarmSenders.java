@@ -51,6 +51,9 @@ public final class AlarmSenders {
         for (int left = dice.chance(0.02) ? dice.between(10, 300) : dice.between(1, 4); left > 0; left--) {
             sendOne();
         }
+        if (dice.chance(0.003)) {
+            setManyTimers();
+        }
         hottest = dice.chance(0.01) ? dice.below(scenario.keys()) : hottest;
         long meanGap = 6 * scenario.stormNanos() / scenario.events();
         world.timeline().after(dice.uniform(0, dice.chance(0.01) ? 2 * Timeline.SECONDS : 2 * meanGap), this::start);
@@ -79,6 +82,20 @@ public final class AlarmSenders {
             }
             send(new Partition(Alarms.CALLS, partition), key, call(millis, Alarms.Wish.NOTHING, 0, ""));
             send(new Partition(Alarms.TIPS, partition), "", call(millis, Alarms.Wish.NOTHING, 0, "end" + partition));
+        }
+    }
+
+    /** More in one grain than its range keeps in view, and more than one page holds. */
+    private void setManyTimers() {
+        long now = world.timeline().wallMillis();
+        long dueMillis = now + dice.uniform(0, 3_000);
+        String key = "k" + dice.below(scenario.keys());
+        Alarms.Wish wish = dice.pick(List.of(Alarms.Wish.SET, Alarms.Wish.REMIND));
+        for (int left = dice.between(70, 300); left > 0; left--) {
+            send(
+                    new Partition(Alarms.CALLS, scenario.partitionOf(key)),
+                    key,
+                    call(now, wish, dueMillis, "#" + sent.size()));
         }
     }
 

@@ -43,8 +43,8 @@ public final class Alarms {
 
     static final long SNOOZE_MILLIS = 70;
 
-    /** What a reminder sends to the next stage, which only checks that it is not late. */
-    private static final String NUDGE = "nudge";
+    /** A reminder sends this and its key to the next stage, which only checks that it is not late. */
+    public static final String NUDGE = "nudge ";
 
     private static final Output<String, String> BY_GROUP = Output.internal("by-group", Codecs.STRING, Codecs.STRING);
     private static final Output<String, Long> BY_WINDOW = Output.internal("by-window", Codecs.STRING, Codecs.LONG);
@@ -157,7 +157,7 @@ public final class Alarms {
             boolean early = context.timers().nowMillis() < timer.atMillis();
             context.emit(REMINDERS, key, early ? "too early" : timer.tag());
             takeTurn(key, "reminder " + timer.tag(), 0, 1 + Long.parseLong(timer.tag()) % 2, context);
-            context.emit(BY_GROUP, "", NUDGE);
+            context.emit(BY_GROUP, "", NUDGE + key);
             return;
         }
         note(
@@ -200,7 +200,7 @@ public final class Alarms {
 
     private static void count(String group, String text, Timing timing, Context context) {
         complainIfLate(group, context);
-        if (text.equals(NUDGE)) {
+        if (text.startsWith(NUDGE)) {
             return;
         }
         String origin = text.substring(0, text.indexOf(' '));

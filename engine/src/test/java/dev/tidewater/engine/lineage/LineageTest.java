@@ -1,0 +1,72 @@
+package dev.tidewater.engine.lineage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.memory.MemoryDisk;
+import dev.tidewater.engine.memory.MemoryStore;
+import dev.tidewater.engine.migration.ManualLoop;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.port.TopicId;
+import dev.tidewater.engine.protocol.Admission;
+import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.run.Family;
+import dev.tidewater.engine.run.Layer;
+import dev.tidewater.engine.run.Run;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** What may happen to the layers while a working set is being saved, which takes too short a time for the simulator to hit. */
+class LineageTest implements Tasks {
+    private final Ports ports =
+            new Ports(new ManualLoop(), null, null, this, new MemoryDisk(), new MemoryStore(), new Random(1));
+    private final Lineage lineage = new Lineage(
+            Checkpoint.empty(new Epoch(1), Range.whole(0), 0),
+            new Admission(new Term(1), 0, null, 0, 0, 0, TopicId.UNKNOWN),
+            new RunShelf(ports, Settings.DEFAULTS, "job", new Term(1)));
+    private final Layer older = layer("older", Family.ENTRIES);
+    private final Layer newer = layer("newer", Family.ENTRIES);
+    private final Layer workingSet = layer("working-set", Family.WORKING_SET);
+
+    @Test
+    void noMergeCrossesThePlaceOfTheNextWorkingSet() {
+        lineage.snapshotSaved(List.of(older), 1);
+        lineage.reserveWorkingSet();
+        lineage.snapshotSaved(List.of(newer), 2);
+        assertThat(lineage.mayMergeWithNewer(older)).isFalse();
+
+        lineage.workingSetSaved(List.of(workingSet));
+        lineage.releaseWorkingSet();
+
+        assertThat(lineage.layers()).containsExactly(newer, workingSet, older);
+        assertThat(lineage.mayMergeWithNewer(older)).isFalse();
+    }
+
+    @Test
+    void aLostRunThatIsRewrittenMeanwhileKeepsItsDeletionsAndItsPlace() {
+        Layer rewritten = layer("rewritten", Family.ENTRIES);
+        lineage.reserveWorkingSet();
+        lineage.snapshotSaved(List.of(newer), 1);
+        assertThat(lineage.hasNothingBeneath(List.of(newer))).isFalse();
+
+        lineage.mergeSaved(List.of(newer), List.of(rewritten));
+        lineage.workingSetSaved(List.of(workingSet));
+
+        assertThat(lineage.layers()).containsExactly(rewritten, workingSet);
+    }
+
+    @Override
+    public <T> void submit(Kind kind, Task<T> task, Consumer<Result<T>> then) {}
+
+    private static Layer layer(String name, Family family) {
+        return new Layer(new Run(name, 1, 1, Slice.ALL, family), Slice.ALL);
+    }
+}
