@@ -4,6 +4,7 @@ import java.util.Set;
 
 /**
  * Turns values into bytes and back. A codec keeps no state that changes its results, and equal values give equal bytes.
+ * Reads by name, exports and imports call it from several threads at once.
  */
 public interface Codec<T> {
     byte[] encode(T value);

@@ -2,7 +2,7 @@ package dev.tidewater.api;
 
 import java.util.function.Consumer;
 
-/** Takes the keys of a {@link StateGenerator}. Several threads may call it at once. */
+/** Takes the keys of a {@link StateGenerator}. Several threads may call it at once, until the generator returns. */
 public interface SavepointWriter {
     /**
      * Adds one key, with all its state. This waits while the import is behind.

@@ -28,6 +28,8 @@ public final class GeneratedState implements Import.Source {
     /** Kept in case the generator swallows it, or gets it on a thread of its own. */
     private volatile @Nullable ProblemException refusal;
 
+    private volatile boolean returned;
+
     public GeneratedState(StateGenerator generator, Map<String, String> arguments) {
         this.generator = generator;
         this.arguments = arguments;
@@ -57,6 +59,8 @@ public final class GeneratedState implements Import.Source {
             generator.generateWith(arguments, (stage, key, state) -> write(into, stage, key, state));
         } catch (Exception | LinkageError | AssertionError e) {
             throw Objects.requireNonNullElseGet(refusal, () -> failure("", e));
+        } finally {
+            returned = true;
         }
         if (refusal != null) {
             throw refusal;
@@ -74,6 +78,9 @@ public final class GeneratedState implements Import.Source {
     }
 
     private void write(Import into, String stageName, Object typedKey, Consumer<KeyWriter> state) {
+        if (returned) {
+            throw new IllegalStateException("the generator has returned, so the key '" + typedKey + "' comes too late");
+        }
         long call = calls.incrementAndGet();
         try {
             StageLayout stage = into.stage(stageName);

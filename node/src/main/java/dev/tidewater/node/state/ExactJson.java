@@ -37,11 +37,16 @@ final class ExactJson {
             Codecs.FLOAT, Float.class,
             Codecs.BOOLEAN, Boolean.class);
 
+    private record Shown(byte[] bytes, String json, boolean isExact) {}
+
     private final Codec<Object> codec;
     private final Optional<Type> type;
 
     /** Once a value has failed to come back, the rest are not tried, since failing is slow. */
     private boolean isLossy;
+
+    /** A key comes again on each of its lines. */
+    private @Nullable Shown last;
 
     @SuppressWarnings("unchecked") // A value of another type fails in the codec.
     ExactJson(Codec<?> codec) {
@@ -51,10 +56,13 @@ final class ExactJson {
 
     /** Only one thread may write. */
     void write(JsonGenerator out, String field, byte[] bytes) throws IOException {
-        byte[] shown = show(bytes);
+        if (last == null || !Arrays.equals(last.bytes(), bytes)) {
+            byte[] shown = show(bytes);
+            last = new Shown(bytes, new String(shown, UTF_8), !isLossy && comesBack(shown, bytes));
+        }
         out.writeFieldName(field);
-        out.writeRawValue(new String(shown, UTF_8));
-        if (isLossy || !comesBack(shown, bytes)) {
+        out.writeRawValue(last.json());
+        if (!last.isExact()) {
             out.writeBinaryField(field + BYTES, bytes);
         }
     }
@@ -72,9 +80,9 @@ final class ExactJson {
                 byte[] shown = show(exported);
                 return json.equals(JsonTree.parse(shown, 0, shown.length))
                         ? exported
-                        : encode(json, type.or(() -> Optional.of(found)));
+                        : encode(json, type.or(() -> Optional.of(found)), true);
             }
-            return encode(json, type);
+            return encode(json, type, true);
         } catch (IOException | RuntimeException e) {
             String why = e instanceof IllegalArgumentException || e instanceof BadRecordException
                     ? e.getMessage()
@@ -85,14 +93,17 @@ final class ExactJson {
 
     private boolean comesBack(byte[] shown, byte[] bytes) {
         try {
-            return Arrays.equals(bytes, encode(JsonTree.parse(shown, 0, shown.length), type));
+            Object json = JsonTree.parse(shown, 0, shown.length);
+            // A node that exports must not feed a binary codec text, which it could take for a huge length.
+            boolean isStoredAsJson = Arrays.equals(shown, bytes);
+            return Arrays.equals(bytes, encode(json, type, isStoredAsJson));
         } catch (IOException | RuntimeException e) {
             isLossy = true;
             return false;
         }
     }
 
-    private byte[] encode(@Nullable Object json, Optional<Type> as) throws IOException {
+    private byte[] encode(@Nullable Object json, Optional<Type> as, boolean mayBeJson) throws IOException {
         Optional<byte[]> raw = JsonBinder.bytesOf(json);
         if (raw.isPresent() && !as.equals(Optional.of(byte[].class))) {
             decode(raw.get());
@@ -106,7 +117,7 @@ final class ExactJson {
                     new IllegalArgumentException("its class is not known, so give its bytes as {\"base64\":\"...\"}"));
             return codec.encode(Objects.requireNonNull(JsonBinder.bind(json, known)));
         } catch (IllegalArgumentException e) {
-            return asStoredJson(json).orElseThrow(() -> e);
+            return (mayBeJson ? asStoredJson(json) : Optional.<byte[]>empty()).orElseThrow(() -> e);
         }
     }
 
@@ -118,7 +129,7 @@ final class ExactJson {
         try {
             byte[] bytes = codec.encode(decode(JsonTree.toBytes(json)));
             return json.equals(JsonTree.parse(bytes, 0, bytes.length)) ? Optional.of(bytes) : Optional.empty();
-        } catch (IOException | RuntimeException e) {
+        } catch (IOException | RuntimeException | OutOfMemoryError e) {
             return Optional.empty();
         }
     }

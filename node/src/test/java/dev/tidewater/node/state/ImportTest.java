@@ -237,6 +237,21 @@ class ImportTest {
     }
 
     @Test
+    void aRecordOfTheRecordCodecIsWrittenByItsFields() throws IOException {
+        Codec<Card> codec = Codecs.record(Card.class);
+        byte[] line = "{'value':{'holder':'h','tier':'GOLD','limits':[1,2],'issued':'1970-01-01T00:00:00Z'}}"
+                .replace('\'', '"')
+                .getBytes(UTF_8);
+
+        assertThat(new ExactJson(codec)
+                        .read(
+                                ExportLine.of(JsonTree.parse(line, 0, line.length))
+                                        .fields(),
+                                "value"))
+                .isEqualTo(codec.encode(new Card("h", Tier.GOLD, List.of(1, 2), Instant.EPOCH)));
+    }
+
+    @Test
     void shardsAreNoSavepointUntilAllAreJoined() throws IOException {
         SavepointId id = new SavepointId("sharded");
         StoredSavepoints stored = new StoredSavepoints(store);
