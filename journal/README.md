@@ -29,6 +29,7 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [Watermarks, and stages](watermarks.md)
 - [Windows, joins and time to live](windows-and-joins.md)
 - [Savepoints](savepoints.md), and [upgrades](upgrades.md)
+- [Importing state](bulk-import.md)
 - [A test kit on the real engine](test-kit.md), and [a job in a jar](job-jars.md)
 
 ## Speed
