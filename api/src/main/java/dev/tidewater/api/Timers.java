@@ -10,7 +10,7 @@ public interface Timers {
     /** Events at or before this time are late. It never goes back, and starts at {@link Long#MIN_VALUE}. */
     long watermarkMillis();
 
-    /** The worker's time of day. */
+    /** The worker's time of day. For a processing-time timer it is never before that timer's time. */
     long nowMillis();
 
     /** Reads nothing, and does nothing more if the timer is set already. */

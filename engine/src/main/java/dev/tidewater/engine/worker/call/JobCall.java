@@ -70,6 +70,7 @@ public final class JobCall<K, V> implements Context {
     private int index;
     private @Nullable Timer timer;
     private long watermark;
+    private long leastNowMillis;
     private long timestampMillis;
     private boolean keyIsHot;
 
@@ -120,12 +121,15 @@ public final class JobCall<K, V> implements Context {
         records = batch;
         index = indexInBatch;
         timer = null;
+        leastNowMillis = Long.MIN_VALUE;
         watermark = atWatermark;
         keyIsHot = hot;
         return parking.start(code);
     }
 
-    public Outcome fire(CachedKey ofKey, KeyedTimer due, long atWatermark) {
+    /** @param nowMillis when it was found due. The time of day can jump back before its turn, and it must not then seem early. */
+    public Outcome fire(CachedKey ofKey, KeyedTimer due, long atWatermark, long nowMillis) {
+        leastNowMillis = due.timer().domain() == Timer.Domain.PROCESSING_TIME ? nowMillis : Long.MIN_VALUE;
         key = ofKey;
         timer = due.timer();
         watermark = atWatermark;
@@ -280,7 +284,7 @@ public final class JobCall<K, V> implements Context {
     private Outcome runCode() {
         CachedKey ofKey = Objects.requireNonNull(key);
         access.begin(ofKey, pinning ? pins : null, keyIsHot);
-        timers.begin(watermark);
+        timers.begin(watermark, leastNowMillis);
         emissions.clear();
         replies.rewind();
         try {

@@ -20,6 +20,7 @@ public final class TimerChanges implements Timers {
     private final Map<Timer, Boolean> changes = new LinkedHashMap<>();
 
     private long watermark;
+    private long leastNowMillis;
 
     TimerChanges(Stage<?, ?> stage, boolean hasEventTime, LongSupplier wallMillis) {
         this.stage = stage;
@@ -27,7 +28,8 @@ public final class TimerChanges implements Timers {
         this.wallMillis = wallMillis;
     }
 
-    void begin(long newWatermark) {
+    void begin(long newWatermark, long newLeastNowMillis) {
+        leastNowMillis = newLeastNowMillis;
         watermark = newWatermark;
         if (!changes.isEmpty()) {
             changes.clear();
@@ -61,7 +63,7 @@ public final class TimerChanges implements Timers {
 
     @Override
     public long nowMillis() {
-        return wallMillis.getAsLong();
+        return Math.max(wallMillis.getAsLong(), leastNowMillis);
     }
 
     @Override

@@ -66,7 +66,7 @@ final class CallRunner {
         return switch (pending.work) {
             case OfEvent event ->
                 call.run(pending.key.cached, event.batch().records(), event.index(), pending.watermark, hot);
-            case OfTimer timer -> call.fire(pending.key.cached, timer.timer(), pending.watermark);
+            case OfTimer timer -> call.fire(pending.key.cached, timer.timer(), pending.watermark, timer.nowMillis());
         };
     }
 

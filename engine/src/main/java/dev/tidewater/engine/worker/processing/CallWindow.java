@@ -120,7 +120,8 @@ final class CallWindow {
         boolean wasStarted = pending != null && pending.phase != Phase.IDLE;
         long watermark = Math.max(watermark(), keys.leastWatermarkOf(key));
         running.enter(partition, due);
-        Outcome outcome = running.leave(pending != null ? takeTurn(pending, false) : spare.fire(key, due, watermark));
+        Outcome outcome =
+                running.leave(pending != null ? takeTurn(pending, false) : spare.fire(key, due, watermark, nowMillis));
         if (outcome instanceof Outcome.Waits && !wasStarted) {
             timerTurnsUntilSearch = 0;
         }

@@ -122,7 +122,7 @@ final class PendingCalls {
             frozenNowMillis = nowMillis(nowMillis);
             processingTimers++;
         }
-        OfTimer work = new OfTimer(timer, timer.name());
+        OfTimer work = new OfTimer(timer, timer.name(), nowMillis);
         PendingCall pending = add(key, work, watermark, timerShare);
         timersByName.put(work.name(), pending);
         return pending;
