@@ -3,9 +3,7 @@ package dev.tidewater.api;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param input a Kafka topic, or the name of an {@linkplain Output#internal internal} one
  * @param takesTombstones whether the function is given records with no value, as null
  * @param deadLetterTopic where bad records go; without one, a bad record holds its range
+ * @param warmsUp whether spare workers may run it on samples of the input
  */
 public record Stage<K, V>(
         String name,
@@ -29,7 +28,7 @@ public record Stage<K, V>(
         @Nullable String deadLetterTopic,
         OnFailure onFailure,
         @Nullable View<K> view,
-        @Nullable LongFunction<Map.Entry<K, V>> samples,
+        boolean warmsUp,
         KeyedFunction<K, V> function,
         @Nullable TimerFunction<K> onTimer) {
 
@@ -79,7 +78,7 @@ public record Stage<K, V>(
         private @Nullable EventTime<V> eventTime;
         private @Nullable String deadLetterTopic;
         private @Nullable View<K> view;
-        private @Nullable LongFunction<Map.Entry<K, V>> samples;
+        private boolean warmsUp = true;
         private @Nullable TimerFunction<K> onTimer;
 
         Builder(String input, boolean isInternal, Codec<K> keyCodec, Codec<V> valueCodec) {
@@ -144,12 +143,12 @@ public record Stage<K, V>(
         }
 
         /**
-         * Gives made-up events, numbered 0, 1, 2 and on, that a worker runs against scratch state before it joins. The more
-         * they are like real ones, rare kinds included, the less a rescale is felt. In a job with several
-         * topics, give each its samples, with those of one number at about the same event time.
+         * Keeps spare workers from running the job, all its stages, on samples of its input. They do that to have its code
+         * compiled before it is needed, with scratch state, and with no effect on its outputs or its {@link Service}s. Opt out
+         * if a function acts on the world in some other way, or changes a static field. A rescale is then felt more.
          */
-        public Builder<K, V> warmingUpOn(LongFunction<Map.Entry<K, V>> samples) {
-            this.samples = samples;
+        public Builder<K, V> withoutWarmUp() {
+            this.warmsUp = false;
             return this;
         }
 
@@ -196,7 +195,7 @@ public record Stage<K, V>(
                     deadLetterTopic,
                     onFailure,
                     expiry.aroundReads(view),
-                    samples,
+                    warmsUp,
                     expiry.aroundEvents(function),
                     expiry.aroundTimers(onTimer))));
         }

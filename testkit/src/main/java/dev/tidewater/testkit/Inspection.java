@@ -68,7 +68,7 @@ final class Inspection {
                 stage.deadLetterTopic(),
                 stage.onFailure(),
                 view,
-                stage.samples(),
+                stage.warmsUp(),
                 stage.function(),
                 onTimer == null
                         ? null

@@ -25,6 +25,8 @@ public final class LowPriority {
     /** About a fifth. */
     private static final int COMPILER_NICENESS = 6;
 
+    private static final int LOWEST_NICENESS = 19;
+
     private LowPriority() {}
 
     static ThreadFactory of(ThreadFactory threads) {
@@ -48,15 +50,24 @@ public final class LowPriority {
      * too, and is in no hurry either.
      */
     public static void forJvmBackgroundWork() {
+        lowerAll("C2 Compiler", COMPILER_NICENESS);
+        lowerAll("G1 Conc#", COMPILER_NICENESS);
+    }
+
+    /** For a thread that may spin for ever. Its name must be its own, and no longer than the 15 characters that Linux keeps. */
+    public static void forAbandoned(Thread thread) {
+        lowerAll(thread.getName(), LOWEST_NICENESS);
+    }
+
+    private static void lowerAll(String name, int niceness) {
         try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
             for (Path thread : threads.toList()) {
-                String name = nameOf(thread);
-                if (name.startsWith("C2 Compiler") || name.startsWith("G1 Conc#")) {
-                    lower(Integer.parseInt(thread.getFileName().toString()), COMPILER_NICENESS);
+                if (nameOf(thread).startsWith(name)) {
+                    lower(Integer.parseInt(thread.getFileName().toString()), niceness);
                 }
             }
         } catch (IOException e) {
-            LOG.debug("The compiler runs at normal priority: {}", e.toString());
+            LOG.debug("Thread {} runs at normal priority: {}", name, e.toString());
         }
     }
 

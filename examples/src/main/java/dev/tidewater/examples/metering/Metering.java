@@ -32,7 +32,6 @@ public final class Metering implements JobProvider {
                 .writing(USAGE, NOTICES)
                 .deadLetters("rejects")
                 .answering(Metering::read)
-                .warmingUpOn(Samples::number)
                 .process(new MeteringFunction());
     }
 

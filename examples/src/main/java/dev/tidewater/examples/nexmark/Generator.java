@@ -65,16 +65,6 @@ public record Generator(long seed, long startMillis, int eventsPerSecond, Durati
         return new Bid(auction, pick(round, ACTIVE_PERSONS, 0.75, random), price(random), time);
     }
 
-    /** One event of a topic from each round, so that all topics' events of one number are close in time. */
-    Event sample(String topic, long number) {
-        long place = switch (topic) {
-            case Event.PERSONS -> 0;
-            case Event.AUCTIONS -> 1 + number % AUCTIONS_PER_ROUND;
-            default -> ROUND - 1;
-        };
-        return event(number * ROUND + place);
-    }
-
     /**
      * An event that joins with nothing, under a key of the caller's choice. One in each partition of each topic, far in the
      * future, closes all earlier windows.

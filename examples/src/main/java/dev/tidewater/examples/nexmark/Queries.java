@@ -18,9 +18,7 @@ import dev.tidewater.examples.nexmark.Event.Person;
 import dev.tidewater.examples.nexmark.Result.HotItem;
 import dev.tidewater.examples.nexmark.Result.NewSeller;
 import dev.tidewater.examples.nexmark.Result.Visit;
-import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 final class Queries {
     private static final Set<String> LOCAL_STATES = Set.of("OR", "ID", "CA");
     private static final int LOCAL_CATEGORY = 10;
-    private static final Generator SAMPLES = new Generator(0, 0, 10_000, Duration.ofSeconds(3));
 
     private final Pipeline pipeline = new Pipeline();
     private final Timing timing;
@@ -99,28 +96,24 @@ final class Queries {
     }
 
     private Flow<Long, Person> persons() {
-        persons = persons == null ? source(Event.PERSONS, Person.class, Person.JSON) : persons;
+        persons = persons == null ? source(Event.PERSONS, Person.JSON) : persons;
         return persons;
     }
 
     private Flow<Long, Auction> auctions() {
-        auctions = auctions == null ? source(Event.AUCTIONS, Auction.class, Auction.JSON) : auctions;
+        auctions = auctions == null ? source(Event.AUCTIONS, Auction.JSON) : auctions;
         return auctions;
     }
 
     private Flow<Long, Bid> bids() {
-        bids = bids == null ? source(Event.BIDS, Bid.class, Bid.JSON) : bids;
+        bids = bids == null ? source(Event.BIDS, Bid.JSON) : bids;
         return bids;
     }
 
-    private <E extends Event> Flow<Long, E> source(String topic, Class<E> type, Codec<E> codec) {
+    private <E extends Event> Flow<Long, E> source(String topic, Codec<E> codec) {
         return pipeline.from(Job.reading(topic, DecimalCodec.ID, codec)
                 .eventTime(EventTime.<E>of(Event::time, timing.lateness()).lateTo(Nexmark.LATE))
-                .deadLetters(Nexmark.REJECTS)
-                .warmingUpOn(number -> {
-                    E event = type.cast(SAMPLES.sample(topic, number));
-                    return Map.entry(event.key(), event);
-                }));
+                .deadLetters(Nexmark.REJECTS));
     }
 
     /** What one window has seen of one person. */

@@ -12,7 +12,9 @@ final class CompilerWatch {
 
     private final @Nullable CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
     private long periodStartNanos = System.nanoTime();
-    private long compilingMillis;
+    private long compilingMillis = compiler != null && compiler.isCompilationTimeMonitoringSupported()
+            ? compiler.getTotalCompilationTime()
+            : 0;
     private boolean quiet;
 
     boolean isQuiet() {

@@ -22,7 +22,6 @@ import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.WorkerInfo;
 import dev.tidewater.engine.worker.Worker;
-import dev.tidewater.node.setup.LoadedJob;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -32,17 +31,20 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * A throwaway cluster inside this process: the real engine and job, on real sockets and files, with a log in memory. Its
- * workers process the job's samples and pass ranges back and forth, and one of them dies. That takes the JVM through
+ * workers process a sample of the input and pass ranges back and forth, and one of them dies. That takes the JVM through
  * both sides of a move and through a failover while nobody is waiting.
  */
 public final class Drill {
@@ -50,7 +52,7 @@ public final class Drill {
     public static final String NAME = "drill";
 
     private static final Logger LOG = LoggerFactory.getLogger(Drill.class);
-    private static final int LONGEST_IN_PATIENCES = 20;
+    private static final Duration HUNG_AFTER = Duration.ofSeconds(10);
     private static final int PLANS_BEFORE_FAILOVER = 6;
     private static final int WORKERS = 3;
     private static final Duration BETWEEN_MOVES = Duration.ofMillis(60);
@@ -76,7 +78,10 @@ public final class Drill {
     private final boolean storeIsS3;
     private final Optional<MutualTls> tls;
     private final CompletableFuture<String> ended = new CompletableFuture<>();
-    private final EventLoop loop = new EventLoop(NAME, ended::completeExceptionally);
+    private final CompletableFuture<Boolean> closedCleanly = new CompletableFuture<>();
+    private final CompletableFuture<Thread> loopThread = new CompletableFuture<>();
+    private final int sampled;
+    private final EventLoop loop = new EventLoop(NAME + "-loop", ended::completeExceptionally);
     private final TaskPools tasks = new TaskPools(loop, NAME + "-");
     private final MemoryLog log = new MemoryLog(loop, WORKERS, topic -> topic.startsWith("tidewater." + NAME + "."));
     private final List<Host> hosts = new ArrayList<>();
@@ -86,50 +91,66 @@ public final class Drill {
     private volatile long plans;
     private volatile boolean storeIsWarm;
     private boolean lostAWorker;
+    private boolean hung;
 
-    private Drill(LoadedJob job, boolean storeIsS3, Optional<MutualTls> tls, Path directory) {
+    /** @param claimThread runs first on the thread that runs the job's code */
+    Drill(
+            Job job,
+            InputSample sample,
+            Runnable claimThread,
+            boolean storeIsS3,
+            Optional<MutualTls> tls,
+            Path directory) {
+        this.job = job;
+        this.sampled = sample.size();
         this.tls = tls;
         this.storeIsS3 = storeIsS3;
-        this.job = SampleFeed.drillable(job.job());
-        loop.execute(job::claimThread);
         // Other nodes may share these cores, and have a backlog or a failover to see to.
         loop.execute(LowPriority::forThisThread);
         this.directory = directory;
-        this.feed = new SampleFeed(this.job, log, loop, WORKERS);
+        this.feed = new SampleFeed(job, sample, log, loop, WORKERS);
+        loop.execute(claimThread);
+        loop.execute(() -> loopThread.complete(Thread.currentThread()));
     }
 
     /**
-     * Starts a drill, and returns after the given time at most. It goes on in the background until the compiler has
-     * little left to do, which on one core takes half a minute; or for twenty times as long; or until it is stopped.
+     * Does not wait. The drill goes on until the compiler has little left to do, or its time is up, or it is stopped.
      *
-     * @param store the job's store, which is not touched: only its kind matters
-     * @param tls the node's own, so that the drill's ports are as closed to strangers, and that code is warmed too
-     * @param directory is used and then deleted
+     * @param isRoutine whether its end is not worth a line in the log
      */
-    public static Drill begin(LoadedJob job, String store, Optional<MutualTls> tls, Path directory, Duration patience) {
-        Drill drill = new Drill(job, store.startsWith("s3://"), tls, directory);
-        Thread thread = Thread.ofPlatform()
-                .name("warm-up")
-                .daemon()
-                .start(() -> drill.run(patience.multipliedBy(LONGEST_IN_PATIENCES)));
-        try {
-            thread.join(patience);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-        }
-        return drill;
+    void begin(Duration longest, boolean isRoutine) {
+        Thread.ofPlatform().name("warm-up-round").daemon().start(() -> {
+            try {
+                run(longest, isRoutine);
+            } finally {
+                closedCleanly.complete(!abandonIfHung() && !ended.isCompletedExceptionally());
+            }
+        });
     }
 
-    public boolean isRunning() {
+    boolean isRunning() {
         return !ended.isDone();
     }
 
     /** Does not wait. */
-    public void stop() {
-        ended.complete("the worker is needed");
+    void stop(String why) {
+        ended.complete(why);
     }
 
-    private void run(Duration longest) {
+    /** Returns false if it failed or hung, in which case another would too. */
+    boolean awaitEnd() {
+        return closedCleanly.join();
+    }
+
+    /** Returns whether it has ended. */
+    boolean awaitEnd(Duration patience) {
+        return closedCleanly
+                .thenApply(_ -> true)
+                .completeOnTimeout(false, patience.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
+    }
+
+    private void run(Duration longest, boolean isRoutine) {
         LowPriority.forThisThread();
         long startNanos = System.nanoTime();
         try (OpenStore store = Stores.open(emptied(directory).resolve("store").toString());
@@ -140,16 +161,57 @@ public final class Drill {
                 StoreDrill.run(directory.resolve("uploads"), this::isRunning);
             }
             storeIsWarm = true;
-            String why = ended.join();
-            LOG.info(
-                    "The warm-up ended after {} s and {} plans: {}",
-                    Duration.ofNanos(System.nanoTime() - startNanos).toSeconds(),
-                    plans,
-                    why);
+            String why = awaitReasonToEnd();
+            LOG.atLevel(isRoutine ? Level.DEBUG : Level.INFO)
+                    .log(
+                            "The warm-up ended after {} s and {} plans, on {} records of input: {}",
+                            Duration.ofNanos(System.nanoTime() - startNanos).toSeconds(),
+                            plans,
+                            sampled,
+                            why);
         } catch (Exception e) {
             ended.completeExceptionally(e);
-            LOG.warn("The warm-up failed, so the first move may be felt more", e);
+            loop.close();
+            LOG.warn("The warm-up failed, so the first move may be felt more: {}", withoutMessage(e));
         }
+    }
+
+    private String awaitReasonToEnd() {
+        while (isRunning()) {
+            CompletableFuture<Boolean> answered = new CompletableFuture<>();
+            loop.schedule(BETWEEN_MOVES, () -> answered.complete(true));
+            CompletableFuture.anyOf(
+                            ended, answered.completeOnTimeout(false, HUNG_AFTER.toMillis(), TimeUnit.MILLISECONDS))
+                    .join();
+            if (!answered.getNow(true)) {
+                hung = true;
+                stop("a call does not return");
+            }
+        }
+        return ended.join();
+    }
+
+    /** Java cannot stop a thread. This one is interrupted, and if it spins on, it gets only the time that nothing else wants. */
+    private boolean abandonIfHung() {
+        if (!loopThread.isDone() || !loopThread.join().isAlive()) {
+            return hung;
+        }
+        Thread thread = loopThread.join();
+        LOG.warn(
+                "The warm-up is given up, since a call does not return. It is at {}",
+                Stream.of(thread.getStackTrace()).limit(8).toList());
+        thread.interrupt();
+        LowPriority.forAbandoned(thread);
+        return true;
+    }
+
+    /** If the job's code threw, the message may quote a record. */
+    private String withoutMessage(Throwable failure) {
+        Throwable cause = failure instanceof CompletionException
+                ? Objects.requireNonNullElse(failure.getCause(), failure)
+                : failure;
+        return (sampled == 0 ? cause.toString() : cause.getClass().getName()) + " at "
+                + Stream.of(cause.getStackTrace()).limit(8).toList();
     }
 
     private void start(Store store) throws IOException {
@@ -206,7 +268,8 @@ public final class Drill {
             hosts.getLast().lifetime().end();
             hosts.getLast().network().close();
         } else {
-            Command merge = new Command.Merge(Optional.of(plan / 3 % WORKERS));
+            Command merge = new Command.Merge(
+                    Optional.of(plan / 3 % ((long) WORKERS * job.stages().size())));
             client.command(
                     plan % 3 == 0
                             ? merge

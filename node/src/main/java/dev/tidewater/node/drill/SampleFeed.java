@@ -1,156 +1,150 @@
 package dev.tidewater.node.drill;
 
-import dev.tidewater.api.BadRecordException;
-import dev.tidewater.api.Codec;
-import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
-import dev.tidewater.api.MapSpec;
-import dev.tidewater.api.Output;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
-import dev.tidewater.api.ValueSpec;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.memory.MemoryLog;
+import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.JobStatus;
-import dev.tidewater.engine.protocol.Topics;
+import dev.tidewater.engine.protocol.RangeStatus;
 import java.time.Duration;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.SplittableRandom;
 import java.util.function.LongFunction;
-import java.util.stream.IntStream;
+import java.util.stream.Collectors;
 
-/** Puts a job's samples in its input a few at a time, as traffic comes, and no faster than they are processed. */
+/**
+ * Plays a sample into a drill's input over and over: a few records at a time, as traffic comes, and no faster than they are
+ * processed. It stamps them from a clock that runs fast, so that timers and windows fire.
+ */
 final class SampleFeed {
     private static final Duration INTERVAL = Duration.ofMillis(1);
-    private static final int SAMPLES_PER_INTERVAL = 20;
-    private static final int MOST_UNPROCESSED = 20_000;
+    private static final int RECORDS_PER_INTERVAL = 20;
+    private static final int MAX_UNPROCESSED = 20_000;
 
-    /** Compiled code leaves out the handlers of exceptions that it has never seen, and is thrown away at the first. */
-    private static final int SAMPLES_PER_SPOILT_ONE = 251;
+    /** A larger record counts as several, which bounds the memory and the disk that a drill takes. */
+    private static final int BYTES_PER_RECORD = 256;
 
-    private final Job job;
+    private static final long MILLIS_PER_RECORD = 5;
+    private static final int RECORDS_PER_LEAP = 16_000;
+    private static final long LEAP_MILLIS = Duration.ofHours(1).toMillis();
+    private static final int RECORDS_PER_TICK = 1000;
+
+    private record Source(Stage<?, ?> stage, LongFunction<InputSample.Entry> entries) {}
+
     private final MemoryLog log;
     private final Loop loop;
     private final int partitions;
-    private final SplittableRandom random = new SplittableRandom(0);
-    private final List<Stage<?, ?>> fed;
+    private final List<Stage<?, ?>> inputs;
+    private final List<Source> sources;
+    private final long weight;
+    private final Map<Partition, Long> unprocessed = new HashMap<>();
     private long next;
-    private long added;
-    private long limit;
+    private long credit;
+    private long millis = System.currentTimeMillis();
+    private boolean started;
     private byte[] lastKey = {1};
 
-    SampleFeed(Job job, MemoryLog log, Loop loop, int partitions) {
-        this.job = job;
+    SampleFeed(Job job, InputSample sample, MemoryLog log, Loop loop, int partitions) {
         this.log = log;
         this.loop = loop;
         this.partitions = partitions;
-        this.fed = withSamples(job);
+        this.inputs = job.stages().stream().filter(stage -> !stage.isInternal()).toList();
+        this.sources = inputs.stream()
+                .filter(stage ->
+                        stage.input().equals(StandIn.INPUT) || sample.topics().containsKey(stage.input()))
+                .map(stage -> sourceOf(stage, sample.topics().getOrDefault(stage.input(), List.of())))
+                .toList();
+        double meanBytes = sample.topics().values().stream()
+                .mapToDouble(entries -> entries.stream().collect(Collectors.averagingInt(InputSample.Entry::bytes)))
+                .max()
+                .orElse(0);
+        this.weight = 1 + (long) meanBytes / BYTES_PER_RECORD;
     }
 
-    /** The job itself, or one that at least exercises the engine if the job has no samples. */
-    static Job drillable(Job job) {
-        if (!withSamples(job).isEmpty()) {
-            return job;
-        }
-        ValueSpec<Long> count = new ValueSpec<>("count", Codecs.LONG);
-        MapSpec<Long, Long> recent = new MapSpec<>("recent", Codecs.LONG, Codecs.LONG);
-        Output<Long, Long> counts = Output.upserts("counts", Codecs.LONG, Codecs.LONG);
-        return Job.reading("numbers", Codecs.LONG, Codecs.LONG)
-                .writing(counts)
-                .warmingUpOn(number -> Map.entry(number * 7919 % 20_000, number))
-                .process((key, number, context) -> {
-                    long seen = context.state(count).orElse(0L) + 1;
-                    context.state(count).set(seen);
-                    context.state(recent).put(seen % 16, number);
-                    context.emit(
-                            counts,
-                            key,
-                            number % 64 == 0 ? context.state(recent).entries().size() : seen);
-                });
+    private Source sourceOf(Stage<?, ?> stage, List<InputSample.Entry> entries) {
+        return new Source(
+                stage,
+                number -> entries.isEmpty()
+                        ? StandIn.event(number, millis)
+                        : entries.get((int) (number % entries.size())));
     }
 
+    /** Topics between stages count too, or a slow later stage would let them fill the heap. */
     void keepAheadOf(JobStatus status) {
-        boolean started = limit > 0;
-        long[] processed = new long[partitions * job.stages().size()];
-        Arrays.setAll(
-                processed,
-                partition -> status.workers().stream()
-                        .flatMap(worker -> worker.ranges().stream())
-                        .filter(range -> range.range().partition() == partition)
-                        .mapToLong(range -> Math.max(0, range.offset()))
-                        .min()
-                        .orElse(0));
-        for (int partition = 0; partition < processed.length; partition++) {
-            String topic = new Topics(Drill.NAME).inputOf(job.stages().get(partition / partitions));
-            log.trim(new Partition(topic, partition % partitions), processed[partition], done -> {});
+        Map<Integer, Long> processed = status.ranges().stream()
+                .collect(Collectors.toMap(range -> range.range().partition(), RangeStatus::offset, Math::min));
+        Map<Partition, Long> slowest = new HashMap<>();
+        for (JobStatus.Stage stage : status.stages()) {
+            for (int i = 0; i < stage.partitions(); i++) {
+                long offset = processed.getOrDefault(stage.firstPartition() + i, 0L);
+                slowest.merge(new Partition(stage.topic(), i), offset, Math::min);
+            }
         }
-        limit = MOST_UNPROCESSED
-                + IntStream.range(0, processed.length)
-                        .filter(partition -> fed.contains(job.stages().get(partition / partitions)))
-                        .mapToLong(partition -> processed[partition])
-                        .sum();
+        slowest.forEach((partition, offset) -> {
+            log.trim(partition, offset, _ -> {});
+            log.extent(partition, result -> {
+                if (result instanceof Result.Ok<Log.Extent>(Log.Extent extent)) {
+                    unprocessed.put(partition, extent.end() - extent.start());
+                }
+            });
+        });
         if (!started) {
+            started = true;
             feed();
         }
     }
 
+    /** One of the first stage's. */
     byte[] someKey() {
         return lastKey;
     }
 
-    /** They are fed in step, or the event time of one would hold back what the others send. */
-    private static List<Stage<?, ?>> withSamples(Job job) {
-        return job.stages().stream()
-                .filter(stage -> !stage.isInternal() && stage.samples() != null)
-                .toList();
-    }
-
     private void feed() {
-        for (int i = 0; i < SAMPLES_PER_INTERVAL && added < limit; i++) {
-            add(fed.get((int) (next % fed.size())), next / fed.size());
-            next++;
+        long waiting = unprocessed.values().stream().mapToLong(Long::longValue).sum();
+        if (waiting * weight < MAX_UNPROCESSED) {
+            for (credit += RECORDS_PER_INTERVAL; credit >= weight; credit -= weight) {
+                addNext();
+            }
         }
         loop.schedule(INTERVAL, this::feed);
     }
 
-    private <K, V> void add(Stage<K, V> typed, long number) {
-        LongFunction<Map.Entry<K, V>> samples = Objects.requireNonNull(typed.samples());
-        Map.Entry<K, V> sample = samples.apply(number);
-        lastKey = typed.keyCodec().encode(sample.getKey());
-        byte[] value = typed.valueCodec().encode(sample.getValue());
-        add(typed, lastKey, value);
-        if (number % SAMPLES_PER_SPOILT_ONE == 0) {
-            spoil(lastKey, typed.keyCodec()).ifPresent(badKey -> add(typed, badKey, value));
-            spoil(value, typed.valueCodec()).ifPresent(badValue -> add(typed, lastKey, badValue));
+    private void addNext() {
+        Source source = sources.get((int) (next % sources.size()));
+        InputSample.Entry entry = source.entries().apply(next / sources.size());
+        Partitioner partitioner = source.stage().partitioner();
+        byte[] key = entry.key();
+        int index = key == null || partitioner == Partitioner.NONE
+                ? (int) (next / sources.size() % partitions)
+                : Keys.partition(partitioner, key, 0, key.length, partitions);
+        add(new Partition(source.stage().input(), index), entry);
+        if (key != null && source.equals(sources.getFirst())) {
+            lastKey = key;
+        }
+        next++;
+        millis += next % RECORDS_PER_LEAP == 0 ? LEAP_MILLIS : MILLIS_PER_RECORD;
+        if (next % RECORDS_PER_TICK == 0) {
+            tick();
         }
     }
 
-    private void add(Stage<?, ?> stage, byte[] key, byte[] value) {
-        Partitioner partitioner = stage.partitioner() == Partitioner.NONE ? Partitioner.MURMUR2 : stage.partitioner();
-        int partition = Keys.partition(partitioner, key, 0, key.length, partitions);
-        log.add(new Partition(stage.input(), partition), key, value);
-        added++;
+    /** An empty record is a bad one, but it moves the watermark of a partition that the sample has nothing for. */
+    private void tick() {
+        for (Stage<?, ?> stage : inputs) {
+            for (int index = 0; index < partitions; index++) {
+                add(new Partition(stage.input(), index), new InputSample.Entry(null, null));
+            }
+        }
     }
 
-    /** Empty unless the codec rejects the result: the job's function is given nothing that its author did not make. */
-    private Optional<byte[]> spoil(byte[] bytes, Codec<?> codec) {
-        byte[] copy = Arrays.copyOf(bytes, bytes.length + random.nextInt(2));
-        if (copy.length > 0) {
-            copy[random.nextInt(copy.length)] = (byte) random.nextInt();
-        }
-        try {
-            var _ = codec.decode(copy, 0, copy.length);
-            return Optional.empty();
-        } catch (BadRecordException rejected) {
-            return Optional.of(copy);
-        } catch (RuntimeException wouldHoldTheRange) {
-            return Optional.empty();
-        }
+    private void add(Partition partition, InputSample.Entry entry) {
+        log.add(partition, entry.key(), entry.value(), millis);
+        unprocessed.merge(partition, 1L, Long::sum);
     }
 }

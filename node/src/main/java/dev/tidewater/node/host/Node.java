@@ -19,8 +19,9 @@ import dev.tidewater.engine.scaling.Scaling;
 import dev.tidewater.engine.wire.UnsupportedFormatException;
 import dev.tidewater.engine.worker.Worker;
 import dev.tidewater.node.console.Console;
-import dev.tidewater.node.drill.Drill;
+import dev.tidewater.node.drill.InputSampler;
 import dev.tidewater.node.drill.PlannerDrill;
+import dev.tidewater.node.drill.WarmUp;
 import dev.tidewater.node.http.ApiServer;
 import dev.tidewater.node.metrics.Monitor;
 import dev.tidewater.node.openapi.OpenApi;
@@ -84,9 +85,9 @@ public final class Node {
             // The worker deletes files from its disk, so that must not be a directory in which anybody keeps anything
             // else.
             Node node = new Node(config);
-            Optional<Drill> drill = warmUp.isZero()
+            Optional<WarmUp> drill = warmUp.isZero()
                     ? Optional.empty()
-                    : Optional.of(Drill.begin(
+                    : Optional.of(WarmUp.begin(
                             config.loaded(),
                             config.store(),
                             node.defences.peers(),
@@ -101,7 +102,7 @@ public final class Node {
         new Node(config).control(partitionsOfNewTopics, scaling);
     }
 
-    private void work(String id, Path directory, Disk disk, Optional<Drill> drill, Duration drainTimeout) {
+    private void work(String id, Path directory, Disk disk, Optional<WarmUp> drill, Duration drainTimeout) {
         TcpNetwork network = bindNetwork();
         Services.awaitKafka(config, api::waitsFor);
         Services.awaitController(config, api::waitsFor);
@@ -113,10 +114,10 @@ public final class Node {
         LOG.info("Worker {} of {} listens at {}, with its API at {}", id, config.jobName(), info.address(), api.url());
         CompletableFuture<Boolean> granted = new CompletableFuture<>();
         var _ = granted.thenRunAsync(() -> {
-            drill.ifPresent(Drill::stop);
+            drill.ifPresent(WarmUp::stop);
             LowPriority.forJvmBackgroundWork();
         });
-        BooleanSupplier warm = () -> drill.filter(Drill::isRunning).isEmpty();
+        BooleanSupplier warm = () -> drill.map(WarmUp::isWarm).orElse(true);
         run(() -> warm.getAsBoolean() && monitor.hasJoined(), () -> {
             Worker worker = Worker.start(
                     ports,
@@ -132,7 +133,10 @@ public final class Node {
             worker.warmWhen(warm);
             shutdown.drainFirst(loop, worker, drainTimeout);
             worker.whenGranted(() -> granted.complete(true));
-            drill.ifPresent(running -> exerciseDuring(running, worker));
+            drill.ifPresent(running -> {
+                running.sampleWith(new InputSampler(loop, ports.log(), worker.client()::status));
+                exerciseDuring(running, worker);
+            });
             return worker.client();
         });
         shutdown.nothingToDrain();
@@ -140,8 +144,8 @@ public final class Node {
     }
 
     /** The drill has a log in memory, so the real one needs warming beside it. */
-    private void exerciseDuring(Drill drill, Worker worker) {
-        if (drill.isRunning()) {
+    private void exerciseDuring(WarmUp drill, Worker worker) {
+        if (!drill.isWarm()) {
             worker.exercise();
             loop.schedule(config.settings().commitInterval().plusMillis(1), () -> exerciseDuring(drill, worker));
         }

@@ -46,7 +46,13 @@ public final class Jobs {
                     choice.parameters(),
                     Optional.of(name),
                     choice.inheritance());
-            return new LoadedJob(name, build(provider, parameters), named, Digests.of(jars, parameters), loader);
+            return new LoadedJob(
+                    name,
+                    build(provider, parameters),
+                    () -> build(provider, parameters),
+                    named,
+                    Digests.of(jars, parameters),
+                    loader);
         } catch (ServiceConfigurationError | LinkageError e) {
             throw new ProblemException(
                     "cannot load the job: " + describe(e)

@@ -1,0 +1,30 @@
+package dev.tidewater.node.drill;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records from a job's input topics.
+ *
+ * @param topics has no empty list
+ * @param position changes when the job reads on
+ */
+public record InputSample(Map<String, List<Entry>> topics, long position) {
+    public static final InputSample EMPTY = new InputSample(Map.of(), 0);
+
+    /** One record. */
+    public record Entry(byte @Nullable [] key, byte @Nullable [] value) {
+        int bytes() {
+            return (key == null ? 0 : key.length) + (value == null ? 0 : value.length);
+        }
+    }
+
+    boolean isEmpty() {
+        return topics.isEmpty();
+    }
+
+    int size() {
+        return topics.values().stream().mapToInt(List::size).sum();
+    }
+}

@@ -1,0 +1,141 @@
+package dev.tidewater.node.drill;
+
+import dev.tidewater.adapters.transport.MutualTls;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Stage;
+import dev.tidewater.node.setup.LoadedJob;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a spare's code compiled, by running one {@link Drill} after another on a thread of its own.
+ *
+ * <ol>
+ *   <li>The first has only the {@link StandIn}, since the worker cannot sample the input before it has joined.
+ *   <li>As soon as there is a sample, a drill of the job takes its place. The worker is warm when that ends, or when the first
+ *       ends and there is no sample.
+ *   <li>It then samples again every minute, because traffic changes, until the worker is needed or the job's code hangs.
+ * </ol>
+ */
+public final class WarmUp {
+    private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
+    private static final int LONGEST_IN_PATIENCES = 20;
+    private static final Duration FIRST_PAUSE = Duration.ofSeconds(2);
+    private static final Duration MAX_PAUSE = Duration.ofMinutes(1);
+
+    private final LoadedJob loaded;
+    private final boolean storeIsS3;
+    private final Optional<MutualTls> tls;
+    private final Path directory;
+    private final Duration longest;
+    private final CompletableFuture<Supplier<InputSample>> sampler = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
+    private volatile @Nullable Drill current;
+    private volatile boolean warm;
+
+    private WarmUp(LoadedJob loaded, boolean storeIsS3, Optional<MutualTls> tls, Path directory, Duration longest) {
+        this.loaded = loaded;
+        this.storeIsS3 = storeIsS3;
+        this.tls = tls;
+        this.directory = directory;
+        this.longest = longest;
+    }
+
+    /**
+     * Returns after the given time at most, and goes on in the background. A drill lasts until the compiler has little left to
+     * do, which on one core takes half a minute, or for twenty times as long as this waits.
+     *
+     * @param store the job's store, which is not touched: only its kind matters
+     * @param tls the node's own, so that the drill's ports are as closed to strangers, and that code is warmed too
+     * @param directory is used and then deleted
+     */
+    public static WarmUp begin(
+            LoadedJob job, String store, Optional<MutualTls> tls, Path directory, Duration patience) {
+        WarmUp warmUp =
+                new WarmUp(job, store.startsWith("s3://"), tls, directory, patience.multipliedBy(LONGEST_IN_PATIENCES));
+        Drill first = warmUp.drill(StandIn.job(), InputSample.EMPTY);
+        Thread.ofPlatform().name("warm-up").daemon().start(() -> warmUp.run(first));
+        first.awaitEnd(patience);
+        return warmUp;
+    }
+
+    /** @param samples is called on this class's thread, and may block for some seconds */
+    public void sampleWith(Supplier<InputSample> samples) {
+        sampler.complete(samples);
+    }
+
+    /** Once true, it stays so, since later drills only add a little. */
+    public boolean isWarm() {
+        return warm || stopped.isDone();
+    }
+
+    /** Does not wait. */
+    public void stop() {
+        stopped.complete(true);
+        Drill drill = current;
+        if (drill != null) {
+            drill.stop("the worker is needed");
+        }
+    }
+
+    private void run(Drill first) {
+        loaded.claimThread();
+        try {
+            if (loaded.job().stages().stream().allMatch(Stage::warmsUp)) {
+                drillTheJob(first, sampler.join());
+            }
+        } catch (RuntimeException | LinkageError | AssertionError e) {
+            LOG.warn("The warm-up could not build the job again, so the first move may be felt more", e);
+        }
+        first.awaitEnd();
+        warm = true;
+    }
+
+    private void drillTheJob(Drill first, Supplier<InputSample> samples) {
+        Job job = null;
+        Duration pause = FIRST_PAUSE;
+        long drilledPosition = -1;
+        while (!stopped.isDone()) {
+            boolean isLastTry = !first.isRunning();
+            InputSample sample = samples.get();
+            if (!sample.isEmpty() && sample.position() != drilledPosition) {
+                // Its own, since a function may keep scratch fields or a cache, and the real one must not see ours.
+                job = job == null ? StandIn.beside(loaded.another().get()) : job;
+                first.stop("there is input to go on with");
+                first.awaitEnd();
+                if (!drill(job, sample).awaitEnd()) {
+                    return;
+                }
+                drilledPosition = sample.position();
+                pause = MAX_PAUSE;
+            }
+            warm = isLastTry || drilledPosition >= 0;
+            if (warm) {
+                stopped.copy()
+                        .completeOnTimeout(false, pause.toMillis(), TimeUnit.MILLISECONDS)
+                        .join();
+            } else {
+                first.awaitEnd(pause);
+            }
+            // Each try asks the controller, which may have hundreds of spares.
+            pause = Duration.ofMillis(Math.min(pause.toMillis() * 3 / 2, MAX_PAUSE.toMillis()));
+        }
+    }
+
+    private Drill drill(Job job, InputSample sample) {
+        Drill drill = new Drill(job, sample, loaded::claimThread, storeIsS3 && !warm, tls, directory);
+        current = drill;
+        if (stopped.isDone()) {
+            drill.stop("the worker is needed");
+        }
+        drill.begin(longest, warm);
+        return drill;
+    }
+}

@@ -1,0 +1,54 @@
+package dev.tidewater.node.drill;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.adapters.runtime.EventLoop;
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.memory.MemoryLog;
+import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.engine.protocol.RangeStatus;
+import dev.tidewater.engine.protocol.Wait;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class InputSamplerTest {
+    @Test
+    void aRecordThatTheJobHasNotGotPastIsNeverSampled() {
+        try (EventLoop loop = new EventLoop("sampler-test", _ -> {})) {
+            MemoryLog log = new MemoryLog(loop, 1, _ -> true);
+            Partition clicks = new Partition("clicks", 0);
+            loop.execute(() -> {
+                for (byte i = 0; i < 9; i++) {
+                    log.add(clicks, null, new byte[] {i});
+                }
+                log.trim(clicks, 2, _ -> {});
+            });
+
+            InputSample sample = new InputSampler(loop, log, then -> then.accept(Result.ok(committedUpTo(5)))).get();
+
+            assertThat(sample.topics().get("clicks"))
+                    .map(InputSample.Entry::value)
+                    .containsExactly(new byte[] {2}, new byte[] {3}, new byte[] {4});
+        }
+    }
+
+    private static JobStatus committedUpTo(long offset) {
+        return new JobStatus(
+                "job",
+                new Address("controller:1"),
+                List.of(new JobStatus.Stage("clicks", "clicks", 0, 1, false, List.of())),
+                1,
+                new JobStatus.Capacity("", 1, Optional.empty()),
+                false,
+                new JobStatus.Plan(1, "", 0, true, 0, 0, 1, 0),
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(RangeStatus.waiting(Range.whole(0), new Epoch(1)).atRest(offset, 4, Wait.SAVEPOINT, 0)));
+    }
+}
