@@ -34,7 +34,7 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 
 ## Speed
 - [The baseline](baseline.md)
-- [Cold workers](cold-workers.md) and [the JVM's collector](collector.md)
+- [Cold workers](cold-workers.md), [warming up on real input](warm-up-on-real-input.md) and [the JVM's collector](collector.md)
 - [What a first touch brings](first-touch.md)
 - [Pacing](pacing.md)
 - [Commit interval, journal size and the JVM's collector](cost-of-a-commit.md)

@@ -10,7 +10,7 @@ both ways; the difference is that growing hands ranges to JVMs that have never p
 - *Following the real input with scratch state* has the right data, but there is none when a cluster starts, and it never
   takes the paths of a move.
 - *A drill:* a throwaway cluster inside the process, on real sockets and files, that runs sample events from the job and
-  keeps splitting, merging and failing over. It needs one optional line in a job. We built this.
+  keeps splitting, merging and failing over. We built this, and later [fed it real input](warm-up-on-real-input.md).
 
 On a quiet 32-core machine, alternating, at the baseline commit (the runs without a drill were also shorter):
 
