@@ -241,7 +241,18 @@ public final class Drill {
                 Worker.start(hosts.get(i).lifetime().ports(), SETTINGS, NAME, job, info, controllers, () -> {});
             }
 
-            client.command(new Command.Rescale(WORKERS), verdict -> observe(client));
+            staff(client);
+        });
+    }
+
+    /** On a busy machine the controller may refuse at first, since it is still creating the job. */
+    private void staff(Client client) {
+        client.command(new Command.Rescale(WORKERS), verdict -> {
+            if (verdict instanceof Result.Ok) {
+                observe(client);
+            } else {
+                loop.schedule(BETWEEN_MOVES, () -> staff(client));
+            }
         });
     }
 
@@ -261,7 +272,7 @@ public final class Drill {
 
     private void act(Client client, long plan) {
         plans = plan;
-        if (lostAWorker && storeIsWarm && compiler.isQuiet()) {
+        if (lostAWorker && storeIsWarm && feed.hasPlayedEnough() && compiler.isQuiet()) {
             ended.complete("little is left to compile");
         } else if (plan >= PLANS_BEFORE_FAILOVER && !lostAWorker) {
             lostAWorker = true;

@@ -31,7 +31,7 @@ final class SampleFeed {
     private static final int BYTES_PER_RECORD = 256;
 
     private static final long MILLIS_PER_RECORD = 5;
-    private static final int RECORDS_PER_LEAP = 16_000;
+    private static final int RECORDS_PER_LEAP = 4000;
     private static final long LEAP_MILLIS = Duration.ofHours(1).toMillis();
     private static final int RECORDS_PER_TICK = 1000;
 
@@ -98,6 +98,11 @@ final class SampleFeed {
             started = true;
             feed();
         }
+    }
+
+    /** Until then a quiet compiler may only mean that little has run, and that no window has closed. */
+    boolean hasPlayedEnough() {
+        return next * weight >= 3L * RECORDS_PER_LEAP;
     }
 
     /** One of the first stage's. */
