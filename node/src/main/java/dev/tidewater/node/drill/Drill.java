@@ -91,7 +91,6 @@ public final class Drill {
     private volatile long plans;
     private volatile boolean storeIsWarm;
     private boolean lostAWorker;
-    private boolean hung;
 
     /** @param claimThread runs first on the thread that runs the job's code */
     Drill(
@@ -184,8 +183,7 @@ public final class Drill {
                             ended, answered.completeOnTimeout(false, HUNG_AFTER.toMillis(), TimeUnit.MILLISECONDS))
                     .join();
             if (!answered.getNow(true)) {
-                hung = true;
-                stop("a call does not return");
+                stop("its loop does not answer");
             }
         }
         return ended.join();
@@ -194,7 +192,7 @@ public final class Drill {
     /** Java cannot stop a thread. This one is interrupted, and if it spins on, it gets only the time that nothing else wants. */
     private boolean abandonIfHung() {
         if (!loopThread.isDone() || !loopThread.join().isAlive()) {
-            return hung;
+            return false;
         }
         Thread thread = loopThread.join();
         LOG.warn(
