@@ -94,3 +94,9 @@ files. Each epoch offered the same damaged root, and the pause after each grew t
 a bad copy now leads straight to the next. We first doubted this cause, because the first pause is only 10 ms, and suspected that runs were being copied again
 and again; a trace of the copies showed that they were not. The fix changes the seed's schedule, so the evidence is `RunCopyTest`, which fails without it.
 The price: while a disk is full, each round of attempts now asks every source, where it asked one.
+
+## Against 53308ba: wrong answers
+**A batch that slept in the Kafka client** (seed 1037 at a358980; published twice). A quota held a batch back in the client, after the publisher had judged
+its evidence fresh. The worker was then paused until the broker had forgotten its producer, a finisher published the batch, and the worker woke and sent it too.
+The simulator's client had no limit on that wait. The real one had 30 s, but by the monotonic clock alone, and not counting the wait for a route or a socket,
+so a suspension or a pause there did the same. The limit is now part of the port: ten seconds from the call, or any jump between the clocks, checked when the socket is ready.

@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.NetworkClient;
@@ -33,6 +34,7 @@ final class Connection {
             AbstractRequest.Builder<?> request,
             long madeMillis,
             long minTimeoutMillis,
+            BooleanSupplier expired,
             Consumer<Result<AbstractResponse>> then) {}
 
     private final NetworkClient client;
@@ -141,6 +143,11 @@ final class Connection {
         if (client.ready(node, now)) {
             dialling = false;
             Call call = queue.remove();
+            if (call.expired().getAsBoolean()) {
+                call.then().accept(Answers.unavailable(describe("was not ready for a request in time")));
+                timers.wakeBy(0);
+                return;
+            }
             inFlight = call;
             activeMillis = timers.nowMillis();
             sentMillis = activeMillis;

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.BootstrapConfiguration;
@@ -133,9 +134,21 @@ final class Connections implements AutoCloseable {
             int timeoutMillis,
             Class<R> responseType,
             Consumer<Result<R>> then) {
+        send(broker, lane, request, timeoutMillis, () -> false, responseType, then);
+    }
+
+    /** @param expired is asked when the socket is ready, and if it says so the request fails without being sent */
+    <R extends AbstractResponse> void send(
+            Endpoint broker,
+            Lane lane,
+            AbstractRequest.Builder<?> request,
+            int timeoutMillis,
+            BooleanSupplier expired,
+            Class<R> responseType,
+            Consumer<Result<R>> then) {
         long now = timers.nowMillis();
         Connection connection = choose(broker, lane);
-        connection.add(new Connection.Call(request, now, timeoutMillis, result -> {
+        connection.add(new Connection.Call(request, now, timeoutMillis, expired, result -> {
             switch (result) {
                 case Result.Ok<AbstractResponse>(AbstractResponse response) -> {
                     outages.onAnswer(broker);

@@ -48,8 +48,8 @@ public final class KafkaLog implements Log, AutoCloseable {
         offsets = new Offsets(routes, connections, timers);
         trims = new Trims(routes, offsets, connections);
         reads = new Reads(routes, offsets, connections, timers);
-        appends = new Writes(Lane.APPEND, routes, connections, timers, clock);
-        publishes = new Writes(Lane.PUBLISH, routes, connections, timers, clock);
+        appends = new Writes(Lane.APPEND, routes, connections, clock);
+        publishes = new Writes(Lane.PUBLISH, routes, connections, clock);
         cluster = new ClusterRequests(brokers, connections, timers);
         settings = new SettingsChecks(brokers, connections);
         probes = new PartitionProbes(brokers, connections, timers);
@@ -99,6 +99,7 @@ public final class KafkaLog implements Log, AutoCloseable {
                 partition,
                 record.length,
                 now -> Batches.ofOne(record, now),
+                () -> false,
                 io.onLoop(result -> then.accept(result.map(Position::offset)))));
     }
 
@@ -155,10 +156,12 @@ public final class KafkaLog implements Log, AutoCloseable {
             int count,
             byte[] records,
             Consumer<Result<Position>> then) {
+        Moment made = clock.moment();
         io.submitAfterStep(() -> publishes.add(
                 partition,
                 records.length,
                 now -> Batches.ofOutputs(producerId, firstSequence, count, records, now),
+                () -> clock.moment().mayBeLaterThan(made, MAX_PUBLISH_WAIT_NANOS),
                 io.onLoop(result ->
                         then.accept(result.map(first -> new Position(first.topicId(), first.offset() + count))))));
     }

@@ -13,6 +13,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -38,21 +39,19 @@ final class Writes {
             Leader leader,
             int bytes,
             LongFunction<MemoryRecords> batch,
-            long madeMillis,
+            BooleanSupplier expired,
             Consumer<Result<Position>> then) {}
 
     private final Lane lane;
     private final Routes routes;
     private final Connections connections;
-    private final Timers timers;
     private final BrokerClock clock;
     private final Map<Endpoint, Deque<Write>> waiting = new HashMap<>();
 
-    Writes(Lane lane, Routes routes, Connections connections, Timers timers, BrokerClock clock) {
+    Writes(Lane lane, Routes routes, Connections connections, BrokerClock clock) {
         this.lane = lane;
         this.routes = routes;
         this.connections = connections;
-        this.timers = timers;
         this.clock = clock;
     }
 
@@ -60,10 +59,16 @@ final class Writes {
      * Answers with the batch's first offset.
      *
      * @param batch builds the batch, given the time of sending
+     * @param expired whether it is too late to send it
      */
-    void add(Partition partition, int bytes, LongFunction<MemoryRecords> batch, Consumer<Result<Position>> then) {
+    void add(
+            Partition partition,
+            int bytes,
+            LongFunction<MemoryRecords> batch,
+            BooleanSupplier expired,
+            Consumer<Result<Position>> then) {
         routes.find(partition, Answers.onOk(then, leader -> {
-            Write write = new Write(leader, bytes, batch, timers.nowMillis(), routes.watching(then));
+            Write write = new Write(leader, bytes, batch, expired, routes.watching(then));
             waiting.computeIfAbsent(leader.broker(), unused -> new ArrayDeque<>())
                     .add(write);
         }));
@@ -85,11 +90,8 @@ final class Writes {
         waiting.values().removeIf(Deque::isEmpty);
     }
 
-    /** An output must not wait without limit, since the engine's evidence that the partition lacks it grows old. */
-    private void expire(Deque<Write> queue) {
-        while (lane == Lane.PUBLISH
-                && !queue.isEmpty()
-                && timers.nowMillis() - queue.element().madeMillis() > Pace.MAX_TIMEOUT_MILLIS) {
+    private static void expire(Deque<Write> queue) {
+        while (!queue.isEmpty() && queue.element().expired().getAsBoolean()) {
             Write write = queue.remove();
             write.then()
                     .accept(Answers.unavailable(
@@ -136,6 +138,7 @@ final class Writes {
                 lane,
                 ProduceRequest.builder(data),
                 Connections.timeoutMillis(bytes),
+                () -> writes.values().stream().anyMatch(write -> write.expired().getAsBoolean()),
                 ProduceResponse.class,
                 result -> {
                     List<Write> answered = new ArrayList<>(writes.values());

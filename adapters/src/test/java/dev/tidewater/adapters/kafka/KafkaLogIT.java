@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -61,6 +62,24 @@ class KafkaLogIT extends LogContract {
     @AfterAll
     static void stopKafka() {
         kafka.close();
+    }
+
+    @Test
+    void aBatchThatWaitedThroughASuspensionIsNotSent() {
+        Partition partition = newPartition();
+        long producer = newProducerId();
+        // Each reading finds that the machine has slept for another minute.
+        AtomicLong wallMillis = new AtomicLong(System.currentTimeMillis() - 86_400_000);
+        ByteWriter record = new ByteWriter(64);
+        OutputRecords.write(record, new byte[1], new byte[1]);
+
+        try (KafkaLog log = KafkaLog.connect(kafka.config, kafka.loop, () -> wallMillis.addAndGet(60_000))) {
+            Result<Position> result =
+                    kafka.call(then -> log.publish(partition, producer, 0, 1, record.toArray(), then));
+
+            assertThat(result.toString()).contains("UNAVAILABLE", "is not keeping up");
+        }
+        assertThat(readToEnd(partition, 0)).isEmpty();
     }
 
     @ParameterizedTest

@@ -148,8 +148,7 @@ final class OutputQueue {
 
     /** A suspension shows only as a jump between the clocks, and after any jump the age is unknown. */
     private boolean isStale(Moment lacking) {
-        Moment now = Moment.now(ports.loop());
-        return now.nanos() - lacking.nanos() > evidenceKeepsNanos || now.clockJumpedSince(lacking);
+        return Moment.now(ports.loop()).mayBeLaterThan(lacking, evidenceKeepsNanos);
     }
 
     private void onAnswer(Request request, Result<Position> result) {

@@ -16,6 +16,9 @@ import java.util.function.Consumer;
 public interface Log {
     int MAX_APPEND_BYTES = 16 << 20;
 
+    /** The caller's evidence that a partition lacks a batch grows old while the batch waits to be sent. */
+    long MAX_PUBLISH_WAIT_NANOS = 10_000_000_000L;
+
     /** A partition's first offset, and the one after its last replicated record. */
     record Extent(long start, long end) {}
 
@@ -102,7 +105,8 @@ public interface Log {
      * Otherwise a broker that knows the id takes only the next sequence, and one that does not
      * takes any. It forgets an id when the stamp on its last batch is a day old. Sequences wrap from
      * {@link Integer#MAX_VALUE} to 0. The batch is stamped with the brokers' time as it leaves. A broker checks its size
-     * before its sequence, so it may refuse a batch that it already has.
+     * before its sequence, so it may refuse a batch that it already has. A batch that may have waited in this client for
+     * {@link #MAX_PUBLISH_WAIT_NANOS}, as behind a quota or through a pause, fails and is not sent.
      *
      * @param records {@code count} records in the layout of {@link OutputRecords}
      * @param then is told where the batch ends

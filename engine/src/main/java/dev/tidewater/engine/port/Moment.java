@@ -24,6 +24,11 @@ public record Moment(long nanos, long wallMillis) {
         return Math.max(leastMillisSince(earlier), wallMillis - earlier.wallMillis);
     }
 
+    /** Whether more time than this may have passed. After a jump there is no telling. */
+    public boolean mayBeLaterThan(Moment earlier, long allowedNanos) {
+        return nanos - earlier.nanos > allowedNanos || clockJumpedSince(earlier);
+    }
+
     /** Whether the two clocks disagree, either way, on how much time has passed. */
     public boolean clockJumpedSince(Moment earlier) {
         return Math.abs(wallMillis - earlier.wallMillis - leastMillisSince(earlier)) > JUMP_MILLIS;

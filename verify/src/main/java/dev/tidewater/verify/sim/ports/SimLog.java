@@ -175,7 +175,7 @@ public final class SimLog implements Log {
             }
             then.accept(result);
         };
-        call(partition, watchingTheClock, (leader, answer) -> {
+        BiConsumer<SimPartition, Consumer<Result<Position>>> write = (leader, answer) -> {
             TopicId id = kafka.idOf(partition.topic());
             // About what Kafka adds to a batch and to each record.
             if (61 + records.length + 4L * count > kafka.maxMessageBytes(partition.topic())) {
@@ -187,6 +187,13 @@ public final class SimLog implements Log {
                         entries,
                         millis,
                         result -> answer.accept(result.map(first -> new Position(id, first + count))));
+            }
+        };
+        pace.whenAllowed(() -> {
+            if (clock.moment().mayBeLaterThan(sent, MAX_PUBLISH_WAIT_NANOS)) {
+                then.accept(Result.failed(Result.Fault.UNAVAILABLE, "the batch waited too long to be sent"));
+            } else {
+                new Call<>(watchingTheClock).send(atLeaderOf(partition, write));
             }
         });
     }
@@ -231,16 +238,18 @@ public final class SimLog implements Log {
 
     private <T> void call(
             Partition partition, Consumer<Result<T>> then, BiConsumer<SimPartition, Consumer<Result<T>>> request) {
-        call(
-                then,
-                answer -> kafka.route(partition, answer, current -> {
-                    SimPartition leader = kafka.reachedBy(this, partition, current);
-                    if (leader.isFrozen()
-                            && leader.extent().end() < current.extent().end()) {
-                        world.coverage().reached(Situation.DEPOSED_LEADER_ASKED_WHILE_BEHIND);
-                    }
-                    request.accept(leader, answer);
-                }));
+        call(then, atLeaderOf(partition, request));
+    }
+
+    private <T> Consumer<Consumer<Result<T>>> atLeaderOf(
+            Partition partition, BiConsumer<SimPartition, Consumer<Result<T>>> request) {
+        return answer -> kafka.route(partition, answer, current -> {
+            SimPartition leader = kafka.reachedBy(this, partition, current);
+            if (leader.isFrozen() && leader.extent().end() < current.extent().end()) {
+                world.coverage().reached(Situation.DEPOSED_LEADER_ASKED_WHILE_BEHIND);
+            }
+            request.accept(leader, answer);
+        });
     }
 
     /** For what the real adapter asks the other replicas about, who know when the leader has been deposed. */
