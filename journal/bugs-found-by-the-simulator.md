@@ -100,3 +100,6 @@ The price: while a disk is full, each round of attempts now asks every source, w
 its evidence fresh. The worker was then paused until the broker had forgotten its producer, a finisher published the batch, and the worker woke and sent it too.
 The simulator's client had no limit on that wait. The real one had 30 s, but by the monotonic clock alone, and not counting the wait for a route or a socket,
 so a suspension or a pause there did the same. The limit is now part of the port: ten seconds from the call, or any jump between the clocks, checked when the socket is ready.
+
+**A preview that said "applied"** (`INPUTS` seeds 302319 and 302593). An unconfirmed remedy that equalled one which was still standing got that one's answer.
+Nothing was changed by it, but the operator was told otherwise. It is now refused, with the news that the remedy was confirmed earlier.

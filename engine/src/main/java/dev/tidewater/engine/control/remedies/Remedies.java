@@ -101,7 +101,11 @@ public final class Remedies {
                 .or(() -> state.remedies().standing().stream()
                         .filter(applied -> applied.remedy().equals(request.remedy()))
                         .findFirst())
-                .map(applied -> new RemedyAnswer(RemedyAnswer.Kind.APPLIED, applied.consequence()));
+                .map(applied -> request.confirmed()
+                        ? new RemedyAnswer(RemedyAnswer.Kind.APPLIED, applied.consequence())
+                        : new RemedyAnswer(
+                                RemedyAnswer.Kind.REFUSED,
+                                "this remedy was confirmed earlier, and is taking effect. " + applied.consequence()));
     }
 
     private RemedyAnswer conclude(Request.ApplyRemedy request, Assessment assessment) {
