@@ -54,7 +54,7 @@ final class Collector {
     private final StoreAudit audit;
     private final Map<Partition, Long> trimmedTo = new HashMap<>();
     private int deleting;
-    private boolean originReleased;
+    private boolean releasing;
 
     Collector(LeaderContext context, Roster roster, StoreAudit audit) {
         this.audit = audit;
@@ -148,13 +148,16 @@ final class Collector {
         }
     }
 
-    /** Withdraws the job's claim on the savepoint that it started from, once merges have replaced all its runs. */
+    /**
+     * Withdraws the job's claim on the savepoint that it started from, once merges have replaced all its runs. It does so in every
+     * round, since one attempt may have looked at the wrong store, and a claim whose upload timed out may land after it.
+     */
     private void letGoOf(SavepointId origin, List<Checkpoint> roots) {
-        if (originReleased
+        if (releasing
                 || roots.stream().flatMap(root -> root.layers().stream()).anyMatch(layer -> origin.owns(layer.run()))) {
             return;
         }
-        originReleased = true;
+        releasing = true;
         String instance = state.layout().instance();
         Tasks.Task<Result.Done> task = () -> {
             new Catalog(ports.store()).release(origin, instance);
@@ -162,7 +165,7 @@ final class Collector {
         };
         context.decisions()
                 .whenConfirmed(() -> ports.tasks()
-                        .submit(Tasks.Kind.UPKEEP, task, result -> originReleased = result instanceof Result.Ok));
+                        .submit(Tasks.Kind.UPKEEP, task, _ -> releasing = false));
     }
 
     private void sweepStore(Runnable then) {
