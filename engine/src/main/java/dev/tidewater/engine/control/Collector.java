@@ -163,9 +163,7 @@ final class Collector {
             new Catalog(ports.store()).release(origin, instance);
             return Result.Done.DONE;
         };
-        context.decisions()
-                .whenConfirmed(() -> ports.tasks()
-                        .submit(Tasks.Kind.UPKEEP, task, _ -> releasing = false));
+        context.decisions().whenConfirmed(() -> ports.tasks().submit(Tasks.Kind.UPKEEP, task, _ -> releasing = false));
     }
 
     private void sweepStore(Runnable then) {

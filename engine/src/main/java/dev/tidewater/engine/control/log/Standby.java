@@ -16,6 +16,9 @@ import java.util.function.Consumer;
  * <p>A log that is slow or throttled is quiet too, and standbys that went by the clock alone would depose each other for
  * ever. So a standby also waits until several probes of its own, one after another, have got in with nothing from the
  * leader between them. On a quick log that is over before its patience is.
+ *
+ * <p>The probes say nothing of a leader that is still serving a pause, or waiting for a slow answer, after the log has become
+ * quick again. So the standby's patience also grows with the {@link LeaderPace}.
  */
 public final class Standby implements LogScan.Visitor<ControlRecord> {
     /** Is given the state as of the claim, which is at this offset. */
@@ -38,6 +41,7 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
     private final Heir heir;
     private final Consumer<Optional<String>> onTrouble;
     private final ControlState state = new ControlState();
+    private final LeaderPace pace = new LeaderPace();
 
     /** Differs from one standby to the next, so that they seldom claim together. */
     private final long patienceNanos;
@@ -139,6 +143,7 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
     @Override
     public boolean onProgress(long nextOffset, long endOffset) {
         onTrouble.accept(Optional.empty());
+        pace.endRead();
         if (claimOffset != NONE && nextOffset > claimOffset) {
             if (generation == claimOffset) {
                 heir.lead(log, state, generation);
@@ -152,7 +157,8 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
         }
         long quietNanos = ports.loop().nanos() - quietSinceNanos;
         boolean probed = probesSinceQuiet >= PROBES_BEFORE_A_CLAIM;
-        if (endOffset == 0 || (probed && nextOffset > lastProbeOffset && quietNanos > patienceNanos)) {
+        boolean overdue = quietNanos > Math.max(patienceNanos, pace.allowedSilenceNanos());
+        if (endOffset == 0 || (probed && nextOffset > lastProbeOffset && overdue)) {
             claim();
         } else if (!probed && !probing && quietNanos > patienceNanos / 2) {
             probe();
@@ -197,6 +203,7 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
         if (batch.generation() == generation && batch.number() == nextNumber) {
             nextNumber++;
             obstacle.clear();
+            pace.onRecord(ports.loop().nanos() - quietSinceNanos);
             waitAfresh();
             batch.events().forEach(state::apply);
         }
