@@ -7,8 +7,10 @@ import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Pulls the pages that events are waiting for from the old owner. The misses of one turn of the loop go together. */
@@ -26,6 +28,7 @@ final class FirstTouch {
     private final Facilities facilities;
     private final Sources sources;
     private final Map<Source, Batch> gathering = new LinkedHashMap<>();
+    private final Set<Batch> inFlight = new LinkedHashSet<>();
 
     FirstTouch(Facilities facilities, Sources sources) {
         this.facilities = facilities;
@@ -47,6 +50,13 @@ final class FirstTouch {
         }
     }
 
+    /** Stops waiting for answers, because this disk has the pages by now. */
+    void giveUp() {
+        List<Batch> late = List.copyOf(inFlight);
+        inFlight.clear();
+        late.forEach(batch -> batch.wants.forEach(want -> want.orElse().run()));
+    }
+
     private void send(Source source) {
         Batch batch = gathering.remove(source);
         if (batch == null) {
@@ -55,7 +65,11 @@ final class FirstTouch {
         List<Want> wants = batch.wants;
         Request.Fetch request = new Request.Fetch(
                 source.epoch(), wants.stream().map(Want::touch).toList());
+        inFlight.add(batch);
         sources.askUrgently(source, request, Response.Pages.class, answer -> {
+            if (!inFlight.remove(batch)) {
+                return;
+            }
             if (answer.isPresent() && answer.get().keys().size() == wants.size()) {
                 for (int i = 0; i < wants.size(); i++) {
                     List<Page> pages = answer.get().keys().get(i).pages();

@@ -31,6 +31,7 @@ public final class RangeState {
     private final WorkingSetCopy workingSet;
     private final RunCopy runs;
     private final Backoff readBackoff;
+    private final OpenFetches openFetches = new OpenFetches();
     private List<Runnable> parkedLoads = new ArrayList<>();
 
     /** Whether the disk had all its runs at the last tick. Unlike {@link #landed}, a damaged file can take this back. */
@@ -93,6 +94,10 @@ public final class RangeState {
         return upkeep;
     }
 
+    OpenFetches openFetches() {
+        return openFetches;
+    }
+
     /** Whether it has no more use for earlier owners. */
     public boolean hasLanded() {
         return landed;
@@ -126,6 +131,9 @@ public final class RangeState {
 
     /** Starts whatever background work is due. */
     public void tick() {
+        if (local) {
+            firstTouch.giveUp();
+        }
         local = lineage.isLocal();
         landed |= local && workingSet.isDone();
         if (parkedLoads.size() + facilities.runLoads().waitingForStore() >= MANY_LOADS) {
@@ -156,6 +164,7 @@ public final class RangeState {
     public void close() {
         freeze();
         closed = true;
+        openFetches.declineAll("the frozen copy has been dropped");
         upkeep.close();
         sources.close();
         cache.close();
@@ -210,7 +219,10 @@ public final class RangeState {
                     }
                     then.accept(pages);
                 }
-                case Result.Failed<List<Page>> failed -> readBackoff.retry(failed.detail(), again);
+                case Result.Failed<List<Page>> failed -> {
+                    openFetches.declineAll(failed.detail());
+                    readBackoff.retry(failed.detail(), again);
+                }
             }
         });
     }
