@@ -3,6 +3,7 @@ package dev.tidewater.engine.control;
 import dev.tidewater.engine.control.log.Decisions;
 import dev.tidewater.engine.control.log.LeaderContext;
 import dev.tidewater.engine.control.status.Overview;
+import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Observation;
 import dev.tidewater.engine.protocol.Response;
 import java.time.Duration;
@@ -15,11 +16,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class DurableReplies {
     private static final long SAMPLES_MILLIS = 10_000;
+    private static final long MAX_LAG_AGE_NANOS = Duration.ofSeconds(2).toNanos();
 
     private final LeaderContext context;
     private final Decisions decisions;
     private final Overview overview;
     private @Nullable Observation late;
+    private long lateTakenNanos;
     private boolean preparing;
 
     DurableReplies(LeaderContext context, Overview overview) {
@@ -34,8 +37,10 @@ final class DurableReplies {
         } else if (!preparing) {
             preparing = true;
             Observation observation = overview.observe(SAMPLES_MILLIS);
+            long takenNanos = context.nanos();
             decisions.whenDurable(() -> {
                 preparing = false;
+                lateTakenNanos = takenNanos;
                 late = observation;
             });
         }
@@ -43,7 +48,7 @@ final class DurableReplies {
 
     void describe(Consumer<Response> reply) {
         if (late != null && decisions.obstacle().isEmpty()) {
-            reply.accept(new Response.Status(late.status()));
+            reply.accept(new Response.Status(aged(late.status())));
         } else {
             whenDurable(new Response.Status(overview.status()), reply);
         }
@@ -51,10 +56,17 @@ final class DurableReplies {
 
     void observe(long lastMillis, Consumer<Response> reply) {
         if (late != null && decisions.obstacle().isEmpty()) {
-            reply.accept(new Response.Observed(late));
+            reply.accept(new Response.Observed(late.withStatus(aged(late.status()))));
         } else {
             whenDurable(new Response.Observed(overview.observe(lastMillis)), reply);
         }
+    }
+
+    /** That no input was waiting some time ago does not show that none is now. */
+    private JobStatus aged(JobStatus status) {
+        return context.nanos() - lateTakenNanos > MAX_LAG_AGE_NANOS
+                ? status.mapRanges(range -> range.lag() == 0 ? range.withUnknownLag() : range)
+                : status;
     }
 
     /** Whoever cannot be answered in time is told what holds the answer up. */

@@ -7,6 +7,7 @@ import dev.tidewater.engine.wire.Case;
 import dev.tidewater.engine.wire.Field;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -34,6 +35,13 @@ public record JobStatus(
     public List<RangeStatus> ranges() {
         return Stream.concat(workers.stream().flatMap(worker -> worker.ranges().stream()), unowned.stream())
                 .toList();
+    }
+
+    public JobStatus mapRanges(UnaryOperator<RangeStatus> change) {
+        List<Worker> changed = workers.stream()
+                .map(it -> new Worker(it.info(), it.term(), it.role(), it.stance(), it.ranges().stream().map(change).toList(), it.counters()))
+                .toList();
+        return new JobStatus(job, controller, stages, wantedWorkers, capacity, running, plan, changed, problems, history, unowned.stream().map(change).toList());
     }
 
     /** Of all stages together. */

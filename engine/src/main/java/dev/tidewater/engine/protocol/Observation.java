@@ -23,6 +23,10 @@ public record Observation(
         @Field(7) List<Sample> seconds,
         @Field(8) List<Sample> minutes) {
 
+    public Observation withStatus(JobStatus other) {
+        return new Observation(wallMillis, other, moves, paces, hotKeys, rejects, seconds, minutes);
+    }
+
     /** @param from the id of the worker that had most of it; empty if none had, or an earlier leader knew */
     public record Move(
             @Field(1) Epoch epoch,

@@ -138,6 +138,10 @@ public record RangeStatus(
                 reading);
     }
 
+    public RangeStatus withUnknownLag() {
+        return new RangeStatus(range, epoch, phase, offset, UNKNOWN, watermark, load, bytes, bytesLeft, problem, blockedOn, waitsFor, stalledMillis, reading);
+    }
+
     /** This range when it is known not to be moving, so with no rate. */
     public RangeStatus atRest(long trueOffset, long trueLag, Wait wait, long stallMillis) {
         return new RangeStatus(
