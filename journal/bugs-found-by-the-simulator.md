@@ -103,3 +103,20 @@ so a suspension or a pause there did the same. The limit is now part of the port
 
 **A preview that said "applied"** (`INPUTS` seeds 302319 and 302593). An unconfirmed remedy that equalled one which was still standing got that one's answer.
 Nothing was changed by it, but the operator was told otherwise. It is now refused, with the news that the remedy was confirmed earlier.
+
+## Against 53308ba: stalls and a misleading status
+None of these gave a wrong answer. The seeds named here pass with the fixes applied to that commit.
+
+**A healthy leader deposed as a quota ended** (seeds 240920, 241273). The standby's pause ended first. Its three probes then went in at once, while the leader
+still had seconds of its own pause to serve. We first thought of remembering how slow the probes had been, but a throttled standby finds a record in every
+read, and so never probes. It now goes by the gaps between the leader's records. The price: if a leader dies while the log is slow, the takeover waits three such gaps, 30 s at most.
+
+**A range stalled for seconds with no fault at all** (seeds 1255, 1604, 240684). After many quick moves a miss was passed down a chain of frozen copies, to one whose
+reads of its runs kept failing, as they do once the runs are collected. It retried for ever. The timeout did not help, because a peer that answers other calls gets eight more, and when the copy was dropped it said nothing.
+A frozen copy now declines its open fetches when a read fails or it is dropped, and an owner that has all its runs stops waiting. We first looked for a lost wake-up among the parked calls.
+
+**A savepoint that could never be deleted** (`SAVED_LEDGER` 300, 292122). The leader withdrew its claim once, while it was pointed at the wrong store, where
+there was nothing to withdraw. It now does so in every round of collection, which costs one listing.
+
+**No lag, half a minute ago** (seed 231741). While the control log is slow the status is the last one that became durable, and under a quota that was 35 s old. It said that the
+job was throttled, but also that no input was waiting. A lag of 0 that is older than 2 s is now shown as unknown.

@@ -48,7 +48,13 @@ public final class Departures {
         Pacer pacer = facilities.pacer();
         switch (request) {
             case Request.Fetch fetch ->
-                with(fetch.epoch(), reply, state -> fetch(state.cache(), fetch.touches(), state.openFetches().add(reply)));
+                with(
+                        fetch.epoch(),
+                        reply,
+                        state -> fetch(
+                                state.cache(),
+                                fetch.touches(),
+                                state.openFetches().add(reply)));
             case Request.ReadSpan read ->
                 pacer.answer(
                         Pacer.SPANS,

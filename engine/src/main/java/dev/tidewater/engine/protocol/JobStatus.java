@@ -39,9 +39,26 @@ public record JobStatus(
 
     public JobStatus mapRanges(UnaryOperator<RangeStatus> change) {
         List<Worker> changed = workers.stream()
-                .map(it -> new Worker(it.info(), it.term(), it.role(), it.stance(), it.ranges().stream().map(change).toList(), it.counters()))
+                .map(it -> new Worker(
+                        it.info(),
+                        it.term(),
+                        it.role(),
+                        it.stance(),
+                        it.ranges().stream().map(change).toList(),
+                        it.counters()))
                 .toList();
-        return new JobStatus(job, controller, stages, wantedWorkers, capacity, running, plan, changed, problems, history, unowned.stream().map(change).toList());
+        return new JobStatus(
+                job,
+                controller,
+                stages,
+                wantedWorkers,
+                capacity,
+                running,
+                plan,
+                changed,
+                problems,
+                history,
+                unowned.stream().map(change).toList());
     }
 
     /** Of all stages together. */

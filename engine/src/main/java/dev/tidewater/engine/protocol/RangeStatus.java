@@ -139,7 +139,21 @@ public record RangeStatus(
     }
 
     public RangeStatus withUnknownLag() {
-        return new RangeStatus(range, epoch, phase, offset, UNKNOWN, watermark, load, bytes, bytesLeft, problem, blockedOn, waitsFor, stalledMillis, reading);
+        return new RangeStatus(
+                range,
+                epoch,
+                phase,
+                offset,
+                UNKNOWN,
+                watermark,
+                load,
+                bytes,
+                bytesLeft,
+                problem,
+                blockedOn,
+                waitsFor,
+                stalledMillis,
+                reading);
     }
 
     /** This range when it is known not to be moving, so with no rate. */
