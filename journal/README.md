@@ -62,6 +62,7 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [Operations in the fault check, and Kafka 3.9](operations-in-chaos.md)
 - [Planted bugs](planted-bugs.md)
 - [Checking the calls that wait](checking-calls.md)
+- [Checking the tests that changed after 0.1, and the ways out against each other](changed-tests.md)
 - [Faults on separate machines](faults-on-separate-machines.md)
 - [The long runs](long-runs.md), and [running the tests](running-the-tests.md)
 - [What grows with the fleet](scale.md)

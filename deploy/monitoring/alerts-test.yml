@@ -200,7 +200,7 @@ tests:
     alert_rule_test:
       - { alertname: TidewaterProblem, eval_time: 4m }
       - alertname: TidewaterProblem
-        eval_time: 18m
+        eval_time: 7m
         exp_alerts:
           - exp_labels: { job: metering, severity: warning }
             exp_annotations:

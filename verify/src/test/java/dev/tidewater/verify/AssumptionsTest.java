@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 /** The list of assumptions says what checks each, which is worth nothing once that check has gone. */
 class AssumptionsTest {
-    private static final Path HOME = Path.of(System.getProperty("tidewater.home"));
+    private static final Path HOME = Path.of(System.getProperty("tidewater.home", ".."));
     private static final Pattern QUOTED = Pattern.compile("`([^`]+)`");
     private static final Pattern WORD = Pattern.compile("\\w+");
 

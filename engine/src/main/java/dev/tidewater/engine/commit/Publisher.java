@@ -81,7 +81,7 @@ public final class Publisher {
         advance();
     }
 
-    /** Only a fenced term is resumed, so that no worker has to hear of it. Give them in the order in which they were logged. */
+    /** Only a term whose journal takes no more commits is resumed. Give them in the order in which they were logged. */
     public void resume(Resumption resumption) {
         queueOf(resumption.partition()).resume(resumption);
     }

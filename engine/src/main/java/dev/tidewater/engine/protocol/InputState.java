@@ -11,7 +11,7 @@ import java.util.List;
  * @param topicId the topic that the offsets of current epochs belong to
  * @param unread the partitions from which a new job has consumed nothing, with the offsets that it is to start at
  * @param truncated the partitions that have lost records which the job had read; nobody reads them until they are reset
- * @param resets oldest first, for as long as an epoch from before one is remembered
+ * @param resets oldest first; each partition's latest, and others for as long as an epoch from before one is remembered
  */
 public record InputState(
         @Field(1) TopicId topicId,
@@ -46,6 +46,12 @@ public record InputState(
 
     public static InputState of(TopicId topicId) {
         return new InputState(topicId, List.of(), List.of(), List.of());
+    }
+
+    /** Whether a partition has been reset since an epoch was made, so that its offsets may now be those of other records. */
+    public boolean hasBeenResetSince(int partition, Epoch epoch) {
+        return resets.stream()
+                .anyMatch(reset -> reset.partition() == partition && epoch.compareTo(reset.firstEpoch()) < 0);
     }
 
     public InputState withUnread(List<Position> positions) {

@@ -1,6 +1,7 @@
 package dev.tidewater.engine.protocol;
 
 import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.run.Run;
@@ -86,13 +87,16 @@ public sealed interface Message {
      * Worker to every controller, from another thread, while its engine's thread does not come back.
      *
      * @param site empty unless it is in one call of the job's code
+     * @param newestEpoch the newest that it was given, which shows whether its input has been reset since
      */
     @Case(11)
     record Stuck(
             @Field(1) String job,
             @Field(2) String worker,
             @Field(3) Optional<CallSite> site,
-            @Field(4) String frame) implements Notice {}
+            @Field(4) String frame,
+            @Field(5) Optional<Epoch> newestEpoch)
+            implements Notice {}
 
     /** Controller to worker: all that it is to hold. A higher version replaces a lower. */
     @Case(7)
@@ -103,7 +107,8 @@ public sealed interface Message {
             @Field(4) Admission admission,
             @Field(5) List<Grant> grants,
             @Field(6) boolean dismissed,
-            @Field(7) List<AppliedRemedy> remedies)
+            @Field(7) List<AppliedRemedy> remedies,
+            @Field(8) List<Resumption> resumptions)
             implements Notice {}
 
     /** Controller to worker: its assignment is up to date. */

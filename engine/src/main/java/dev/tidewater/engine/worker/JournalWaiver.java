@@ -1,12 +1,11 @@
 package dev.tidewater.engine.worker;
 
-import dev.tidewater.engine.protocol.AppliedRemedy;
+import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.worker.committing.Committer;
 import dev.tidewater.engine.worker.processing.HeldRange;
 import dev.tidewater.engine.worker.processing.Processor;
 import java.util.Collection;
-import java.util.List;
 
 /**
  * A term's part in replacing a lost journal. It processes nothing more, counts what it has processed without the journal, saves
@@ -20,17 +19,24 @@ final class JournalWaiver {
     private final Collection<HeldRange> ranges;
     private boolean ordered;
     private boolean draftCounted;
+    private int resumptionsTaken;
 
     JournalWaiver(Committer committer, Collection<HeldRange> ranges) {
         this.committer = committer;
         this.ranges = ranges;
     }
 
-    void update(List<AppliedRemedy> remedies) {
-        if (!ordered && remedies.stream().anyMatch(applied -> applied.remedy() instanceof Remedy.ReplaceJournal)) {
+    void update(Message.Assignment assignment) {
+        if (!ordered
+                && assignment.remedies().stream()
+                        .anyMatch(applied -> applied.remedy() instanceof Remedy.ReplaceJournal)) {
             ordered = true;
             committer.afterNextCommit(() -> draftCounted = true);
             committer.waiveJournal();
+        }
+        // No finisher can come any more, and a release waits for the outputs.
+        while (ordered && resumptionsTaken < assignment.resumptions().size()) {
+            committer.resume(assignment.resumptions().get(resumptionsTaken++));
         }
     }
 

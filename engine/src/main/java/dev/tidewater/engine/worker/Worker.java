@@ -3,6 +3,7 @@ package dev.tidewater.engine.worker;
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.checkpoint.RunName;
 import dev.tidewater.engine.client.Client;
+import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Backoff;
@@ -111,7 +112,8 @@ public final class Worker {
 
     /** Tells the controllers that the loop does not come back. It runs on another thread, so the network must allow that. */
     public void reportStuck(Optional<CallSite> site, String frame) {
-        Message.Stuck report = new Message.Stuck(topics.job(), info.id(), site, frame);
+        Optional<Epoch> newest = Optional.ofNullable(current).flatMap(WorkerTerm::newestEpoch);
+        Message.Stuck report = new Message.Stuck(topics.job(), info.id(), site, frame, newest);
         controllers.forEach(controller -> exchange.send(controller, report));
     }
 

@@ -88,6 +88,7 @@ final class WorkerTerm implements Exchange.Handler {
     /** A handover can outrun the assignment that asks for it, but never begins an epoch by itself. */
     private final LinkedHashMap<Epoch, Checkpoint> handovers = new LinkedHashMap<>();
 
+    private volatile Optional<Epoch> newestEpoch = Optional.empty();
     private boolean stepScheduled;
     private int firstToRun;
 
@@ -243,6 +244,11 @@ final class WorkerTerm implements Exchange.Handler {
         return workshop.running();
     }
 
+    /** May be called on any thread. */
+    Optional<Epoch> newestEpoch() {
+        return newestEpoch;
+    }
+
     boolean holdsRanges() {
         return !ranges.isEmpty();
     }
@@ -265,7 +271,7 @@ final class WorkerTerm implements Exchange.Handler {
             return;
         }
         workshop.skips().update(assignment.remedies());
-        waiver.update(assignment.remedies());
+        waiver.update(assignment);
         workshop.inputs().update(assignment.layout());
         Set<Epoch> granted = assignment.grants().stream().map(Grant::epoch).collect(Collectors.toSet());
         for (Epoch epoch : List.copyOf(ranges.keySet())) {
@@ -279,6 +285,7 @@ final class WorkerTerm implements Exchange.Handler {
             range.beginIfReady(handovers);
         }
         if (!granted.isEmpty()) {
+            newestEpoch = Optional.of(ranges.lastKey());
             onGranted.run();
         }
         link.reportSoon();

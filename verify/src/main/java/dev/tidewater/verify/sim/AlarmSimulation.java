@@ -124,7 +124,7 @@ final class AlarmSimulation extends Simulation {
                                 .isPresent()
                         ? Optional.empty()
                         : Optional.of("they have not"));
-        twins.stop();
+        twins.awaitAnotherJournal();
         new Losses(world, scenario, cluster, progress, operator).loseJournalUnderLiveWorkers(senders::endTime);
     }
 

@@ -8,6 +8,7 @@ import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.RangeStatus;
+import dev.tidewater.engine.run.Family;
 import dev.tidewater.engine.savepoint.Catalog;
 import dev.tidewater.engine.savepoint.SavedPositions;
 import dev.tidewater.engine.savepoint.Savepoint;
@@ -80,7 +81,11 @@ final class InputSimulation extends Simulation {
 
         void onDecision(ControlEvent event) {
             switch (event) {
-                case ControlEvent.Created _, ControlEvent.Restored _ -> created = true;
+                case ControlEvent.Created _ -> created = true;
+                case ControlEvent.Restored restored -> {
+                    created = true;
+                    requireOnlyState(restored.starts());
+                }
                 case ControlEvent.SaveBegun begun -> saving = Optional.of(begun.id());
                 case ControlEvent.SaveEnded(Optional<String> failure) -> {
                     saving.filter(_ -> failure.isEmpty()).ifPresent(savepoints::add);
@@ -370,6 +375,15 @@ final class InputSimulation extends Simulation {
         senders.touchEveryKey();
         patience.await("the last results", () -> checker.missingEvent().or(() -> checker.missingWindow(millis)));
         timeline().runFor(scenario.settings().failureTimeout().toNanos());
+    }
+
+    private static void requireOnlyState(List<Checkpoint> starts) {
+        for (Checkpoint start : starts) {
+            if (!start.layers().stream()
+                    .allMatch(layer -> Family.ofState().contains(layer.run().family()))) {
+                throw new Violation("P10", "a new job starts with runs that are no part of its state: " + start);
+            }
+        }
     }
 
     private static Optional<String> unless(boolean holds, String otherwise) {

@@ -218,8 +218,13 @@ final class LedgerSimulation extends Simulation {
         // store.
         timeline().runFor(World.LONGEST_DELAY_NANOS);
         progress.await("the job to rest", progress::unrest);
-        twins.stop();
-        switch (world.dice().below(3)) {
+        int way = world.dice().below(3);
+        if (way == 0) {
+            twins.awaitAnotherJournal();
+        } else {
+            twins.stop();
+        }
+        switch (way) {
             case 0 -> {
                 losses.loseJournalUnderLiveWorkers(senders::touchEveryKey);
                 settleAndAudit();

@@ -37,7 +37,7 @@ final class OutputTrial {
         this.scenario = scenario;
         this.cluster = cluster;
         this.senders = senders;
-        this.troubles = new OutputTroubles(world, cluster, exactlyOnce::allowRepeats);
+        this.troubles = new OutputTroubles(world, cluster, exactlyOnce::onLostByKafka, exactlyOnce::onSizeLimit);
         new OutputOperator(world, operator, troubles::raiseSizeLimits).start();
     }
 

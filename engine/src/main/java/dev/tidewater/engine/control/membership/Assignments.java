@@ -53,6 +53,11 @@ public final class Assignments {
                 changed(state.tenure(epoch).range());
             case ControlEvent.TermEnded ended ->
                 state.tenuresOf(ended.term()).forEach(tenure -> changed(tenure.range()));
+            case ControlEvent.OutputResumed resumed -> {
+                if (roster.isAlive(resumed.term())) {
+                    changed(resumed.term());
+                }
+            }
             case ControlEvent.RemedyApplied _, ControlEvent.RemedySpent _ ->
                 state.members().stream()
                         .map(Member::term)
@@ -69,7 +74,6 @@ public final class Assignments {
                     ControlEvent.JournalChosen _,
                     ControlEvent.Adopted _,
                     ControlEvent.Advanced _,
-                    ControlEvent.OutputResumed _,
                     ControlEvent.Concluded _,
                     ControlEvent.Restated _ -> {}
         }
@@ -124,7 +128,8 @@ public final class Assignments {
                         member.admission(),
                         grants,
                         state.isDismissed(member),
-                        state.remedies().standing());
+                        state.remedies().standing(),
+                        member.resumptions());
                 Roster.Presence presence = roster.of(term);
                 context.decisions().whenDurable(() -> {
                     presence.untold = false;

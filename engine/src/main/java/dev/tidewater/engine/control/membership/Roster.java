@@ -43,6 +43,7 @@ public final class Roster {
         long probeNanos;
 
         private long serial;
+        private long reportedVersion;
         private Optional<Report> report = Optional.empty();
 
         Optional<Report> report() {
@@ -77,6 +78,7 @@ public final class Roster {
             return false;
         }
         presence.serial = heartbeat.serial();
+        presence.reportedVersion = heartbeat.version();
         presence.report = Optional.of(heartbeat.report());
         presence.deadlineNanos = context.nanos() + context.failureTimeoutNanos();
         presence.disconnects = 0;
@@ -101,6 +103,11 @@ public final class Roster {
     /** Whether it has shown that it can be given work. */
     public boolean isResponsive(Term term) {
         return isAlive(term) && of(term).report.isPresent() && !isOverdue(term);
+    }
+
+    /** Whether its last report was made after it had heard of every decision that concerns it. */
+    public boolean isUpToDate(Term term) {
+        return of(term).reportedVersion >= of(term).neededVersion;
     }
 
     /** Whether its next heartbeat should have come by now. */

@@ -1,6 +1,7 @@
 package dev.tidewater.engine.control.membership;
 
 import dev.tidewater.engine.control.log.LeaderContext;
+import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.Message;
 import java.time.Duration;
@@ -40,7 +41,10 @@ public final class StuckWorkers {
     }
 
     public Stream<CallSite> sites() {
-        return fresh().values().stream().flatMap(heard -> heard.report().site().stream());
+        return fresh().values().stream()
+                .map(Heard::report)
+                .filter(report -> !isOutOfDate(report))
+                .flatMap(report -> report.site().stream());
     }
 
     public List<String> problems() {
@@ -53,11 +57,30 @@ public final class StuckWorkers {
             return id + " is stuck at " + report.frame() + ". Its log has the stack; restart it if this goes on";
         }
         CallSite site = report.site().get();
+        if (isOutOfDate(report)) {
+            return id + " is stuck in the job's code at " + report.frame() + ", on a record of " + site.partition()
+                    + " from before that was reset. Restart " + id;
+        }
         String wayOut = context.state().remedies().hasSkipped(site)
                 ? "That has been skipped, so restart " + id
                 : "Any worker that takes the range over will get stuck too. Mend the job, or skip it and then restart "
                         + id + ": " + site.skipCommand();
         return id + " is stuck in the job's code on " + site + ", at " + report.frame() + ". " + wayOut;
+    }
+
+    /** Whether its offset may by now be that of another record, which must not be skipped on its word. */
+    private boolean isOutOfDate(Message.Stuck report) {
+        if (report.site().isEmpty()
+                || report.site().get().isTimer()
+                || report.newestEpoch().isEmpty()) {
+            return false;
+        }
+        CallSite site = report.site().get();
+        Epoch newest = report.newestEpoch().get();
+        return context.state().layout().inputs().stream()
+                .filter(input -> input.stage().equals(site.stage()))
+                .anyMatch(input ->
+                        input.state().hasBeenResetSince(site.partition().index(), newest));
     }
 
     private Map<String, Heard> fresh() {

@@ -91,7 +91,11 @@ final class InputResets {
                 before.truncated().stream()
                         .filter(partition -> !partitions.contains(partition))
                         .toList(),
-                Stream.concat(before.resets().stream().filter(reset -> isNeeded(stage, reset)), resets.stream())
+                Stream.concat(
+                                before.resets().stream()
+                                        .filter(reset ->
+                                                !partitions.contains(reset.partition()) || isNeeded(stage, reset)),
+                                resets.stream())
                         .toList());
         context.decisions().decide(new ControlEvent.InputChanged(stage, after));
         planning.renew(

@@ -195,16 +195,19 @@ final class InputResetter {
         return "offsets " + from + " to " + (until - 1);
     }
 
-    /** An order to skip an offset that is to be read anew would hit another record. */
+    /**
+     * An order to skip an offset that is to be read anew would hit another record. That can be any offset of a partition that
+     * has lost its tail, since nobody knows for sure where the loss began.
+     */
     private void dropSkips(Layout.Input input, List<InputState.Reset> moves) {
+        Map<Integer, Long> dropBelow = new HashMap<>();
+        moves.forEach(move -> dropBelow.put(move.partition(), move.until()));
         for (AppliedRemedy applied : state.remedies().standing()) {
             if (applied.remedy() instanceof Remedy.SkipRecord skip
                     && skip.site().stage().equals(input.stage())
-                    && moves.stream()
-                            .anyMatch(move ->
-                                    move.partition() == skip.site().partition().index()
-                                            && skip.site().offset() >= move.from()
-                                            && skip.site().offset() < move.until())) {
+                    && !skip.site().isTimer()
+                    && skip.site().offset()
+                            < dropBelow.getOrDefault(skip.site().partition().index(), 0L)) {
                 context.decisions().decide(new ControlEvent.RemedySpent(applied.nonce()));
             }
         }

@@ -22,7 +22,8 @@ import java.util.stream.Collectors;
 
 /**
  * Handles {@link Remedy.ResumeOutput}, by logging a {@link Resumption} for each doubt that is reported just then. The leader
- * fences a term that has one, so it is always a finisher that carries it out, and it ends with the term.
+ * fences a term that has one, so a finisher carries it out, and it ends with the term. A lost journal takes no fence,
+ * so while it is being replaced the term carries it out itself.
  */
 final class OutputResumer {
     private static final int MAX_LISTED = 20;
@@ -32,8 +33,10 @@ final class OutputResumer {
     private final LeaderContext context;
     private final Roster roster;
     private final ClosingTerms closingTerms;
+    private final JournalReplacer journalReplacer;
 
-    OutputResumer(LeaderContext context, Roster roster, ClosingTerms closingTerms) {
+    OutputResumer(LeaderContext context, Roster roster, ClosingTerms closingTerms, JournalReplacer journalReplacer) {
+        this.journalReplacer = journalReplacer;
         this.context = context;
         this.roster = roster;
         this.closingTerms = closingTerms;
@@ -79,7 +82,9 @@ final class OutputResumer {
     }
 
     private List<OutputDoubt> doubtsOf(Member member) {
-        if (!roster.isResponsive(member.term()) || !member.resumptions().isEmpty()) {
+        boolean ownerPublishes =
+                member.resumptions().isEmpty() || (journalReplacer.isUnderWay() && roster.isUpToDate(member.term()));
+        if (!roster.isResponsive(member.term()) || !ownerPublishes) {
             return closingTerms.doubtsOf(member);
         }
         return roster.reportOf(member.term()).map(Report::outputDoubts).orElse(List.of());

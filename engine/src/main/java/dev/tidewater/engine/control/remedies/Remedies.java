@@ -45,7 +45,7 @@ public final class Remedies {
         this.context = context;
         this.state = context.state();
         this.skipper = new RecordSkipper(context, roster, stuck);
-        this.resumer = new OutputResumer(context, roster, closingTerms);
+        this.resumer = new OutputResumer(context, roster, closingTerms, journalReplacer);
 
         InputResets resets = new InputResets(context, roster, planning);
         this.resetter = new InputResetter(context, resets);

@@ -11,6 +11,7 @@ import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
@@ -75,6 +76,14 @@ public final class SavepointTaker {
         if (state.savingUnderWay().isPresent()) {
             return state.savingUnderWay()
                     .map(other -> "savepoint " + other.id() + " is still being taken; wait for it, or delete it");
+        }
+        for (Layout.Input input : state.layout().inputs()) {
+            // Once the log had grown over the loss, a job that started from these offsets would skip records unawares.
+            if (!input.state().truncated().isEmpty()) {
+                return Optional.of(
+                        "topic " + input.topic() + " has lost records that the job had read, so its offsets are wrong."
+                                + " Run 'tidewater reset-input' first, which keeps all state");
+            }
         }
         LOG.info("Taking savepoint {}", id);
         cutProblem = "";

@@ -18,6 +18,7 @@ import dev.tidewater.engine.port.Patience;
 import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.protocol.Admission;
 import dev.tidewater.engine.protocol.OutputDoubt;
+import dev.tidewater.engine.protocol.Resumption;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.protocol.Wait;
@@ -117,6 +118,11 @@ public final class Committer {
     /** The journal is lost, so from now on a commit counts as soon as it is sealed, and nothing more is processed. */
     public void waiveJournal() {
         journal.waive();
+    }
+
+    /** Only once the journal is waived. Otherwise the term is fenced, and its finisher resumes the output. */
+    public void resume(Resumption resumption) {
+        publisher.resume(resumption);
     }
 
     /** Why there is no room, or why what has been processed does not count yet. */

@@ -56,6 +56,10 @@ final class OneCommit {
         return cache.key(bytes);
     }
 
+    CachedKey unloadedKey(String name) {
+        return cache.key(Codecs.STRING.encode(name));
+    }
+
     /** Runs an event, and takes its writes and outputs into the commit. */
     void accept(CachedKey key, Consumer<Context> action) {
         assertThat(run(key, draft.mayPutOffEncoding(key), action)).isEqualTo(Outcome.DONE);

@@ -1,7 +1,10 @@
 package dev.tidewater.verify.sim.check;
 
+import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.OutputRecords.Header;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.wire.ByteWriter;
 import dev.tidewater.verify.sim.jobs.Ledger;
 import dev.tidewater.verify.sim.jobs.Ledger.Line;
 import dev.tidewater.verify.sim.jobs.LedgerOracle;
@@ -21,15 +24,23 @@ import org.jspecify.annotations.Nullable;
 
 /** P1: every event that Kafka acknowledged is reflected exactly once, in state and in every output. */
 public final class ExactlyOnceChecker {
+    /** What may be left of a size limit for the framing of a batch and its record, and for compression that fails. */
+    private static final int FRAMING_BYTES = 150;
+
     private final LedgerOracle oracle;
     private final Set<Line> totals = new HashSet<>();
     private final Set<Line> entries = new HashSet<>();
     private final Set<Place> deadLetters = new HashSet<>();
 
-    /** By topic, what an operator has agreed to, or Kafka has lost. */
+    /** How often each result may come again with nobody asked, because Kafka has lost a copy of it. */
+    private final Map<Object, Integer> lostCopies = new HashMap<>();
+
+    /** By topic, what an operator has agreed to. */
     private final Map<String, Long> allowedRepeats = new HashMap<>();
 
     private final Map<String, Long> allowedLosses = new HashMap<>();
+
+    private int lowestDeadLetterLimit = Integer.MAX_VALUE;
 
     public ExactlyOnceChecker(LedgerOracle oracle) {
         this.oracle = oracle;
@@ -37,6 +48,17 @@ public final class ExactlyOnceChecker {
 
     public void allowRepeats(String topic, long records) {
         allowedRepeats.merge(topic, records, Long::sum);
+    }
+
+    public void onLostByKafka(Partition partition, Entry record) {
+        LedgerResult.decode(partition, record)
+                .ifPresent(result -> lostCopies.merge(identityOf(result), 1, Integer::sum));
+    }
+
+    public void onSizeLimit(String topic, int bytes) {
+        if (topic.equals(Ledger.DEAD_LETTERS)) {
+            lowestDeadLetterLimit = Math.min(lowestDeadLetterLimit, bytes);
+        }
     }
 
     public void allowLosses(String topic, long records) {
@@ -59,10 +81,20 @@ public final class ExactlyOnceChecker {
                 yield deadLetters.add(place);
             }
         };
-        if (!first && allowedRepeats.merge(result.topic(), -1L, Long::sum) < 0) {
+        if (!first && !replacesALostCopy(result) && allowedRepeats.merge(result.topic(), -1L, Long::sum) < 0) {
             throw new Violation("P1", result + " was published twice");
         }
         return first;
+    }
+
+    private boolean replacesALostCopy(LedgerResult result) {
+        int copies = lostCopies.getOrDefault(identityOf(result), 0);
+        lostCopies.put(identityOf(result), Math.max(0, copies - 1));
+        return copies > 0;
+    }
+
+    private static Object identityOf(LedgerResult result) {
+        return result instanceof LedgerResult.DeadLetter letter ? letter.place() : result;
     }
 
     private void requireTrue(Line line, boolean rightKey) {
@@ -83,13 +115,21 @@ public final class ExactlyOnceChecker {
         }
     }
 
-    private static boolean isStartOf(byte @Nullable [] whole, Entry letter) {
+    /** It may lose its end only where it has filled a limit that its topic has had. */
+    private boolean isStartOf(byte @Nullable [] whole, Entry letter) {
         byte[] kept = letter.value();
         return whole != null
                 && kept != null
                 && letter.headers().contains(new Header("truncated", "true"))
                 && letter.headers().contains(new Header("value-bytes", Integer.toString(whole.length)))
-                && Arrays.mismatch(whole, kept) == kept.length;
+                && Arrays.mismatch(whole, kept) == kept.length
+                && sizeOf(letter) + FRAMING_BYTES >= lowestDeadLetterLimit;
+    }
+
+    private static int sizeOf(Entry record) {
+        ByteWriter out = new ByteWriter(512);
+        OutputRecords.write(out, record);
+        return out.size();
     }
 
     /** Names a result that has yet to be published, if there is one. */

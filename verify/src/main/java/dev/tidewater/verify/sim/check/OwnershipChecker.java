@@ -66,6 +66,8 @@ public final class OwnershipChecker {
     private final List<Term> failedOver = new ArrayList<>();
     private int partitions;
     private boolean journalWaived;
+    private boolean journalInUse;
+    private int journalsChosen;
 
     public OwnershipChecker(Coverage coverage, Consumer<Move> onMove) {
         this.coverage = coverage;
@@ -74,15 +76,21 @@ public final class OwnershipChecker {
 
     void onDecision(ControlEvent event) {
         switch (event) {
-            case ControlEvent.Created created -> created.startOffsets().forEach(this::createPartition);
-            case ControlEvent.Admitted(Admission admission, Code _) -> workers.put(admission.term(), admission.info());
+            case ControlEvent.Created created -> {
+                created.startOffsets().forEach(this::createPartition);
+                journalInUse = false;
+            }
+            case ControlEvent.Admitted(Admission admission, Code _) -> {
+                workers.put(admission.term(), admission.info());
+                journalInUse = true;
+            }
             case ControlEvent.Restored restored -> restored.starts().forEach(this::startFrom);
             case ControlEvent.Planned planned -> plan(planned);
             case ControlEvent.Closed(Checkpoint closing) -> close(closing);
             case ControlEvent.Retired(Epoch epoch) -> tenure(epoch).retired = true;
             case ControlEvent.RemedyApplied(AppliedRemedy applied) ->
                 journalWaived |= applied.remedy() instanceof Remedy.ReplaceJournal;
-            case ControlEvent.JournalChosen _ -> journalWaived = false;
+            case ControlEvent.JournalChosen _ -> chooseJournal();
             default -> {}
         }
     }
@@ -90,6 +98,26 @@ public final class OwnershipChecker {
     /** While a lost journal is being replaced, commits count without it, so an epoch may get further than any journal shows. */
     boolean isJournalWaived() {
         return journalWaived;
+    }
+
+    private void chooseJournal() {
+        journalsChosen++;
+        if (!journalInUse) {
+            return;
+        }
+        if (!journalWaived) {
+            throw new Violation("P4", "the job has taken another journal, and no operator has asked for that");
+        }
+        for (Tenure tenure : tenures.values()) {
+            if (!tenure.ended) {
+                throw new Violation("P4", "the job has taken another journal while " + tenure.range + " is open");
+            }
+        }
+        journalWaived = false;
+    }
+
+    int journalsChosen() {
+        return journalsChosen;
     }
 
     private void createPartition(long offset) {

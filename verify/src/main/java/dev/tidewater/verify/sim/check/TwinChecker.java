@@ -23,6 +23,7 @@ public final class TwinChecker {
     private final OwnershipChecker ownership;
     private Consumer<Checkpoint> listener = _ -> {};
     private boolean stopped;
+    private int lostJournals = -1;
 
     public TwinChecker(Timeline timeline, Cluster cluster, OwnershipChecker ownership) {
         this.timeline = timeline;
@@ -39,11 +40,18 @@ public final class TwinChecker {
         stopped = true;
     }
 
+    /** The job's journal is about to be lost. Checking goes on once the job has another. */
+    public void awaitAnotherJournal() {
+        lostJournals = ownership.journalsChosen();
+    }
+
     public void start() {
         if (stopped) {
             return;
         }
-        ownership.latestCheckpoints().forEach(this::check);
+        if (ownership.journalsChosen() > lostJournals) {
+            ownership.latestCheckpoints().forEach(this::check);
+        }
         timeline.after(INTERVAL_NANOS, this::start);
     }
 

@@ -3,6 +3,8 @@ package dev.tidewater.verify.sim.faults;
 import static dev.tidewater.verify.sim.world.Timeline.MILLIS;
 import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
 
+import dev.tidewater.engine.port.OutputRecords.Entry;
+import dev.tidewater.engine.port.Partition;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.ports.SimKafka;
 import dev.tidewater.verify.sim.ports.SimPartition;
@@ -10,7 +12,8 @@ import dev.tidewater.verify.sim.world.Dice;
 import dev.tidewater.verify.sim.world.Situation;
 import dev.tidewater.verify.sim.world.World;
 import java.util.List;
-import java.util.function.ObjLongConsumer;
+import java.util.function.BiConsumer;
+import java.util.function.ObjIntConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,15 +31,21 @@ public final class OutputTroubles {
     private final Dice dice;
     private final SimKafka kafka;
     private final List<String> topics;
-    private final ObjLongConsumer<String> onUndetectableLoss;
+    private final BiConsumer<Partition, Entry> onUndetectableLoss;
+    private final ObjIntConsumer<String> onSizeLimit;
 
-    /** @param onUndetectableLoss is told how many records a topic has lost that may be published again with nobody asked */
-    public OutputTroubles(World world, Cluster cluster, ObjLongConsumer<String> onUndetectableLoss) {
+    /** @param onUndetectableLoss is told of each record that a topic has lost, and that may be published again with nobody asked */
+    public OutputTroubles(
+            World world,
+            Cluster cluster,
+            BiConsumer<Partition, Entry> onUndetectableLoss,
+            ObjIntConsumer<String> onSizeLimit) {
         this.world = world;
         this.dice = world.dice().fork();
         this.kafka = cluster.kafka();
         this.topics = cluster.job().outputTopics();
         this.onUndetectableLoss = onUndetectableLoss;
+        this.onSizeLimit = onSizeLimit;
     }
 
     public void lowerSizeLimits() {
@@ -44,6 +53,7 @@ public final class OutputTroubles {
             int bytes = (int) dice.spread(MIN_MESSAGE_BYTES, 5_000);
             LOG.info("{} now takes batches of {} bytes", topic, bytes);
             kafka.setMaxMessageBytes(topic, bytes);
+            onSizeLimit.accept(topic, bytes);
         }
     }
 
@@ -72,10 +82,7 @@ public final class OutputTroubles {
             case 3 -> electUncleanly(topic);
             case 4 -> {
                 // The unreplicated ones too, which the old topic's readers may yet see.
-                long records = kafka.partitions(topic).stream()
-                        .mapToLong(SimPartition::writtenEnd)
-                        .sum();
-                onUndetectableLoss.accept(topic, records);
+                kafka.partitions(topic).forEach(partition -> partition.showRecords(onUndetectableLoss));
                 recreate(topic);
             }
             default -> {}
@@ -113,10 +120,9 @@ public final class OutputTroubles {
     }
 
     private void electUncleanly(String topic) {
-        long lost = dice.pick(kafka.partitions(topic)).electUncleanly(dice.between(1, 6));
+        long lost = dice.pick(kafka.partitions(topic)).electUncleanly(dice.between(1, 6), onUndetectableLoss);
         LOG.info("a partition of {} loses {} records in an unclean election", topic, lost);
         world.coverage().reached(Situation.OUTPUT_LOST_ITS_TAIL);
-        onUndetectableLoss.accept(topic, lost);
     }
 
     private void recreate(String topic) {

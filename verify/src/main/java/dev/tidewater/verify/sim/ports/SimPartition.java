@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -277,15 +278,26 @@ public final class SimPartition {
     }
 
     /** A replica that was out of sync takes over, without the last few replicated batches. Returns how many records they had. */
-    public long electUncleanly(int lostBatches) {
+    public long electUncleanly(int lostBatches, BiConsumer<Partition, Entry> onLost) {
         long end = extent().end();
+        int replicatedBefore = replicatedBatches;
         replicatedBatches =
                 Math.max(replicatedBatches - lostBatches, Math.min(replicatedBatches, firstEndingAfter(start) + 1));
+        show(batches.subList(replicatedBatches, replicatedBefore), onLost);
         batches.subList(replicatedBatches, batches.size()).clear();
         compacted.removeIf(base -> base >= writtenEnd());
         forgottenBefore.replaceAll((_, offset) -> Math.min(offset, writtenEnd()));
         changeLeader();
         return end - extent().end();
+    }
+
+    /** All that it has taken, replicated or not. */
+    public void showRecords(BiConsumer<Partition, Entry> viewer) {
+        show(batches, viewer);
+    }
+
+    private void show(List<Batch> some, BiConsumer<Partition, Entry> viewer) {
+        some.forEach(batch -> batch.entries.forEach(entry -> viewer.accept(name, entry)));
     }
 
     /** The cleaner removes some batches, as if other producers had written their keys again. */

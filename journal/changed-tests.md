@@ -1,0 +1,57 @@
+# Checking the tests that changed after 0.1
+
+A wrong test may be replaced only by one as strict, and somebody who did not write the change must check that. The work on real Kafka
+clusters and stores changed or removed over a hundred files of tests and checkers. This is that check. It was done by reading the
+differences from `v0.1.0`, with one question for each: could a real bug hide behind the excuse, in a seed or at a time when the fault is not in force?
+
+## Too loose, and now tightened
+| change | what could hide | now |
+| --- | --- | --- |
+| `ExactlyOnceChecker` allowed repeats after an output was re-created or lost its tail | It allowed a number for each topic: as many as the topic had ever held. Any later duplicate of any record passed. | Only a record that Kafka really lost may come again, once for each lost copy. |
+| It allowed truncated dead letters | Any dead letter could be cut, even to nothing, with no size limit in force. | It must fill a limit that its topic has had. |
+| The fence and ownership checkers forgot the old journal whenever a new one was logged | A controller could take another journal unasked, or with epochs open. | Both are violations. |
+| `TwinChecker` stopped for good when the journal was lost | Spans of the new journal could be trimmed early, or runs collected early. | It goes on once the new journal is logged. |
+| `RangeCacheTest` lost `aCallThatSwallowsItsMissHasStillMissed` | The rule had moved to `Parking`, where nothing tested it. | `SwallowedMissTest`. |
+| `TidewaterProblem` fires after 5 minutes, not 15 | Its test looked at minute 18, so 15 would still have passed. | It looks at minute 7. |
+
+## As strict as before
+| change | why it stands |
+| --- | --- |
+| `TwinChecker` excuses lost objects | Only those that a fault took, by name, and only until they are put back. |
+| `ProgressChecker` allows two markers in the store | The design keeps two. A third, or any other stray object, still fails. |
+| The read and ownership checkers relax while a journal is replaced | Only between the logged order and the new journal. Commits then count without a journal, so there is nothing to compare with. An offset may still not go back, and each answer must still be a true state. |
+| `ExactlyOnceChecker` allows the counts that the operator was told | That is the promise. The allowance begins with the logged order and is for one topic, and the state is audited exactly. It is an upper bound, so a later fault in the same seed can use what is left. |
+| The model of outputs lost three safeguards | `stampNotBeforeCommit` and `widenScan` served a search by timestamps, which is gone. `scanOnlyReplicated` became `waitForReplication`. |
+| It may end blocked a second time | Only after a resumption, on producer state that is behind. That is a reported block with a way out, and the promise of order still holds there. |
+| Two planted bugs and `LongAbsence`'s narrow aim are gone | Both patched a commit's timestamp, which no longer exists, and the aim served one of them. Eight new bugs cover the new search. |
+| `LogContract` lost tests | All but two moved to `BasicLogContract`. Those two were about searching and stamping by a commit's time, and their successors test floors. |
+| The `POISON` run resets clocks after its storm | As `ALARMS` always did. A processing-time timer rightly waits for its worker's clock. |
+| `KafkaTopicsIT` sets an output to `delete` | Its broker now compacts by default, which is harsher, and a compacted topic refuses the test's records for having no key. |
+| `RangeCacheTest` lost its tests of loading ahead, and `MissHabitsTest` went | Their mechanisms were replaced by pins and read-ahead, which have tests of their own. |
+| `MeteringTest` lost five tests | They tested the job's own read-ahead, which is gone. The comparison with the literal specification stays. |
+| `FormatVersionsTest` went | The golden files hold each field by name, where it hashed only types. |
+| `EmptiedVoterIT` is skipped on Kafka 3.9 | It still runs on the bundled version. |
+| The fault check sets repeats and doomed input aside | A repeat must equal a record from before the fault, comes once, and is counted against what the remedy said. |
+| `FleetSimulationTest` does not count reads by key among a worker's peers | The bound of 12 is the same, a bound of 3 at rest is new, and reads still count as messages. But nothing now bounds the connections that reads open. |
+| The `lost-objects` drill gives workers fresh copies first | A storm had damaged the last copy, and then blocking is right. The simulator still loses runs under old copies. |
+| Tests of savepoints run `savepoint detach` before they wait for the job to let go | A job no longer rewrites its savepoint unasked. What they then require is the same. |
+| `RequestChecker` allows repeated requests when a call that threw is tried again early | Only after a call has thrown. As with a blocked range, it excuses all of that worker's keys at that moment, and not just the one. |
+
+## Milder than it was
+The fault check's brokers now have `quota.window.num=2`, where Kafka's default is 11. With the default, a broker once paused the job for 189 s after its
+quota was lifted, and the run gave up. The pause is Kafka's, and no check of answers was relaxed. But the fault check no longer shows that a job gets through pauses of minutes.
+
+## The ways out, against each other
+Each way out had been tested alone. Reading them in pairs found five faults, each of which now has a test that fails without its fix.
+
+- **Restoring on another number of partitions wrote all the state twice.** The rewrite went through every family of runs, and the working set had
+  meanwhile become one that accepts any cell. Answers were right, so no checker saw it. The sorter that came with `savepoint import` has since replaced that code, and the `INPUTS` run now looks at the runs.
+- **A skip outlived a lost tail** if it was below the position of the reset, and then hit another record.
+- **A worker that was stuck on a record of a deleted topic** got that offset of the new topic skipped, on the advice of `status`. A topic id in the
+  skip would not have covered a lost tail, where the id stays. So the report names the worker's newest epoch, which a reset always outnumbers.
+- **A savepoint hid a lost tail.** The blocked job's offsets went into it, and a job that started from it could not tell once the log had grown.
+  It is refused until the reset. A savepoint from before the loss has the same weakness, which is documented and not mended.
+- **`replace-journal` and `resume-output` waited for each other.** A release needs its outputs published, a resumption needed a fence, and a lost
+  journal takes none. The worker now carries out its own resumptions while its journal is waived.
+
+The last four are in `RemediesTogetherTest`. None of them has been run on real processes.
