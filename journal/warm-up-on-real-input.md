@@ -31,6 +31,14 @@ between 60 and 210 on 32 cores, so trust the counts and not the latencies. Count
 By the counts, real input does at least as well as the hand-written samples, so those are gone. The latencies do not show that: the hand-written
 samples' were lower in most runs. They want measuring again on a quiet machine. Most of the gain over no warm-up comes from warming the engine, not the job.
 
+One more run, of the finished code and at a load of 50 to 70, optimized 89 and 108 methods, added 11 ms in the grow, and waited 0.4 s after the kill.
+
+## What went wrong
+- On a starved machine the drill's controller refused the first rescale, since it was still creating the job, and the drill then did nothing. It now asks again.
+- A starved drill also had a quiet compiler before any window had closed. It must now play some thousands of records first.
+- One `chaos --job shop` run (seed 784039, at a load of 130, before those two were mended) gave no wrong answer, but took longer than its 120 s to catch up after
+  the storm. We have not shown whether the machine or the warm-ups were to blame. They then ran at normal priority, and now run at a low one.
+
 ## JDK 25's ahead-of-time cache
 We recorded a cache with method profiles (JEP 483 and 515) from a worker that lived through a grow and a shrink of this very benchmark. It was 64 MB. We then ran with it, and
 without our options that stop the compiler from betting, inline less and compile Kafka's code early. One run each:
