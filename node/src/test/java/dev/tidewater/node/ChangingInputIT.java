@@ -47,6 +47,7 @@ class ChangingInputIT {
     private static TestCluster cluster;
     private static StockKafka kafka;
     private static Admin admin;
+    private static String lastSavepoint;
 
     @BeforeAll
     static void up() throws IOException {
@@ -108,13 +109,7 @@ class ChangingInputIT {
         long read = kafka.read("ticks").stream()
                 .filter(record -> record.partition() == 1)
                 .count();
-        try (var producer = kafka.producer()) {
-            IntStream.range(0, 5)
-                    .forEach(_ -> producer.send(new ProducerRecord<>("ticks", 1, null, "lost".getBytes(UTF_8))));
-        }
-        admin.deleteRecords(Map.of(new TopicPartition("ticks", 1), RecordsToDelete.beforeOffset(read + 5)))
-                .all()
-                .get();
+        loseFiveRecords("ticks", 1, read);
         send("ticks", 2, 10, 11);
         try (Run _ = cluster.upCold()) {
             cluster.awaitStatus(status ->
@@ -183,7 +178,80 @@ class ChangingInputIT {
                             .toArray())
                     .succeeds();
             awaitCountsThrough(15);
+            awaitCaughtUp(second, "more-ticks", 6);
+            lastSavepoint =
+                    second.run("savepoint", "take").succeeds().lines().toList().getLast();
         }
+    }
+
+    /** The window of second 16 is open in the savepoint, so any of its records that was read again would be counted twice. */
+    @Test
+    @Order(4)
+    void aSavepointThatRetentionHasPassedKeepsEveryOffsetThatTheLogStillHas() throws Exception {
+        long read = kafka.read("more-ticks").stream()
+                .filter(record -> record.partition() == 1)
+                .count();
+        loseFiveRecords("more-ticks", 1, read);
+        admin.createPartitions(Map.of("more-ticks", NewPartitions.increaseTo(9)))
+                .all()
+                .get();
+        await().atMost(Run.PATIENCE).until(() -> partitionsOf("more-ticks") == 9);
+        loseFiveRecords("more-ticks", 7, 0);
+        send("more-ticks", 9, 17, 18);
+        String[] losses = {
+            "more-ticks-1: offsets " + read + " to " + (read + 4) + " were deleted unread",
+            "more-ticks-7: offsets 0 to 4 were deleted unread"
+        };
+        List<String> where =
+                List.of("--store=" + cluster.directory().resolve("store"), "--bootstrap=" + kafka.bootstrap());
+
+        create("rest", 6);
+        List<String> copy = List.of(with(where, "savepoint", "copy-unread", lastSavepoint, "--to=rest"));
+        Run refusedCopy = Run.tidewater(copy.toArray());
+        assertThat(refusedCopy.exitCode()).isNotZero();
+        assertThat(refusedCopy.output()).contains(losses).contains("--skip-lost-input");
+        assertThat(Run.tidewater(Stream.concat(copy.stream(), Stream.of("--skip-lost-input"))
+                                .toArray())
+                        .succeeds())
+                .contains(losses)
+                .contains("Copied " + 2 * KEYS + " records");
+
+        List<String> restore = List.of(with(
+                where,
+                "--jar=" + jar,
+                "--from-savepoint=" + lastSavepoint,
+                "--param=input=more-ticks",
+                "--workers=1",
+                "--partitions=3",
+                "--worker-heap=256m"));
+        try (TestCluster refused = new TestCluster(directory.resolve("unasked"))) {
+            Run run = refused.upCold((Object[]) with(restore, "--name=unasked"));
+            assertThat(run.exitCode()).isNotZero();
+            assertThat(run.output())
+                    .contains(losses)
+                    .contains("--skip-lost-input")
+                    .doesNotContain("--fresh-input");
+        }
+        try (TestCluster third = new TestCluster(directory.resolve("third"))) {
+            third.upCold((Object[]) with(restore, "--name=third", "--skip-lost-input"))
+                    .succeeds();
+            awaitCountsThrough(17);
+        }
+    }
+
+    private static String[] with(List<String> options, String... first) {
+        return Stream.concat(Stream.of(first), options.stream()).toArray(String[]::new);
+    }
+
+    /** Deletes them together with all before them. */
+    private static void loseFiveRecords(String topic, int partition, long end) throws Exception {
+        try (var producer = kafka.producer()) {
+            IntStream.range(0, 5)
+                    .forEach(_ -> producer.send(new ProducerRecord<>(topic, partition, null, "lost".getBytes(UTF_8))));
+        }
+        admin.deleteRecords(Map.of(new TopicPartition(topic, partition), RecordsToDelete.beforeOffset(end + 5)))
+                .all()
+                .get();
     }
 
     /** Every key once for each second, to where it belongs among so many partitions. */
@@ -238,20 +306,24 @@ class ChangingInputIT {
     }
 
     private static void awaitCaughtUp() {
+        awaitCaughtUp(cluster, "ticks", 2);
+    }
+
+    private static void awaitCaughtUp(TestCluster job, String topic, int count) {
         List<Integer> partitions =
-                kafka.read("ticks").stream().map(ConsumerRecord::partition).toList();
-        cluster.awaitStatus(status -> firstStageOf(status)
+                kafka.read(topic).stream().map(ConsumerRecord::partition).toList();
+        job.awaitStatus(status -> firstStageOf(status, count)
                 .allMatch(range -> range.offset() == Collections.frequency(partitions, range.partition())));
     }
 
     private static void awaitAllBlocked(String cause) {
-        cluster.awaitStatus(status -> firstStageOf(status)
+        cluster.awaitStatus(status -> firstStageOf(status, 2)
                 .allMatch(range -> range.problem().orElse("").contains(cause)));
     }
 
-    private static Stream<Status.Range> firstStageOf(Status status) {
+    private static Stream<Status.Range> firstStageOf(Status status, int partitions) {
         return status.workers().stream()
                 .flatMap(worker -> worker.ranges().stream())
-                .filter(range -> range.partition() < 2);
+                .filter(range -> range.partition() < partitions);
     }
 }

@@ -173,25 +173,25 @@ class SavepointsIT {
 
     @Test
     @Order(5)
-    void aJobWithFreshInputReadsItsWholeLogOnTopOfTheSavedState() throws IOException {
+    void freshInputIsRefusedOnTheTopicThatTheSavepointHasRead() throws IOException {
         try (TestCluster again = new TestCluster(directory.resolve("again"))) {
-            again.upCold(
-                            "--jar=" + jarOf(Shop.Third.class),
-                            "--name=again",
-                            "--param=sales=sales-again",
-                            "--from-savepoint=" + savepoint,
-                            "--fresh-input",
-                            "--store=" + cluster.directory().resolve("store"),
-                            "--bootstrap=" + kafka.bootstrap(),
-                            "--workers=1",
-                            "--worker-heap=256m",
-                            "--set=collection-interval=200ms")
-                    .succeeds();
-            awaitSales("sales-again", soldAtSavepoint, soldAtSavepoint);
-            again.run("savepoint", "detach", savepoint).succeeds();
-            RemoteSavepoints savepoints = new RemoteSavepoints(new LocalCluster(again.directory()).job());
-            await().atMost(Run.PATIENCE)
-                    .until(() -> savepoints.find(savepoint).usedBy().isEmpty());
+            Run run = again.upCold(
+                    "--jar=" + jarOf(Shop.Third.class),
+                    "--name=again",
+                    "--param=sales=sales-again",
+                    "--from-savepoint=" + savepoint,
+                    "--fresh-input",
+                    "--store=" + cluster.directory().resolve("store"),
+                    "--bootstrap=" + kafka.bootstrap(),
+                    "--workers=1",
+                    "--worker-heap=256m",
+                    "--set=collection-interval=200ms");
+            assertThat(run.exitCode()).isNotZero();
+            assertThat(run.output()).contains("would count their records twice", "--skip-lost-input");
+            assertThat(new RemoteSavepoints(new LocalCluster(cluster.directory()).job())
+                            .find(savepoint)
+                            .usedBy())
+                    .isEmpty();
         }
     }
 
@@ -256,12 +256,8 @@ class SavepointsIT {
                 .count();
     }
 
-    private static void awaitSales(String topic, Map<Object, Long> atStart) {
-        awaitSales(topic, atStart, Map.of());
-    }
-
     /** Each item's sales must count up one by one, from where the job started to the last order. */
-    private static void awaitSales(String topic, Map<Object, Long> atStart, Map<Object, Long> readTwice) {
+    private static void awaitSales(String topic, Map<Object, Long> atStart) {
         await().atMost(Run.PATIENCE).untilAsserted(() -> {
             Map<String, List<Long>> sales = new HashMap<>();
             kafka.read(topic)
@@ -269,9 +265,7 @@ class SavepointsIT {
                             .add(Long.valueOf(new String(record.value(), UTF_8))));
             for (int item = 0; item < ITEMS; item++) {
                 assertThat(sales.get("i" + item))
-                        .isEqualTo(LongStream.rangeClosed(
-                                        atStart.getOrDefault("i" + item, 0L) + 1,
-                                        soldInAll(item) + readTwice.getOrDefault("i" + item, 0L))
+                        .isEqualTo(LongStream.rangeClosed(atStart.getOrDefault("i" + item, 0L) + 1, soldInAll(item))
                                 .boxed()
                                 .toList());
             }

@@ -7,6 +7,7 @@ import dev.tidewater.engine.savepoint.SavedPositions;
 import dev.tidewater.engine.savepoint.Savepoint;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -18,12 +19,14 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
@@ -62,6 +65,7 @@ public final class UnreadCopy {
     /**
      * Returns how many records it copied. Nobody may write to either topic meanwhile.
      *
+     * @param onLoss is told, before anything is copied, of each partition that lacks a saved offset, and may throw
      * @throws KafkaSetupException if the copy would not be exact, or Kafka fails
      */
     public static long run(
@@ -69,7 +73,8 @@ public final class UnreadCopy {
             Savepoint.Input input,
             SavedPositions saved,
             Partitioner partitioner,
-            String target) {
+            String target,
+            Consumer<List<String>> onLoss) {
         Map<String, Object> config = new HashMap<>(clientConfig);
         Map<String, Object> reading = new HashMap<>(config);
         reading.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
@@ -101,8 +106,12 @@ public final class UnreadCopy {
                         target,
                         Objects.requireNonNull(topics.get(target)).partitions().size());
                 return new UnreadCopy(consumer, producer, saved)
-                        .copy(partitionsOf(input.topic(), partitions), to, partitioner);
+                        .copy(partitionsOf(input.topic(), partitions), to, partitioner, onLoss);
             }
+        } catch (OffsetOutOfRangeException e) {
+            throw new KafkaSetupException(
+                    "records of " + e.partitions()
+                            + " were deleted during the copy. Lengthen the topic's retention, and copy to an empty topic again");
         } catch (KafkaException | ExecutionException e) {
             throw new KafkaSetupException("the copy from " + input.topic() + " to " + target + " failed: "
                     + e.getMessage() + ". Both topics must exist, and another attempt needs an empty one again");
@@ -112,18 +121,32 @@ public final class UnreadCopy {
         }
     }
 
-    private long copy(List<TopicPartition> from, List<TopicPartition> to, Partitioner partitioner) {
+    private long copy(
+            List<TopicPartition> from,
+            List<TopicPartition> to,
+            Partitioner partitioner,
+            Consumer<List<String>> onLoss) {
         if (!consumer.beginningOffsets(to).equals(consumer.endOffsets(to))) {
             throw new KafkaSetupException("topic " + to.getFirst().topic()
                     + " is not empty, and its records would come before older ones. Copy to a new topic");
         }
+        Map<TopicPartition, Long> starts = consumer.beginningOffsets(from);
         Map<TopicPartition, Long> ends = consumer.endOffsets(from);
         consumer.assign(from);
         consumer.pause(from);
+        List<String> losses = new ArrayList<>();
+        for (TopicPartition partition : from) {
+            long start = Objects.requireNonNull(starts.get(partition));
+            long end = Objects.requireNonNull(ends.get(partition));
+            saved.lossIn(partition.topic(), partition.partition(), start, end).ifPresent(losses::add);
+            consumer.seek(partition, Math.clamp(saved.firstUnread(partition.partition()), start, end));
+        }
+        if (!losses.isEmpty()) {
+            onLoss.accept(losses);
+        }
         Queue<Source> sources = new PriorityQueue<>(Comparator.<Source>comparingLong(
                         source -> source.records().element().timestamp())
                 .thenComparingInt(source -> source.partition().partition()));
-        from.forEach(partition -> consumer.seek(partition, saved.firstUnread(partition.partition())));
         from.forEach(partition -> refill(
                 new Source(partition, Objects.requireNonNull(ends.get(partition)), new ArrayDeque<>()), sources));
         long copied = 0;

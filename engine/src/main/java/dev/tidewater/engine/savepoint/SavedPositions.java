@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** How far each key of one stage had come when a savepoint was cut. */
@@ -45,5 +46,27 @@ public final class SavedPositions {
         return partition < partitions()
                 ? segmentsOf(partition).stream().mapToLong(Lead::offset).min().orElseThrow()
                 : 0;
+    }
+
+    /**
+     * What it costs to go on in a partition that now runs from {@code start} to {@code end}, if that leaves out a saved offset.
+     */
+    public Optional<String> lossIn(String topic, int partition, long start, long end) {
+        long first = firstUnread(partition);
+        long furthest = partition < partitions()
+                ? segmentsOf(partition).stream().mapToLong(Lead::offset).max().orElseThrow()
+                : first;
+        List<String> losses = new ArrayList<>();
+        if (first < start) {
+            losses.add("offsets %d to %d were deleted unread, and are never processed".formatted(first, start - 1));
+        }
+        if (furthest > end) {
+            losses.add(
+                    "it ends at offset %d but had been read up to %d, so the lost records stay in the state, and any that have taken their offsets are skipped"
+                            .formatted(end, furthest));
+        }
+        return losses.isEmpty()
+                ? Optional.empty()
+                : Optional.of(topic + "-" + partition + ": " + String.join("; ", losses));
     }
 }

@@ -31,8 +31,13 @@ final class JobOptions {
 
     @Option(
             names = "--fresh-input",
-            description = "With --from-savepoint: reads the input from its start, not from the saved offsets.")
+            description = "With --from-savepoint: the input is another topic, to be read from its start.")
     private boolean freshInput;
+
+    @Option(
+            names = "--skip-lost-input",
+            description = "With --from-savepoint: goes on without the unread records that the input no longer has.")
+    private boolean skipLostInput;
 
     @Option(names = "--abandon-state", paramLabel = "NAME", description = ABANDON_STATE)
     private List<String> abandoned = List.of();
@@ -52,14 +57,16 @@ final class JobOptions {
     }
 
     JobChoice toChoice() {
-        if (freshInput && savepoint == null) {
-            throw new ProblemException("--fresh-input is only for a job that starts --from-savepoint");
+        if ((freshInput || skipLostInput) && savepoint == null) {
+            throw new ProblemException((freshInput ? "--fresh-input" : "--skip-lost-input")
+                    + " is only for a job that starts --from-savepoint");
         }
         return code.toChoice(
                 Optional.ofNullable(name),
                 new Inheritance(
                         Optional.ofNullable(savepoint).map(id -> savepointId(id).text()),
                         freshInput,
+                        skipLostInput,
                         abandoned,
                         abandonedJobs));
     }

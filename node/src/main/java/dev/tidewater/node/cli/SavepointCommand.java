@@ -197,6 +197,10 @@ final class SavepointCommand {
                             description = "Whose input to copy, if the job has several.")
                     Optional<String> stage,
             @Option(
+                            names = "--skip-lost-input",
+                            description = "Goes on without the unread records that the input no longer has.")
+                    boolean skipLostInput,
+            @Option(
                             names = "--store",
                             required = true,
                             paramLabel = "LOCATION",
@@ -217,10 +221,19 @@ final class SavepointCommand {
                             JobOptions.savepointId(id),
                             stage,
                             new KafkaAccess(bootstrap, kafkaConfig).clientConfig(),
-                            to);
+                            to,
+                            losses -> reportLosses(losses, skipLostInput));
             System.out.println("Copied " + copied + " records to " + to + ".");
         } catch (IOException | KafkaSetupException e) {
             throw new ProblemException(String.valueOf(e.getMessage()), e);
+        }
+    }
+
+    private static void reportLosses(List<String> losses, boolean accepted) {
+        losses.forEach(loss -> System.out.println(loss + "."));
+        if (!accepted) {
+            throw new ProblemException(
+                    "the input no longer has all the saved offsets, and nothing was copied. To accept that and copy the rest, give --skip-lost-input");
         }
     }
 

@@ -35,7 +35,7 @@ final class UpgradeCommand implements Runnable {
     public void run() {
         long startNanos = System.nanoTime();
         JobChoice choice =
-                code.toChoice(Optional.empty(), new Inheritance(Optional.empty(), false, abandoned, List.of()));
+                code.toChoice(Optional.empty(), new Inheritance(Optional.empty(), false, false, abandoned, List.of()));
         new LocalCluster(directory).upgrade(choice, output.remarks()::println);
         long millis = (System.nanoTime() - startNanos) / 1_000_000;
         output.print(

@@ -183,7 +183,11 @@ public final class Node {
         return inheritance
                 .savepoint()
                 .map(id -> new Origin(
-                        new SavepointId(id), config.loaded().code().schema(), inheritance.freshInput(), this::refuse));
+                        new SavepointId(id),
+                        config.loaded().code().schema(),
+                        inheritance.freshInput(),
+                        inheritance.skipLostInput(),
+                        this::refuse));
     }
 
     /** Ends the process with this as its last words. */

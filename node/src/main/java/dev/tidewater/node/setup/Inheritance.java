@@ -10,18 +10,24 @@ import java.util.stream.Stream;
  *
  * @param savepoint for a new job to start from
  * @param freshInput whether that job reads its input from the start, and not from the savepoint's offsets
+ * @param skipLostInput whether that job goes on although its input no longer has some of those offsets
  * @param abandoned the names of state that earlier code declared and this does not
  * @param abandonedJobs the instances of earlier jobs of this name whose control log is gone
  */
 public record Inheritance(
-        Optional<String> savepoint, boolean freshInput, List<String> abandoned, List<String> abandonedJobs) {
-    public static final Inheritance NONE = new Inheritance(Optional.empty(), false, List.of(), List.of());
+        Optional<String> savepoint,
+        boolean freshInput,
+        boolean skipLostInput,
+        List<String> abandoned,
+        List<String> abandonedJobs) {
+    public static final Inheritance NONE = new Inheritance(Optional.empty(), false, false, List.of(), List.of());
 
     Inheritance over(Inheritance before) {
         Inheritance origin = savepoint.isPresent() ? this : before;
         return new Inheritance(
                 origin.savepoint,
                 origin.freshInput,
+                origin.skipLostInput,
                 Stream.concat(before.abandoned.stream(), abandoned.stream())
                         .distinct()
                         .toList(),
@@ -35,6 +41,9 @@ public record Inheritance(
         savepoint.ifPresent(id -> arguments.add("--from-savepoint=" + id));
         if (freshInput) {
             arguments.add("--fresh-input");
+        }
+        if (skipLostInput) {
+            arguments.add("--skip-lost-input");
         }
         abandoned.forEach(name -> arguments.add("--abandon-state=" + name));
         abandonedJobs.forEach(instance -> arguments.add("--abandon-job=" + instance));

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** What can be done with savepoints given only the store, so also when their job is gone. Every call blocks. */
 public final class StoredSavepoints {
@@ -83,7 +84,12 @@ public final class StoredSavepoints {
     }
 
     /** Returns how many records it copied. See {@link UnreadCopy}. */
-    public long copyUnread(SavepointId id, Optional<String> stage, Map<String, String> kafkaConfig, String target)
+    public long copyUnread(
+            SavepointId id,
+            Optional<String> stage,
+            Map<String, String> kafkaConfig,
+            String target,
+            Consumer<List<String>> onLoss)
             throws IOException {
         Savepoint savepoint = manifest(id);
         List<Savepoint.Input> inputs =
@@ -99,7 +105,7 @@ public final class StoredSavepoints {
         Partitioner partitioner =
                 savepoint.writers().getLast().partitionerOf(input.stage()).orElseThrow();
         SavedPositions saved = new SavedPositions(savepoint, savepoint.inputs().indexOf(input));
-        return UnreadCopy.run(kafkaConfig, input, saved, partitioner, target);
+        return UnreadCopy.run(kafkaConfig, input, saved, partitioner, target, onLoss);
     }
 
     private Catalog.Entry entryOf(SavepointId id) throws IOException {

@@ -10,6 +10,16 @@ import java.util.function.Consumer;
  *
  * @param schema that of the code which is to run
  * @param freshInput whether to read the input from its start, because it is not the log that the savepoint's offsets are of
+ * @param skipLostInput whether to move each saved offset that its partition no longer has to the nearest one that it has
  * @param onRefused is told why the job cannot start, after which the controller does nothing more
  */
-public record Origin(SavepointId savepoint, JobSchema schema, boolean freshInput, Consumer<String> onRefused) {}
+public record Origin(
+        SavepointId savepoint,
+        JobSchema schema,
+        boolean freshInput,
+        boolean skipLostInput,
+        Consumer<String> onRefused) {
+    public Origin(SavepointId savepoint, JobSchema schema, boolean freshInput, Consumer<String> onRefused) {
+        this(savepoint, schema, freshInput, false, onRefused);
+    }
+}

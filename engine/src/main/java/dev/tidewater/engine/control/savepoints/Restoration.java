@@ -76,21 +76,18 @@ public final class Restoration {
                                 return;
                             }
                             Savepoint savepoint = entry.get().manifest().orElseThrow();
-                            Consumer<List<Checkpoint>> begin = parts -> {
-                                decide(context, origin, savepoint, layout, parts);
+                            Consumer<Starts.Found> begin = found -> {
+                                decide(context, origin, savepoint, layout, found.parts());
+                                found.skips()
+                                        .forEach(skip ->
+                                                context.decisions().decide(new ControlEvent.RemedyApplied(skip)));
                                 then.run();
                             };
                             obstacle(context.job(), origin, savepoint)
                                     .ifPresentOrElse(
                                             refuse,
                                             () -> Starts.find(
-                                                    context,
-                                                    savepoint,
-                                                    origin.freshInput(),
-                                                    layout,
-                                                    extents,
-                                                    refuse,
-                                                    begin));
+                                                    context, savepoint, origin, layout, extents, refuse, begin));
                         });
     }
 

@@ -3,7 +3,6 @@ package dev.tidewater.engine.control.savepoints;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.checkpoint.Checkpoint;
-import dev.tidewater.engine.checkpoint.Lead;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Range;
@@ -30,14 +29,16 @@ import java.util.stream.Stream;
 
 /** Where one stage of a new job starts, given what a savepoint has of it and the topic that it is to read. */
 final class StageStart {
+    private static final int MAX_LOSSES_NAMED = 16;
+
     /** How the topic is read. */
     enum Mode {
-        /** It is the saved topic, and the saved offsets hold. */
+        /** It is the saved topic, and each saved offset holds if the log still has it. */
         RESUME,
         /** It is another topic, read from its start. */
         OTHER_TOPIC,
-        /** It is or may be the saved topic, but the operator wants it read from its start. */
-        REPLAY,
+        /** The savepoint has no topic id to tell by, and the operator says that it is another topic of the same name. */
+        SAID_TO_BE_OTHER,
         /** Nothing was in flight at the cut, and whatever this topic holds was written by another job. */
         INTERNAL
     }
@@ -74,6 +75,13 @@ final class StageStart {
                                 .isPresent());
     }
 
+    /** If so, reading it from its start would count records twice. */
+    static boolean isSurelySameTopic(Savepoint.Input saved, Layout.Input now) {
+        return saved.topicId()
+                .filter(id -> !id.equals(TopicId.UNKNOWN))
+                .equals(Optional.of(now.state().topicId()));
+    }
+
     Stage<?, ?> stage() {
         return stage;
     }
@@ -103,7 +111,7 @@ final class StageStart {
     }
 
     /** What can be told without reading any record. */
-    Optional<String> obstacle() {
+    Optional<String> obstacle(boolean skipLostInput) {
         if (mode != Mode.RESUME) {
             return Optional.empty();
         }
@@ -111,7 +119,7 @@ final class StageStart {
         Layout.Input now = layout.inputs().get(number);
         if (isOtherTopic(was, now) || partitions() < saved.partitions()) {
             return Optional.of(
-                    "its offsets are those of topic %s (id %s, %d partitions), but stage %s would read another: %s (id %s, %d partitions). To read that from its start, give --fresh-input"
+                    "its offsets are those of topic %s (id %s, %d partitions), but stage %s would read another: %s (id %s, %d partitions). If that has only records which the savepoint has not read, give --fresh-input to read it from its start"
                             .formatted(
                                     was.topic(),
                                     was.topicId().map(TopicId::toString).orElse("unknown"),
@@ -121,22 +129,36 @@ final class StageStart {
                                     now.state().topicId(),
                                     now.partitions()));
         }
-        for (int partition = 0; partition < partitions(); partition++) {
-            Log.Extent extent = extents.get(partition);
-            long first = saved.firstUnread(partition);
-            long furthest = partition < saved.partitions()
-                    ? saved.segmentsOf(partition).stream()
-                            .mapToLong(Lead::offset)
-                            .max()
-                            .orElseThrow()
-                    : first;
-            if (first < extent.start() || furthest > extent.end()) {
-                return Optional.of(
-                        "it would resume %s at offset %d, but that partition runs from %d to %d. If this is another log, or the gap does not matter, give --fresh-input"
-                                .formatted(sourceOf(partition), first, extent.start(), extent.end()));
-            }
-        }
-        return Optional.empty();
+        String ifOther = isSurelySameTopic(was, now)
+                ? ""
+                : ". The savepoint has no topic id, so check that this is its topic. Only if it is another, with none of the records that the savepoint has read, give --fresh-input instead";
+        return loss().filter(_ -> !skipLostInput)
+                .map(loss ->
+                        "its input no longer has all the saved offsets. To keep those that it has, and accept the following, give --skip-lost-input. "
+                                + loss + ifOther);
+    }
+
+    /** What it gives up by going on in a log that lacks some saved offsets. */
+    Optional<String> loss() {
+        List<String> losses = losses();
+        int unnamed = losses.size() - MAX_LOSSES_NAMED;
+        return losses.stream()
+                .limit(MAX_LOSSES_NAMED)
+                .reduce((some, next) -> some + ". " + next)
+                .map(named -> unnamed > 0 ? named + ". " + unnamed + " more partitions have lost records" : named);
+    }
+
+    /** One sentence for each partition that lacks a saved offset. */
+    List<String> losses() {
+        return IntStream.range(0, mode == Mode.RESUME ? partitions() : 0)
+                .mapToObj(this::lossIn)
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
+    private Optional<String> lossIn(int partition) {
+        Log.Extent extent = extentOf(partition);
+        return saved.lossIn(sourceOf(partition).topic(), partition, extent.start(), extent.end());
     }
 
     /** All of the stage's saved runs. */
@@ -168,7 +190,12 @@ final class StageStart {
                             part.leads(),
                             part.layers(),
                             List.of());
-                    return mode == Mode.RESUME ? placed : placed.withOffsets(_ -> offsetOf(partition, 0));
+                    if (mode != Mode.RESUME) {
+                        return placed.withOffsets(_ -> offsetOf(partition, 0));
+                    }
+                    return lossIn(partition).isEmpty()
+                            ? placed
+                            : placed.withOffsets(offset -> nearestInLog(partition, offset));
                 })
                 .toList();
     }
@@ -276,7 +303,11 @@ final class StageStart {
     private long offsetOf(int partition, int hash) {
         return switch (mode) {
             case RESUME ->
-                partition < saved.partitions() ? saved.at(partition, hash).offset() : 0;
+                nearestInLog(
+                        partition,
+                        partition < saved.partitions()
+                                ? saved.at(partition, hash).offset()
+                                : 0);
             case OTHER_TOPIC ->
                 firstOffsets.containsKey(partition)
                         ? firstOffsets
@@ -285,9 +316,14 @@ final class StageStart {
                                         watermarkBoundsOf(partition).floor(hash),
                                         extents.get(partition).end())
                         : extents.get(partition).start();
-            case REPLAY -> extents.get(partition).start();
+            case SAID_TO_BE_OTHER -> extents.get(partition).start();
             case INTERNAL -> extents.get(partition).end();
         };
+    }
+
+    private long nearestInLog(int partition, long offset) {
+        return Math.clamp(
+                offset, extentOf(partition).start(), extentOf(partition).end());
     }
 
     private Stream<Checkpoint> savedParts() {

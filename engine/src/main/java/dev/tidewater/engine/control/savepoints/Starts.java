@@ -11,7 +11,9 @@ import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.Amounts;
+import dev.tidewater.engine.protocol.AppliedRemedy;
 import dev.tidewater.engine.protocol.Layout;
+import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.run.Layer;
 import dev.tidewater.engine.savepoint.Savepoint;
 import java.util.ArrayList;
@@ -28,18 +30,23 @@ final class Starts {
     private static final Logger LOG = LoggerFactory.getLogger(Starts.class);
     private static final int MAX_REWRITE_ATTEMPTS = 20;
 
+    /** @param skips for the control log, one for each stage that goes on without input that was lost */
+    record Found(List<Checkpoint> parts, List<AppliedRemedy> skips) {}
+
     private final LeaderContext context;
+    private final Origin origin;
     private final Layout layout;
     private final List<StageStart> stages = new ArrayList<>();
     private final Consumer<String> refuse;
-    private final Consumer<List<Checkpoint>> then;
+    private final Consumer<Found> then;
     private final List<Checkpoint> parts = new ArrayList<>();
 
     /** Is used by one task at a time. */
     private final AtomicLong lastRun = new AtomicLong();
 
-    private Starts(LeaderContext context, Layout layout, Consumer<String> refuse, Consumer<List<Checkpoint>> then) {
+    private Starts(LeaderContext context, Origin origin, Layout layout, Consumer<String> refuse, Consumer<Found> then) {
         this.context = context;
+        this.origin = origin;
         this.layout = layout;
         this.refuse = refuse;
         this.then = then;
@@ -49,25 +56,37 @@ final class Starts {
     static void find(
             LeaderContext context,
             Savepoint savepoint,
-            boolean freshInput,
+            Origin origin,
             Layout layout,
             List<Log.Extent> extents,
             Consumer<String> refuse,
-            Consumer<List<Checkpoint>> then) {
-        Starts starts = new Starts(context, layout, refuse, then);
+            Consumer<Found> then) {
+        Starts starts = new Starts(context, origin, layout, refuse, then);
         List<Stage<?, ?>> stages = context.job().stages();
         IntPredicate isOther = stage -> StageStart.isOtherTopic(
                 savepoint.inputs().get(stage), layout.inputs().get(stage));
+        IntPredicate mayBeOther = stage -> !stages.get(stage).isInternal()
+                && !StageStart.isSurelySameTopic(
+                        savepoint.inputs().get(stage), layout.inputs().get(stage));
+        if (origin.freshInput() && IntStream.range(0, stages.size()).noneMatch(mayBeOther)) {
+            refuse.accept(
+                    "--fresh-input is for another topic, but the job reads the very topics that the savepoint has read,"
+                            + " and would count their records twice. Leave it out. If they have lost records since, give --skip-lost-input");
+            return;
+        }
         // Replacing one input of several must not have the others processed a second time.
-        boolean replays = freshInput && IntStream.range(0, stages.size()).noneMatch(isOther);
+        boolean saidToBeOther =
+                origin.freshInput() && IntStream.range(0, stages.size()).noneMatch(isOther);
         for (int i = 0; i < stages.size(); i++) {
             StageStart.Mode mode;
             if (stages.get(i).isInternal()) {
                 mode = StageStart.Mode.INTERNAL;
-            } else if (freshInput && isOther.test(i)) {
+            } else if (origin.freshInput() && isOther.test(i)) {
                 mode = StageStart.Mode.OTHER_TOPIC;
+            } else if (saidToBeOther && mayBeOther.test(i)) {
+                mode = StageStart.Mode.SAID_TO_BE_OTHER;
             } else {
-                mode = replays ? StageStart.Mode.REPLAY : StageStart.Mode.RESUME;
+                mode = StageStart.Mode.RESUME;
             }
             List<Log.Extent> own = extents.subList(layout.firstPartitionOf(i), layout.firstPartitionOf(i + 1));
             starts.stages.add(new StageStart(savepoint, i, stages.get(i), layout, mode, own));
@@ -81,7 +100,7 @@ final class Starts {
             return;
         }
         StageStart stage = stages.get(index);
-        stage.obstacle()
+        stage.obstacle(origin.skipLostInput())
                 .ifPresentOrElse(
                         refuse,
                         () -> UnreadCheck.run(
@@ -92,7 +111,7 @@ final class Starts {
 
     private void place(int index) {
         if (index == stages.size()) {
-            then.accept(parts);
+            then.accept(new Found(parts, skips()));
         } else if (stages.get(index).isRepartitioned()) {
             StageStart stage = stages.get(index);
             LOG.info(
@@ -107,6 +126,20 @@ final class Starts {
             parts.addAll(stages.get(index).keptParts());
             place(index + 1);
         }
+    }
+
+    private List<AppliedRemedy> skips() {
+        List<AppliedRemedy> skips = new ArrayList<>();
+        for (StageStart stage : stages) {
+            stage.losses().forEach(loss -> LOG.warn("Skipping lost input. {}", loss));
+            stage.loss()
+                    .ifPresent(loss -> skips.add(new AppliedRemedy(
+                            context.ports().random().nextLong(),
+                            context.ports().loop().wallMillis(),
+                            new Remedy.ResetInput(stage.stage().name(), false, List.of()),
+                            "The job started with --skip-lost-input. " + loss + ".")));
+        }
+        return skips;
     }
 
     /** The runs are named as those of a term that has ended, so the collector deletes each once no range has it. */

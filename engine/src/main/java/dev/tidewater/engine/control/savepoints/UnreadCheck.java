@@ -44,7 +44,7 @@ final class UnreadCheck {
         this.judges = start.isRepartitioned()
                 && stage.partitioner() != Partitioner.NONE
                 && switch (start.mode()) {
-                    case RESUME, REPLAY -> true;
+                    case RESUME, SAID_TO_BE_OTHER -> true;
                     case OTHER_TOPIC -> clock.isPresent();
                     case INTERNAL -> false;
                 };
@@ -63,8 +63,9 @@ final class UnreadCheck {
     private void scanFrom(int firstPartition) {
         for (int partition = firstPartition; partition < start.partitions(); partition++) {
             Log.Extent extent = start.extentOf(partition);
-            long offset =
-                    start.mode() == StageStart.Mode.RESUME ? start.saved().firstUnread(partition) : extent.start();
+            long offset = start.mode() == StageStart.Mode.RESUME
+                    ? Math.max(extent.start(), start.saved().firstUnread(partition))
+                    : extent.start();
             if (offset < extent.end() && isOfUse(partition)) {
                 LOG.info("Checking {} from offset {} to {}", start.sourceOf(partition), offset, extent.end());
                 read(partition, offset, new Backoff(ports.loop()));
