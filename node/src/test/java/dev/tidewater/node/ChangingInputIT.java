@@ -1,5 +1,7 @@
 package dev.tidewater.node;
 
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -237,6 +239,27 @@ class ChangingInputIT {
                     .succeeds();
             awaitCountsThrough(17);
         }
+    }
+
+    @Test
+    @Order(5)
+    void theCopyIsRefusedWhileATransactionHidesTheEndOfTheInput() throws Exception {
+        create("after-transaction", 6);
+        Object[] copy = {"savepoint", "copy-unread", lastSavepoint, "--to=after-transaction", "--skip-lost-input",
+            "--store=" + cluster.directory().resolve("store"), "--bootstrap=" + kafka.bootstrap()};
+        Map<String, Object> config = Map.of("bootstrap.servers", kafka.bootstrap(), "transactional.id", "slow");
+        try (var producer = new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer())) {
+            producer.initTransactions();
+            producer.beginTransaction();
+            producer.send(new ProducerRecord<>("more-ticks", 0, null, "open".getBytes(UTF_8))).get();
+            send("more-ticks", 12, 19, 19);
+
+            Run refused = Run.tidewater(copy);
+            assertThat(refused.exitCode()).isNotZero();
+            assertThat(refused.output()).contains("more-ticks-0 has an open transaction");
+            producer.abortTransaction();
+        }
+        assertThat(Run.tidewater(copy).succeeds()).contains("Copied " + 3 * KEYS + " records");
     }
 
     private static String[] with(List<String> options, String... first) {

@@ -1,5 +1,8 @@
 package dev.tidewater.adapters.kafka;
 
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.common.IsolationLevel;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.protocol.Topics;
@@ -50,13 +53,15 @@ public final class UnreadCopy {
     /** One partition's records that are fetched and not yet copied. */
     private record Source(TopicPartition partition, long end, Deque<ConsumerRecord<byte[], byte[]>> records) {}
 
+    private final Admin admin;
     private final KafkaConsumer<byte[], byte[]> consumer;
     private final KafkaProducer<byte[], byte[]> producer;
     private final SavedPositions saved;
     private final AtomicReference<@Nullable Exception> failure = new AtomicReference<>();
 
-    private UnreadCopy(
+    private UnreadCopy(Admin admin,
             KafkaConsumer<byte[], byte[]> consumer, KafkaProducer<byte[], byte[]> producer, SavedPositions saved) {
+this.admin = admin;
         this.consumer = consumer;
         this.producer = producer;
         this.saved = saved;
@@ -105,7 +110,7 @@ public final class UnreadCopy {
                 List<TopicPartition> to = partitionsOf(
                         target,
                         Objects.requireNonNull(topics.get(target)).partitions().size());
-                return new UnreadCopy(consumer, producer, saved)
+                return new UnreadCopy(admin, consumer, producer, saved)
                         .copy(partitionsOf(input.topic(), partitions), to, partitioner, onLoss);
             }
         } catch (OffsetOutOfRangeException e) {
@@ -125,13 +130,14 @@ public final class UnreadCopy {
             List<TopicPartition> from,
             List<TopicPartition> to,
             Partitioner partitioner,
-            Consumer<List<String>> onLoss) {
-        if (!consumer.beginningOffsets(to).equals(consumer.endOffsets(to))) {
+            Consumer<List<String>> onLoss) throws ExecutionException, InterruptedException {
+        if (!consumer.beginningOffsets(to).equals(highWatermarks(to))) {
             throw new KafkaSetupException("topic " + to.getFirst().topic()
                     + " is not empty, and its records would come before older ones. Copy to a new topic");
         }
         Map<TopicPartition, Long> starts = consumer.beginningOffsets(from);
-        Map<TopicPartition, Long> ends = consumer.endOffsets(from);
+        Map<TopicPartition, Long> ends = highWatermarks(from);
+        requireNoOpenTransaction(ends);
         consumer.assign(from);
         consumer.pause(from);
         List<String> losses = new ArrayList<>();
@@ -160,11 +166,33 @@ public final class UnreadCopy {
         if (failure.get() != null) {
             throw new KafkaException(String.valueOf(failure.get()));
         }
-        if (!consumer.endOffsets(from).equals(ends)) {
+        if (!highWatermarks(from).equals(ends)) {
             throw new KafkaSetupException("topic " + from.getFirst().topic()
                     + " got more records during the copy. Stop its producers, and copy to a new topic again");
         }
         return copied;
+    }
+
+    /** The consumer's own end offsets stop at the first open transaction. */
+    private Map<TopicPartition, Long> highWatermarks(List<TopicPartition> partitions) throws ExecutionException, InterruptedException {
+        Map<TopicPartition, OffsetSpec> questions = new HashMap<>();
+        partitions.forEach(partition -> questions.put(partition, OffsetSpec.latest()));
+        Map<TopicPartition, Long> ends = new HashMap<>();
+        admin.listOffsets(questions, new ListOffsetsOptions(IsolationLevel.READ_UNCOMMITTED))
+                .all()
+                .get()
+                .forEach((partition, end) -> ends.put(partition, end.offset()));
+        return ends;
+    }
+
+    private void requireNoOpenTransaction(Map<TopicPartition, Long> ends) {
+        consumer.endOffsets(ends.keySet()).forEach((partition, stable) -> {
+            if (stable < Objects.requireNonNull(ends.get(partition))) {
+                throw new KafkaSetupException(partition + " has an open transaction at offset " + stable
+                        + ", and nothing after that can be read yet. Nothing was copied. Run this again once its producer has ended it,"
+                        + " or its transaction.timeout.ms has passed");
+            }
+        });
     }
 
     /** Puts a source among those that take turns, unless it has no unread record left. */
