@@ -1,5 +1,9 @@
 package dev.tidewater.verify.sim;
 
+import java.util.Collections;
+import java.util.Set;
+import java.util.stream.Collectors;
+import dev.tidewater.verify.sim.world.Timeline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.engine.port.Result;
@@ -118,6 +122,44 @@ class WrongStoreTest extends StagedJob {
             cluster.boot(machine);
         }
         serveEveryKey();
+    }
+
+    @Test
+    void aStoreHasBeenAcceptedByTheTimeTheOperatorIsToldSo() {
+        emptyTheStore();
+        List<Boolean> markedAtTheAnswer = new ArrayList<>();
+
+        operator.client().remedy(new Remedy.AcceptStore(), true, _ -> markedAtTheAnswer.add(hasMarker()));
+        await("the answer", () -> !markedAtTheAnswer.isEmpty());
+
+        assertThat(markedAtTheAnswer).containsOnly(true);
+    }
+
+    @Test
+    void aStoreThatWasAcceptedButNotLoggedServesTheNextLeader() {
+        emptyTheStore();
+        operator.client().remedy(new Remedy.AcceptStore(), true, _ -> {});
+        world.timeline().runUntil(this::hasMarker, 60 * Timeline.SECONDS);
+        Set<String> accepted = markers();
+        cluster.controllers().forEach(Machine::losePower);
+        cluster.controllers().forEach(cluster::boot);
+
+        await("the marker to be replaced", () -> Collections.disjoint(accepted, markers()));
+        progress.await("the job to be well", progress::unrest);
+    }
+
+    private void emptyTheStore() {
+        var _ = store.lose(store.runs());
+        store.names().clear();
+        awaitProblem("tidewater accept-store");
+    }
+
+    private boolean hasMarker() {
+        return !markers().isEmpty();
+    }
+
+    private Set<String> markers() {
+        return store.names().stream().filter(name -> StoreMarker.parse(name).isPresent()).collect(Collectors.toSet());
     }
 
     @Test

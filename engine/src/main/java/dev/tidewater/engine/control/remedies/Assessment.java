@@ -1,6 +1,6 @@
 package dev.tidewater.engine.control.remedies;
 
-/** What a handler makes of a remedy. Making one changes nothing. */
+/** What a handler makes of a remedy. Making one changes nothing, unless the remedy is confirmed. */
 sealed interface Assessment {
     record Refused(String reason) implements Assessment {}
 

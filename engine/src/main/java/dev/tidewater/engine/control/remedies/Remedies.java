@@ -59,7 +59,7 @@ public final class Remedies {
                         then,
                         // An assessment may take a while, and a repeat of the request may overtake it.
                         () -> assess(
-                                request.remedy(),
+                                request,
                                 assessment -> then.accept(
                                         earlierAnswer(request).orElseGet(() -> conclude(request, assessment)))));
     }
@@ -74,10 +74,10 @@ public final class Remedies {
     }
 
     /** A handler may ask Kafka first, but must judge by the state as it is when it answers. */
-    private void assess(Remedy remedy, Consumer<Assessment> then) {
-        switch (remedy) {
+    private void assess(Request.ApplyRemedy request, Consumer<Assessment> then) {
+        switch (request.remedy()) {
             case Remedy.SkipRecord skip -> then.accept(skipper.assess(skip));
-            case Remedy.AcceptStore _ -> then.accept(storeAcceptor.assess());
+            case Remedy.AcceptStore _ -> storeAcceptor.assess(request.confirmed(), then);
             case Remedy.ReplaceJournal _ -> then.accept(journalReplacer.assess());
             case Remedy.ResumeOutput resume -> resumer.assess(resume, then);
             case Remedy.ResetInput reset -> resetter.assess(reset, then);

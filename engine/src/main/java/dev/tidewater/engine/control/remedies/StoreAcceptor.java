@@ -1,5 +1,6 @@
 package dev.tidewater.engine.control.remedies;
 
+import java.util.function.Consumer;
 import dev.tidewater.engine.control.storage.Markers;
 import dev.tidewater.engine.store.StoreGuard;
 
@@ -16,16 +17,23 @@ public final class StoreAcceptor {
         this.markers = markers;
     }
 
-    Assessment assess() {
+    /** A confirmed request is carried out here, before it is logged, so that no answer says done while a crash could undo it. */
+    void assess(boolean confirmed, Consumer<Assessment> then) {
         String location = guard.ports().store().location();
         if (!guard.check().wrong()) {
-            return new Assessment.Refused("the leading controller has not found its store " + location
-                    + " to be the wrong one. If a worker has, correct that worker's --store");
+            then.accept(new Assessment.Refused("the leading controller has not found its store " + location
+                    + " to be the wrong one. If a worker has, correct that worker's --store"));
+            return;
         }
-        return new Assessment.Possible(
+        Assessment possible = new Assessment.Possible(
                 "The store " + location + " becomes the job's, and a node that has any other is refused."
                         + " Workers upload the files that it lacks, if they have them. A file that is only in the former store is"
                         + " lost to the job until you copy it over, and 'status' names it.",
-                markers::acceptStore);
+                () -> {});
+        if (!confirmed) {
+            then.accept(possible);
+            return;
+        }
+        markers.acceptStore(failure -> then.accept(failure.<Assessment>map(why -> new Assessment.Refused("the store " + location + " takes no writes: " + why)).orElse(possible)));
     }
 }

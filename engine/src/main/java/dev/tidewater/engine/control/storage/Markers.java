@@ -1,5 +1,7 @@
 package dev.tidewater.engine.control.storage;
 
+import java.util.Comparator;
+import java.util.function.Consumer;
 import dev.tidewater.engine.control.log.ControlEvent;
 import dev.tidewater.engine.control.log.ControlState;
 import dev.tidewater.engine.control.log.LeaderContext;
@@ -51,9 +53,12 @@ public final class Markers {
         context.decisions().whenDurable(() -> impose(new StoreMarker(prefix, 1, generation)));
     }
 
-    /** Makes this leader's store the job's, whatever it has. */
-    public void acceptStore() {
-        context.decisions().whenDurable(() -> state.storeMarker().ifPresent(marker -> impose(marker.next(generation))));
+    /** Makes this leader's store the job's, whatever it has. Answers once that has been decided, or with why it failed. */
+    public void acceptStore(Consumer<Optional<String>> then) {
+        context.decisions().whenConfirmed(() -> {
+            StoreMarker next = state.storeMarker().orElseThrow().next(generation);
+            write(next, uploadOf(next), then);
+        });
     }
 
     Optional<String> failure() {
@@ -72,15 +77,21 @@ public final class Markers {
                         .filter(marker -> marker.number() < current.number())
                         .isPresent())
                 .toList();
+        // An earlier leader may have written a later marker to an accepted store, and died before it could log it.
+        StoreMarker found = objects.stream()
+                .flatMap(name -> StoreMarker.parse(name).stream())
+                .filter(marker -> marker.isAtLeast(current))
+                .min(Comparator.comparingLong(StoreMarker::number))
+                .orElse(current);
         Tasks.Task<Result.Done> task = () -> {
-            requireAll(current);
+            requireAll(found);
             store.upload(next.name(), OneFile.EMPTY, 0);
             // The mount may have changed meanwhile.
-            requireAll(current, next);
+            requireAll(found, next);
             store.deleteAll(old);
             return Result.Done.DONE;
         };
-        write(next, task, () -> {});
+        write(next, task, _ -> {});
     }
 
     private void requireAll(StoreMarker... wanted) throws IOException {
@@ -92,23 +103,28 @@ public final class Markers {
     }
 
     private void impose(StoreMarker marker) {
-        Tasks.Task<Result.Done> task = () -> {
+        write(marker, uploadOf(marker), failed -> {
+            if (failed.isPresent()) {
+                context.ports().loop().schedule(context.settings().heartbeatInterval(), () -> impose(marker));
+            }
+        });
+    }
+
+    private Tasks.Task<Result.Done> uploadOf(StoreMarker marker) {
+        return () -> {
             store.upload(marker.name(), OneFile.EMPTY, 0);
             return Result.Done.DONE;
         };
-        write(
-                marker,
-                task,
-                () -> context.ports().loop().schedule(context.settings().heartbeatInterval(), () -> impose(marker)));
     }
 
-    private void write(StoreMarker marker, Tasks.Task<Result.Done> task, Runnable onFailed) {
+    /** @param then is told why it failed, if it did */
+    private void write(StoreMarker marker, Tasks.Task<Result.Done> task, Consumer<Optional<String>> then) {
         writing = true;
         context.ports().tasks().submit(Tasks.Kind.UPKEEP, task, result -> {
             if (result instanceof Result.Failed<Result.Done> failed) {
                 writing = false;
                 failure = Optional.of(failed.detail());
-                onFailed.run();
+                then.accept(failure);
                 return;
             }
             failure = Optional.empty();
@@ -125,6 +141,7 @@ public final class Markers {
                                     new Message.ExpectMarker(member.admission().nonce(), marker));
                 }
             });
+            then.accept(Optional.empty());
         });
     }
 }
