@@ -1,5 +1,6 @@
 package dev.tidewater.engine.control.status;
 
+import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.control.log.LeaderContext;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Result;
@@ -18,7 +19,11 @@ final class InputEnds {
     private static final int MAX_IN_FLIGHT = 8;
     private static final int MAX_PER_ROUND = 1024;
 
-    /** An end, and when it was asked for. */
+    /**
+     * An end, and when it was asked for.
+     *
+     * @param offset {@link RangeStatus#UNKNOWN} if the topic was created again, since its end says nothing about the job's offsets
+     */
     record End(long offset, long askedNanos) {}
 
     private final LeaderContext context;
@@ -52,11 +57,13 @@ final class InputEnds {
             long askedNanos = context.nanos();
             inFlight++;
             leftThisRound--;
-            context.ports().log().estimateExtent(context.state().layout().locate(partition), result -> {
+            context.ports().log().estimateExtent(context.state().layout().source(partition), result -> {
                 inFlight--;
                 switch (result) {
                     case Result.Ok<Log.Extent>(Log.Extent extent) ->
                         ends.put(partition, new End(extent.end(), askedNanos));
+                    case Result.Failed<Log.Extent> failed when failed.fault() == Result.Fault.RECREATED ->
+                        ends.put(partition, new End(RangeStatus.UNKNOWN, askedNanos));
                     case Result.Failed<Log.Extent> _ -> ends.remove(partition);
                 }
                 askNext();

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.control.status;
 
+import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.control.log.ControlEvent;
 import dev.tidewater.engine.control.log.ControlState;
@@ -137,7 +138,7 @@ final class RangeProgress {
         } else {
             closingOffset(tenure).ifPresent(offset -> track.offset = offset);
         }
-        long lag = lagOf(tenure, track);
+        long lag = isTruncated(tenure) ? RangeStatus.UNKNOWN : lagOf(tenure, track);
         if (lag == 0) {
             track.clearNanos = now;
         }
@@ -155,10 +156,19 @@ final class RangeProgress {
         Optional<InputEnds.End> asked =
                 ends.of(tenure.range().partition()).filter(end -> end.askedNanos() > track.wellNanos);
         long lag = Math.max(track.end, asked.map(InputEnds.End::offset).orElse(-1L)) - track.offset;
-        if (track.offset < 0 || (lag <= 0 && asked.isEmpty())) {
+        boolean recreated = asked.filter(end -> end.offset() == RangeStatus.UNKNOWN).isPresent();
+        if (recreated || track.offset < 0 || (lag <= 0 && asked.isEmpty())) {
             return RangeStatus.UNKNOWN;
         }
         return Math.max(0, lag);
+    }
+
+    /** If so, its offset is in a part of the log that is gone. */
+    private boolean isTruncated(Tenure tenure) {
+        Layout layout = state.layout();
+        int partition = tenure.range().partition();
+        List<Integer> truncated = layout.inputs().get(layout.stageOf(partition)).state().truncated();
+        return truncated.contains(layout.locate(partition).index());
     }
 
     private Wait waitOfOrphan(Tenure tenure) {
