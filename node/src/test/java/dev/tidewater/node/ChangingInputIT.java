@@ -1,7 +1,5 @@
 package dev.tidewater.node;
 
-import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -26,8 +24,10 @@ import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -245,13 +245,21 @@ class ChangingInputIT {
     @Order(5)
     void theCopyIsRefusedWhileATransactionHidesTheEndOfTheInput() throws Exception {
         create("after-transaction", 6);
-        Object[] copy = {"savepoint", "copy-unread", lastSavepoint, "--to=after-transaction", "--skip-lost-input",
-            "--store=" + cluster.directory().resolve("store"), "--bootstrap=" + kafka.bootstrap()};
+        Object[] copy = {
+            "savepoint",
+            "copy-unread",
+            lastSavepoint,
+            "--to=after-transaction",
+            "--skip-lost-input",
+            "--store=" + cluster.directory().resolve("store"),
+            "--bootstrap=" + kafka.bootstrap()
+        };
         Map<String, Object> config = Map.of("bootstrap.servers", kafka.bootstrap(), "transactional.id", "slow");
         try (var producer = new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer())) {
             producer.initTransactions();
             producer.beginTransaction();
-            producer.send(new ProducerRecord<>("more-ticks", 0, null, "open".getBytes(UTF_8))).get();
+            producer.send(new ProducerRecord<>("more-ticks", 0, null, "open".getBytes(UTF_8)))
+                    .get();
             send("more-ticks", 12, 19, 19);
 
             Run refused = Run.tidewater(copy);

@@ -1,8 +1,5 @@
 package dev.tidewater.adapters.kafka;
 
-import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.admin.ListOffsetsOptions;
-import org.apache.kafka.common.IsolationLevel;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.protocol.Topics;
@@ -25,6 +22,8 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -32,6 +31,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
@@ -59,9 +59,12 @@ public final class UnreadCopy {
     private final SavedPositions saved;
     private final AtomicReference<@Nullable Exception> failure = new AtomicReference<>();
 
-    private UnreadCopy(Admin admin,
-            KafkaConsumer<byte[], byte[]> consumer, KafkaProducer<byte[], byte[]> producer, SavedPositions saved) {
-this.admin = admin;
+    private UnreadCopy(
+            Admin admin,
+            KafkaConsumer<byte[], byte[]> consumer,
+            KafkaProducer<byte[], byte[]> producer,
+            SavedPositions saved) {
+        this.admin = admin;
         this.consumer = consumer;
         this.producer = producer;
         this.saved = saved;
@@ -127,10 +130,8 @@ this.admin = admin;
     }
 
     private long copy(
-            List<TopicPartition> from,
-            List<TopicPartition> to,
-            Partitioner partitioner,
-            Consumer<List<String>> onLoss) throws ExecutionException, InterruptedException {
+            List<TopicPartition> from, List<TopicPartition> to, Partitioner partitioner, Consumer<List<String>> onLoss)
+            throws ExecutionException, InterruptedException {
         if (!consumer.beginningOffsets(to).equals(highWatermarks(to))) {
             throw new KafkaSetupException("topic " + to.getFirst().topic()
                     + " is not empty, and its records would come before older ones. Copy to a new topic");
@@ -174,7 +175,8 @@ this.admin = admin;
     }
 
     /** The consumer's own end offsets stop at the first open transaction. */
-    private Map<TopicPartition, Long> highWatermarks(List<TopicPartition> partitions) throws ExecutionException, InterruptedException {
+    private Map<TopicPartition, Long> highWatermarks(List<TopicPartition> partitions)
+            throws ExecutionException, InterruptedException {
         Map<TopicPartition, OffsetSpec> questions = new HashMap<>();
         partitions.forEach(partition -> questions.put(partition, OffsetSpec.latest()));
         Map<TopicPartition, Long> ends = new HashMap<>();

@@ -2,12 +2,14 @@ package dev.tidewater.engine.input;
 
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Layout;
 
 /** What an operator is told about an input that cannot be read. */
 final class InputProblems {
     private InputProblems() {}
 
-    static String of(Result.Failed<?> failed, String stage, Partition partition, long offset) {
+    static String of(Result.Failed<?> failed, Layout.Input input, Partition partition, long offset) {
+        String stage = input.stage();
         return switch (failed.fault()) {
             case TRIMMED ->
                 "input was deleted before it was read: " + partition + " no longer has offset " + offset
@@ -17,8 +19,9 @@ final class InputProblems {
                         + ". Nothing is skipped. Start a new job from a savepoint, or to go on without those records, run "
                         + reset(stage, partition.index() + "=OFFSET") + " with the offset that follows them";
             case RECREATED ->
-                failed.detail() + ". The job's offsets mean nothing in the new topic. To go on with it, run "
-                        + reset(stage, "earliest");
+                failed.detail()
+                        + ". The job's offsets mean nothing in the new topic. To go on with it, make sure that it has "
+                        + input.partitions() + " partitions as before, and run " + reset(stage, "earliest");
             case TRUNCATED -> truncated(stage, partition);
             default -> "cannot read " + partition + " at offset " + offset + ": " + failed.detail();
         };

@@ -322,8 +322,8 @@ public final class Inputs {
         if (queue.reading == RangeStatus.Reading.TRUNCATED) {
             return;
         }
-        String stage = layout.inputs().get(layout.stageOf(queue.partition())).stage();
-        queue.problem = InputProblems.of(failed, stage, layout.locate(queue.partition()), queue.readOffset());
+        Layout.Input input = layout.inputs().get(layout.stageOf(queue.partition()));
+        queue.problem = InputProblems.of(failed, input, layout.locate(queue.partition()), queue.readOffset());
         queue.reading = switch (failed.fault()) {
             case TRIMMED -> queue.isAtStart() ? RangeStatus.Reading.TRIMMED_AT_START : RangeStatus.Reading.TRIMMED;
             case COMPACTED -> RangeStatus.Reading.TRIMMED;

@@ -17,10 +17,16 @@ class ReplacedInputTest extends StagedJob {
     @BeforeEach
     void catchUp() {
         Trace.silence();
-        cluster.kafka().observe((partition, _, entry) -> LedgerResult.decode(partition, entry).ifPresent(exactlyOnce::check));
+        cluster.kafka()
+                .observe((partition, _, entry) ->
+                        LedgerResult.decode(partition, entry).ifPresent(exactlyOnce::check));
         cluster.start();
         operator.watch();
-        await("the workers", () -> operator.status().filter(job -> job.workers().size() == cluster.workers().size()).isPresent());
+        await(
+                "the workers",
+                () -> operator.status()
+                        .filter(job -> job.workers().size() == cluster.workers().size())
+                        .isPresent());
         operator.client().command(new Command.Rescale(scenario.workers()), _ -> {});
         senders.touchEveryKey();
         progress.await("every result", exactlyOnce::missing);
@@ -31,18 +37,26 @@ class ReplacedInputTest extends StagedJob {
         cluster.kafka().recreate(Ledger.INPUT, scenario.partitions());
         world.timeline().runFor(10 * Timeline.SECONDS);
 
-        assertThat(ranges()).isNotEmpty().extracting(RangeStatus::lag).containsOnly((long) RangeStatus.UNKNOWN);
+        assertThat(ranges()).isNotEmpty().extracting(RangeStatus::lag).containsOnly(RangeStatus.UNKNOWN);
     }
 
     @Test
     void theLagOfAPartitionThatHasLostItsTailIsUnknown() {
-        cluster.kafka().partitions(Ledger.INPUT).stream().filter(partition -> partition.extent().end() > 0).forEach(partition -> partition.truncate(0));
+        cluster.kafka().partitions(Ledger.INPUT).stream()
+                .filter(partition -> partition.extent().end() > 0)
+                .forEach(partition -> partition.truncate(0));
         world.timeline().runFor(10 * Timeline.SECONDS);
 
-        assertThat(ranges()).filteredOn(range -> range.offset() > 0).isNotEmpty().extracting(RangeStatus::lag).containsOnly((long) RangeStatus.UNKNOWN);
+        assertThat(ranges())
+                .filteredOn(range -> range.offset() > 0)
+                .isNotEmpty()
+                .extracting(RangeStatus::lag)
+                .containsOnly(RangeStatus.UNKNOWN);
     }
 
     private List<RangeStatus> ranges() {
-        return operator.status().orElseThrow().workers().stream().flatMap(worker -> worker.ranges().stream()).toList();
+        return operator.status().orElseThrow().workers().stream()
+                .flatMap(worker -> worker.ranges().stream())
+                .toList();
     }
 }

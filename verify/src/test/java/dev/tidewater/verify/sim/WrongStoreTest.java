@@ -1,9 +1,5 @@
 package dev.tidewater.verify.sim;
 
-import java.util.Collections;
-import java.util.Set;
-import java.util.stream.Collectors;
-import dev.tidewater.verify.sim.world.Timeline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.engine.port.Result;
@@ -20,12 +16,16 @@ import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.jobs.LedgerResult;
 import dev.tidewater.verify.sim.ports.SimLoop;
 import dev.tidewater.verify.sim.ports.SimStore;
+import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.Trace;
 import dev.tidewater.verify.sim.world.Weather;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -159,7 +159,9 @@ class WrongStoreTest extends StagedJob {
     }
 
     private Set<String> markers() {
-        return store.names().stream().filter(name -> StoreMarker.parse(name).isPresent()).collect(Collectors.toSet());
+        return store.names().stream()
+                .filter(name -> StoreMarker.parse(name).isPresent())
+                .collect(Collectors.toSet());
     }
 
     @Test

@@ -62,7 +62,7 @@ final class InputResetter {
     private void measure(Remedy.ResetInput request, int stage, Log.TopicInfo topic, Consumer<Assessment> then) {
         Layout.Input input = inputOf(stage);
         List<Target> targets = targetsOf(request, stage, topic);
-        Optional<String> refusal = refusal(request, input, topic, targets);
+        Optional<String> refusal = partitionCountRefusal(stage, topic).or(() -> refusal(request, input, targets));
         if (refusal.isPresent()) {
             then.accept(new Assessment.Refused(refusal.get()));
             return;
@@ -103,14 +103,22 @@ final class InputResetter {
         return targets;
     }
 
-    private static Optional<String> refusal(
-            Remedy.ResetInput request, Layout.Input input, Log.TopicInfo topic, List<Target> targets) {
-        boolean recreated = topic.id().contradicts(input.state().topicId());
-        if (recreated && topic.partitions() != input.partitions()) {
-            return Optional.of("the new topic " + input.topic() + " has " + topic.partitions()
-                    + " partitions, and the job's keys are spread over " + input.partitions()
-                    + ". Create it with as many, or take a savepoint and start a new job from that with --fresh-input");
+    /** The job keeps to the first partitions of a topic between stages, so there it does no harm to have more. */
+    private Optional<String> partitionCountRefusal(int stage, Log.TopicInfo topic) {
+        Layout.Input input = inputOf(stage);
+        boolean internal = context.job().stages().get(stage).isInternal();
+        boolean fits = internal ? topic.partitions() >= input.partitions() : topic.partitions() == input.partitions();
+        if (fits || !topic.id().contradicts(input.state().topicId())) {
+            return Optional.empty();
         }
+        String wayOut = internal
+                ? "Add partitions until it has as many, and look at the status again"
+                : "Create it with as many, or take a savepoint and start a new job from that with --fresh-input";
+        return Optional.of("the new topic " + input.topic() + " has " + topic.partitions()
+                + " partitions, and the job's keys are spread over " + input.partitions() + ". " + wayOut);
+    }
+
+    private static Optional<String> refusal(Remedy.ResetInput request, Layout.Input input, List<Target> targets) {
         if (targets.isEmpty()) {
             return Optional.of(
                     "no range is blocked because " + (request.offsets().isEmpty() ? "topic " : "those partitions of ")

@@ -1,8 +1,8 @@
 package dev.tidewater.engine.control.remedies;
 
-import java.util.function.Consumer;
 import dev.tidewater.engine.control.storage.Markers;
 import dev.tidewater.engine.store.StoreGuard;
+import java.util.function.Consumer;
 
 /**
  * Handles {@link Remedy.AcceptStore}. A store that was emptied, or restored from a backup, looks just like a missing mount or
@@ -34,6 +34,8 @@ public final class StoreAcceptor {
             then.accept(possible);
             return;
         }
-        markers.acceptStore(failure -> then.accept(failure.<Assessment>map(why -> new Assessment.Refused("the store " + location + " takes no writes: " + why)).orElse(possible)));
+        markers.acceptStore(failure -> then.accept(failure.<Assessment>map(
+                        why -> new Assessment.Refused("the store " + location + " takes no writes: " + why))
+                .orElse(possible)));
     }
 }

@@ -1,9 +1,9 @@
 package dev.tidewater.engine.control.status;
 
-import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.control.log.LeaderContext;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.RangeStatus;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -62,7 +62,8 @@ final class InputEnds {
                 switch (result) {
                     case Result.Ok<Log.Extent>(Log.Extent extent) ->
                         ends.put(partition, new End(extent.end(), askedNanos));
-                    case Result.Failed<Log.Extent> failed when failed.fault() == Result.Fault.RECREATED ->
+                    case Result.Failed<Log.Extent> failed
+                    when failed.fault() == Result.Fault.RECREATED ->
                         ends.put(partition, new End(RangeStatus.UNKNOWN, askedNanos));
                     case Result.Failed<Log.Extent> _ -> ends.remove(partition);
                 }

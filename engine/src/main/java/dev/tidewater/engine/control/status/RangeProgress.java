@@ -1,6 +1,5 @@
 package dev.tidewater.engine.control.status;
 
-import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.control.log.ControlEvent;
 import dev.tidewater.engine.control.log.ControlState;
@@ -9,6 +8,7 @@ import dev.tidewater.engine.control.log.Tenure;
 import dev.tidewater.engine.control.membership.Roster;
 import dev.tidewater.engine.control.membership.StuckWorkers;
 import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Wait;
 import java.time.Duration;
@@ -156,7 +156,8 @@ final class RangeProgress {
         Optional<InputEnds.End> asked =
                 ends.of(tenure.range().partition()).filter(end -> end.askedNanos() > track.wellNanos);
         long lag = Math.max(track.end, asked.map(InputEnds.End::offset).orElse(-1L)) - track.offset;
-        boolean recreated = asked.filter(end -> end.offset() == RangeStatus.UNKNOWN).isPresent();
+        boolean recreated =
+                asked.filter(end -> end.offset() == RangeStatus.UNKNOWN).isPresent();
         if (recreated || track.offset < 0 || (lag <= 0 && asked.isEmpty())) {
             return RangeStatus.UNKNOWN;
         }
@@ -167,7 +168,8 @@ final class RangeProgress {
     private boolean isTruncated(Tenure tenure) {
         Layout layout = state.layout();
         int partition = tenure.range().partition();
-        List<Integer> truncated = layout.inputs().get(layout.stageOf(partition)).state().truncated();
+        List<Integer> truncated =
+                layout.inputs().get(layout.stageOf(partition)).state().truncated();
         return truncated.contains(layout.locate(partition).index());
     }
 

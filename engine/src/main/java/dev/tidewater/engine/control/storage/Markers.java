@@ -1,7 +1,5 @@
 package dev.tidewater.engine.control.storage;
 
-import java.util.Comparator;
-import java.util.function.Consumer;
 import dev.tidewater.engine.control.log.ControlEvent;
 import dev.tidewater.engine.control.log.ControlState;
 import dev.tidewater.engine.control.log.LeaderContext;
@@ -15,8 +13,10 @@ import dev.tidewater.engine.savepoint.OneFile;
 import dev.tidewater.engine.store.StoreGuard;
 import java.io.IOException;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * Writes the job's {@link StoreMarker}s. Each is in the store before it is logged, and logged before any worker is told of it,
