@@ -1,5 +1,9 @@
 package dev.tidewater.engine.control.log;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.commit.FencedAppender;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
@@ -16,6 +20,7 @@ import java.util.function.Consumer;
  * but nothing that follows from it may leave the process until it is durable.
  */
 public final class Decisions {
+    private static final Logger LOG = LoggerFactory.getLogger(Decisions.class);
     private static final int COLLECTIONS_PER_RESTATEMENT = 12;
 
     private final Ports ports;
@@ -33,6 +38,11 @@ public final class Decisions {
     private long restatedNanos;
     private long latencyNanos;
 
+    /** Where the log is to start: at this leader's latest restatement, or at 0 until it has made one. */
+    private long restatedOffset;
+
+    private boolean mustRestate;
+
     public Decisions(
             Ports ports, Settings settings, Partition log, ControlState state, long generation, Runnable onFenced) {
         this.ports = ports;
@@ -44,6 +54,7 @@ public final class Decisions {
                 ports, log, ControlRecord.FORMAT, generation + 1, ControlRecord.Claim.class::isInstance, onFenced);
         this.restatedNanos = ports.loop().nanos();
         showSignOfLife();
+        ports.loop().schedule(settings.failureTimeout(), this::watchStart);
     }
 
     /** The listener sees each event just before it is applied. */
@@ -130,17 +141,42 @@ public final class Decisions {
         ports.loop().schedule(settings.failureTimeout().dividedBy(4), this::showSignOfLife);
     }
 
+    /**
+     * If somebody else trims the log, the state is only in this leader's memory until it is restated. A new leader cannot tell
+     * its predecessor's trimming from a stranger's, so it restates once.
+     */
+    private void watchStart() {
+        ports.log().estimateExtent(log, result -> {
+            if (result instanceof Result.Ok<Log.Extent>(Log.Extent extent) && extent.start() > restatedOffset) {
+                // It may be a successor that has trimmed it.
+                whenConfirmed(() -> onTrimmedTo(extent.start()));
+            }
+            ports.loop().schedule(settings.failureTimeout(), this::watchStart);
+        });
+    }
+
+    private void onTrimmedTo(long start) {
+        if (start > restatedOffset) {
+            if (restatedOffset > 0) {
+                LOG.warn("Something else has trimmed the control log {}, so the job's state is written there again. It must have no retention limit", log.topic());
+            }
+            mustRestate = true;
+            whenConfirmed(() -> {});
+        }
+    }
+
     private void flush() {
         if (appender.isBusy() || (unsent.isEmpty() && afterUnsent.isEmpty())) {
             return;
         }
         long now = ports.loop().nanos();
         boolean restates = unsent.isEmpty()
-                && now - restatedNanos
+                && (mustRestate || now - restatedNanos
                         > COLLECTIONS_PER_RESTATEMENT
-                                * settings.collectionInterval().toNanos();
+                                * settings.collectionInterval().toNanos());
         if (restates) {
             restatedNanos = now;
+            mustRestate = false;
             unsent.add(state.restate());
             state.apply(unsent.getFirst());
         }
@@ -152,6 +188,7 @@ public final class Decisions {
         appender.append(ControlRecord.FORMAT.encode(batch), offset -> {
             latencyNanos = ports.loop().nanos() - now;
             eventsInFlight = false;
+            restatedOffset = restates ? offset : restatedOffset;
             List.copyOf(afterInFlight).forEach(Runnable::run);
             if (restates) {
                 ports.log().trim(log, offset, result -> ports.witness().saw(Rare.CONTROL_LOG_TRIMMED));
