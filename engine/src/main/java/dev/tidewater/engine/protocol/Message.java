@@ -41,6 +41,7 @@ public sealed interface Message {
      *
      * @param tried whether it has been through a {@link Trial}
      * @param obstacle what it could not decode there
+     * @param unreadable why its trials fail to read their samples, if they keep doing so
      */
     @Case(3)
     record Join(
@@ -50,14 +51,18 @@ public sealed interface Message {
             @Field(4) Code code,
             @Field(5) boolean tried,
             @Field(6) Optional<String> obstacle,
-            @Field(7) StoreCheck store)
+            @Field(7) StoreCheck store, @Field(8) Optional<String> unreadable)
             implements Notice {
+        public Join unableToRead(String why) {
+            return new Join(job, nonce, info, code, tried, obstacle, store, Optional.of(why));
+        }
+
         public Join afterTrial(Optional<String> found) {
-            return new Join(job, nonce, info, code, true, obstacle.or(() -> found), store);
+            return new Join(job, nonce, info, code, true, obstacle.or(() -> found), store, Optional.empty());
         }
 
         public Join with(StoreCheck latest) {
-            return new Join(job, nonce, info, code, tried, obstacle, latest);
+            return new Join(job, nonce, info, code, tried, obstacle, latest, unreadable);
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.tidewater.engine.worker;
 
+import java.util.Optional;
+import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Lifetime;
 import dev.tidewater.engine.port.Loop;
@@ -32,6 +34,7 @@ final class Applicant implements Exchange.Handler {
     private final Outcome outcome;
     private Message.Join join;
     private long nextTrialNanos;
+    private int failedTrials;
     private boolean over;
 
     Applicant(
@@ -85,11 +88,19 @@ final class Applicant implements Exchange.Handler {
             }
             case Message.Trial(long nonce, List<Message.Sample> samples)
             when nonce == join.nonce() && loop.nanos() >= nextTrialNanos ->
-                trial.run(samples, this::putOffNextTrial, obstacle -> join = join.afterTrial(obstacle));
+                trial.run(samples, this::putOffNextTrial, this::onTried);
             case Message.ExpectMarker(long nonce, StoreMarker marker)
             when nonce == join.nonce() -> guard.expect(marker);
             default -> {}
         }
+    }
+
+    /** One failure says little, since the samples may have become garbage. */
+    private void onTried(Result<Optional<String>> result) {
+        join = switch (result) {
+            case Result.Ok<Optional<String>>(Optional<String> obstacle) -> join.afterTrial(obstacle);
+            case Result.Failed<Optional<String>> failed -> ++failedTrials > 1 ? join.unableToRead(failed.detail()) : join;
+        };
     }
 
     /** Another is begun only when this one is stuck, since they would slow each other down. */

@@ -41,11 +41,11 @@ final class Trial {
     }
 
     /**
-     * Answers with what could not be decoded; or never, if the samples could not be read, as when they have become garbage.
+     * Answers with what could not be decoded; or fails, if a run could not be read, as when it has become garbage or is damaged.
      *
      * @param onProgress runs as each sample is begun
      */
-    void run(List<Message.Sample> samples, Runnable onProgress, Consumer<Optional<String>> then) {
+    void run(List<Message.Sample> samples, Runnable onProgress, Consumer<Result<Optional<String>>> then) {
         run(samples, job.stages().stream().map(CellTrial::new).toList(), onProgress, then);
     }
 
@@ -53,13 +53,13 @@ final class Trial {
             List<Message.Sample> samples,
             List<CellTrial> byStage,
             Runnable onProgress,
-            Consumer<Optional<String>> then) {
+            Consumer<Result<Optional<String>>> then) {
         onProgress.run();
         List<Message.Sample> left = samples.stream()
                 .dropWhile(sample -> byStage.get(sample.stage()).hasSeenEnough())
                 .toList();
         if (left.isEmpty()) {
-            then.accept(Optional.empty());
+            then.accept(Result.ok(Optional.empty()));
             return;
         }
         Checkpoint sample = left.getFirst().checkpoint();
@@ -71,9 +71,10 @@ final class Trial {
                         LOG.warn(
                                 "Cannot read the state to try this code on, and must before joining: {}",
                                 failed.detail());
+then.accept(failed);
                     } else if (result instanceof Result.Ok<Optional<String>>(Optional<String> obstacle)) {
                         obstacle.ifPresentOrElse(
-                                _ -> then.accept(obstacle),
+                                _ -> then.accept(result),
                                 () -> run(left.subList(1, left.size()), byStage, onProgress, then));
                     }
                 });

@@ -37,6 +37,10 @@ final class Vetting {
     private final ControlState state;
     private final Supplier<Optional<List<Checkpoint>>> roots;
     private final Map<String, Refusal> refusals = new TreeMap<>();
+
+    /** The workers that go on asking, but cannot read the samples for their trial. */
+    private final Map<String, Refusal> unreadable = new TreeMap<>();
+
     private long waitingUntilNanos = Long.MIN_VALUE;
 
     /** @param roots gives the checkpoints that the job's state is in, unless it cannot tell just now */
@@ -54,7 +58,12 @@ final class Vetting {
             return false;
         }
         refusals.remove(join.info().id());
-        return hasBeenTried(join) && hasItsOutputs(join.code());
+        unreadable.remove(join.info().id());
+        if (!hasBeenTried(join)) {
+            join.unreadable().ifPresent(why -> unreadable.put(join.info().id(), new Refusal(why, context.nanos())));
+            return false;
+        }
+        return hasItsOutputs(join.code());
     }
 
     /** Must be asked again at the moment of admission, since other workers are admitted meanwhile. */
@@ -77,6 +86,9 @@ final class Vetting {
         refusals.values().removeIf(refusal -> context.nanos() - refusal.nanos() > shownNanos);
         List<String> problems = new ArrayList<>();
         refusals.forEach((id, refusal) -> problems.add("worker " + id + " was refused: " + refusal.reason()));
+        unreadable.values().removeIf(failure -> context.nanos() - failure.nanos() > context.failureTimeoutNanos());
+        unreadable.forEach((id, failure) -> problems.add("worker " + id + " cannot join, since it cannot read the state that its code is to be tried on: "
+                + failure.reason() + ". If the object is lost or damaged, restore it from a backup, or start a new job from another savepoint"));
         state.members().stream()
                 .filter(member -> member.role() != JobStatus.Role.LEAVING && state.isOutdated(member))
                 .forEach(
