@@ -68,3 +68,12 @@ each starts at its own first record there.
 A fetch names the leader epoch of the batch before it, and the broker says if that is gone. An owner that starts past the end of the log blocks too. Our first version
 overlooked the leads of a joined range there, which the simulator found at its seed 408. The epoch is kept only in the worker's memory. Storing it
 in every checkpoint would close the gap that [the caveats](../docs/guarantees.md#caveats) describe, and has not been done.
+
+## A savepoint that retention has passed
+A restore used to be refused if one saved offset was gone, with the advice to give `--fresh-input`. On the same topic that read every other partition again
+on top of the saved state: in a test from outside, 1,247 of 2,230 events were counted twice while the job was healthy. We had even tested that replay as a feature.
+
+We could have made `--fresh-input` keep the offsets when the topic id is the saved one. But one option would then have two meanings, chosen by an id that the operator
+does not see, and savepoints of 0.1 have no id. We could also have let the job start and block, for `reset-input` to mend. But `copy-unread` and the check of a grown topic
+need the answer before any job exists. So there is a second option, `--skip-lost-input`, and `--fresh-input` is refused where the id proves it wrong. The test of the
+replay now expects that refusal.
