@@ -260,7 +260,7 @@ class ChangingInputIT {
             producer.beginTransaction();
             producer.send(new ProducerRecord<>("more-ticks", 0, null, "open".getBytes(UTF_8)))
                     .get();
-            send("more-ticks", 12, 19, 19);
+            send("more-ticks", 9, 19, 19);
 
             Run refused = Run.tidewater(copy);
             assertThat(refused.exitCode()).isNotZero();
