@@ -51,7 +51,8 @@ public sealed interface Message {
             @Field(4) Code code,
             @Field(5) boolean tried,
             @Field(6) Optional<String> obstacle,
-            @Field(7) StoreCheck store, @Field(8) Optional<String> unreadable)
+            @Field(7) StoreCheck store,
+            @Field(8) Optional<String> unreadable)
             implements Notice {
         public Join unableToRead(String why) {
             return new Join(job, nonce, info, code, tried, obstacle, store, Optional.of(why));

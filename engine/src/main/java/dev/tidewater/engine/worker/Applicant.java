@@ -1,16 +1,16 @@
 package dev.tidewater.engine.worker;
 
-import java.util.Optional;
-import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Lifetime;
 import dev.tidewater.engine.port.Loop;
+import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Exchange;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.StoreMarker;
 import dev.tidewater.engine.store.StoreGuard;
 import java.util.List;
+import java.util.Optional;
 
 /** Asks to join until it is admitted or refused. Its nonce keeps it from taking up a term that an earlier life has used. */
 final class Applicant implements Exchange.Handler {
@@ -99,7 +99,8 @@ final class Applicant implements Exchange.Handler {
     private void onTried(Result<Optional<String>> result) {
         join = switch (result) {
             case Result.Ok<Optional<String>>(Optional<String> obstacle) -> join.afterTrial(obstacle);
-            case Result.Failed<Optional<String>> failed -> ++failedTrials > 1 ? join.unableToRead(failed.detail()) : join;
+            case Result.Failed<Optional<String>> failed ->
+                ++failedTrials > 1 ? join.unableToRead(failed.detail()) : join;
         };
     }
 

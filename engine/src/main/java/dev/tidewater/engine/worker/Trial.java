@@ -71,7 +71,7 @@ final class Trial {
                         LOG.warn(
                                 "Cannot read the state to try this code on, and must before joining: {}",
                                 failed.detail());
-then.accept(failed);
+                        then.accept(failed);
                     } else if (result instanceof Result.Ok<Optional<String>>(Optional<String> obstacle)) {
                         obstacle.ifPresentOrElse(
                                 _ -> then.accept(result),

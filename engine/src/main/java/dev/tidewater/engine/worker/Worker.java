@@ -190,7 +190,14 @@ public final class Worker {
     private void apply(List<String> leftovers) {
         Lifetime life = new Lifetime(ports);
         Message.Join join = new Message.Join(
-                topics.job(), ports.random().nextLong(), info, code, false, Optional.empty(), StoreCheck.NONE, Optional.empty());
+                topics.job(),
+                ports.random().nextLong(),
+                info,
+                code,
+                false,
+                Optional.empty(),
+                StoreCheck.NONE,
+                Optional.empty());
         Applicant.Outcome outcome = new Applicant.Outcome() {
             @Override
             public void onAdmitted(Message.Assignment assignment, StoreGuard guard) {

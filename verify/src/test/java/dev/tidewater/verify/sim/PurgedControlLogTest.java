@@ -12,16 +12,23 @@ class PurgedControlLogTest extends StagedJob {
     @Test
     void aLeaderWritesItsStateAgainSoThatItsSuccessorHasIt() {
         Trace.silence();
-        cluster.kafka().observe((partition, _, entry) -> LedgerResult.decode(partition, entry).ifPresent(exactlyOnce::check));
+        cluster.kafka()
+                .observe((partition, _, entry) ->
+                        LedgerResult.decode(partition, entry).ifPresent(exactlyOnce::check));
         cluster.start();
         operator.watch();
-        await("the workers", () -> operator.status().filter(job -> job.workers().size() == cluster.workers().size()).isPresent());
+        await(
+                "the workers",
+                () -> operator.status()
+                        .filter(job -> job.workers().size() == cluster.workers().size())
+                        .isPresent());
         operator.client().command(new Command.Rescale(scenario.workers()), _ -> {});
         serveEveryKey();
 
         // Twice, since one might happen to be followed by a regular restatement.
         for (int purges = 0; purges < 2; purges++) {
-            SimPartition log = cluster.kafka().partitions(Cluster.TOPICS.control()).getFirst();
+            SimPartition log =
+                    cluster.kafka().partitions(Cluster.TOPICS.control()).getFirst();
             log.trim(log.extent().end());
             world.timeline().runFor(2 * scenario.settings().failureTimeout().toNanos());
             cluster.machines().forEach(Machine::losePower);

@@ -1,19 +1,19 @@
 package dev.tidewater.engine.control.log;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import dev.tidewater.engine.port.Log;
-import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.commit.FencedAppender;
+import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Rare;
+import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Settings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A leader's hand on the control log. A decision changes the state in memory at once, so that the next can build on it,
@@ -158,7 +158,9 @@ public final class Decisions {
     private void onTrimmedTo(long start) {
         if (start > restatedOffset) {
             if (restatedOffset > 0) {
-                LOG.warn("Something else has trimmed the control log {}, so the job's state is written there again. It must have no retention limit", log.topic());
+                LOG.warn(
+                        "Something else has trimmed the control log {}, so the job's state is written there again. It must have no retention limit",
+                        log.topic());
             }
             mustRestate = true;
             whenConfirmed(() -> {});
@@ -171,9 +173,10 @@ public final class Decisions {
         }
         long now = ports.loop().nanos();
         boolean restates = unsent.isEmpty()
-                && (mustRestate || now - restatedNanos
-                        > COLLECTIONS_PER_RESTATEMENT
-                                * settings.collectionInterval().toNanos());
+                && (mustRestate
+                        || now - restatedNanos
+                                > COLLECTIONS_PER_RESTATEMENT
+                                        * settings.collectionInterval().toNanos());
         if (restates) {
             restatedNanos = now;
             mustRestate = false;

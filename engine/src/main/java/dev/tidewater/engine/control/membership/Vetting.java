@@ -87,8 +87,12 @@ final class Vetting {
         List<String> problems = new ArrayList<>();
         refusals.forEach((id, refusal) -> problems.add("worker " + id + " was refused: " + refusal.reason()));
         unreadable.values().removeIf(failure -> context.nanos() - failure.nanos() > context.failureTimeoutNanos());
-        unreadable.forEach((id, failure) -> problems.add("worker " + id + " cannot join, since it cannot read the state that its code is to be tried on: "
-                + failure.reason() + ". If the object is lost or damaged, restore it from a backup, or start a new job from another savepoint"));
+        unreadable.forEach(
+                (id, failure) -> problems.add(
+                        "worker " + id
+                                + " cannot join, since it cannot read the state that its code is to be tried on: "
+                                + failure.reason()
+                                + ". If the object is lost or damaged, restore it from a backup, or start a new job from another savepoint"));
         state.members().stream()
                 .filter(member -> member.role() != JobStatus.Role.LEAVING && state.isOutdated(member))
                 .forEach(
