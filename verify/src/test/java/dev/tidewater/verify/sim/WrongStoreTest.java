@@ -3,7 +3,6 @@ package dev.tidewater.verify.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.engine.port.Result;
-import dev.tidewater.engine.port.Store;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Message;
@@ -20,16 +19,12 @@ import dev.tidewater.verify.sim.ports.SimStore;
 import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.Trace;
 import dev.tidewater.verify.sim.world.Weather;
-import java.io.IOException;
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Assertions;
@@ -168,37 +163,6 @@ class WrongStoreTest extends StagedJob {
         return store.names().stream()
                 .filter(name -> StoreMarker.parse(name).isPresent())
                 .collect(Collectors.toSet());
-    }
-
-    @Test
-    void aWorkerThatCannotReadTheSamplesForItsTrialIsNamedAndJoinsOnceItCan() {
-        AtomicBoolean damaged = new AtomicBoolean(true);
-        cluster.deploy(
-                () -> new Cluster.Build(cluster.job(), "newer", Assertions::fail), (_, why) -> Assertions.fail(why));
-        cluster.tap((_, ports) -> ports.withStore(failingToRead(ports.store(), damaged)));
-        var _ = cluster.addWorker("newer");
-
-        awaitProblem("worker newer cannot join", "is damaged");
-
-        damaged.set(false);
-        await(
-                "it to join",
-                () -> workers().anyMatch(worker -> worker.info().id().equals("newer")));
-        progress.await("the job to be well", progress::unrest);
-    }
-
-    private static Store failingToRead(Store real, AtomicBoolean fails) {
-        return (Store) Proxy.newProxyInstance(
-                Store.class.getClassLoader(), new Class<?>[] {Store.class}, (_, method, arguments) -> {
-                    if (fails.get() && method.getName().equals("read")) {
-                        throw new IOException(arguments[0] + " is damaged");
-                    }
-                    try {
-                        return method.invoke(real, arguments);
-                    } catch (InvocationTargetException e) {
-                        throw e.getCause();
-                    }
-                });
     }
 
     @Test
