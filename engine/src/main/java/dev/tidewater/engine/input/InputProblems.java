@@ -18,13 +18,15 @@ final class InputProblems {
                 failed.detail()
                         + ". Nothing is skipped. Start a new job from a savepoint, or to go on without those records, run "
                         + reset(stage, partition.index() + "=OFFSET") + " with the offset that follows them";
-            case RECREATED ->
-                failed.detail()
-                        + ". The job's offsets mean nothing in the new topic. To go on with it, make sure that it has "
-                        + input.partitions() + " partitions as before, and run " + reset(stage, "earliest");
+            case RECREATED -> recreated(failed.detail(), input);
             case TRUNCATED -> truncated(stage, partition);
             default -> "cannot read " + partition + " at offset " + offset + ": " + failed.detail();
         };
+    }
+
+    static String recreated(String what, Layout.Input input) {
+        return what + ". The job's offsets mean nothing in the new topic. To go on with it, make sure that it has "
+                + input.partitions() + " partitions as before, and run " + reset(input.stage(), "earliest");
     }
 
     static String truncated(String stage, Partition partition) {

@@ -162,7 +162,7 @@ public final class InputQueue {
 
     /** What it waits for once it has been emptied, unless it is at the end of its partition. */
     public Optional<Wait> waitsFor() {
-        if (!problem.isEmpty() || endOffset == UNSEEN) {
+        if (!problem.isEmpty() || isBlocked() || endOffset == UNSEEN) {
             return Optional.of(Wait.INPUT);
         }
         return reportedLag() == 0 ? Optional.empty() : Optional.of(heldBack ? Wait.TRANSACTION : Wait.INPUT);

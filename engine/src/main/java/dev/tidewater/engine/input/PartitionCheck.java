@@ -118,8 +118,13 @@ public final class PartitionCheck {
         ports.log().describeTopic(input.topic(), result -> {
             looking = false;
             lookedNanos = ports.loop().nanos();
-            if (result instanceof Result.Ok<Log.TopicInfo>(Log.TopicInfo topic)
-                    && topic.partitions() > input.partitions()) {
+            if (!(result instanceof Result.Ok<Log.TopicInfo>(Log.TopicInfo topic))) {
+                return;
+            }
+            if (topic.id().contradicts(input.state().topicId())) {
+                // A stage that has seen growth reads no more, so no failed read would tell of this.
+                finding = InputProblems.recreated("topic " + input.topic() + " was deleted and created again", input);
+            } else if (topic.partitions() > input.partitions()) {
                 finding = growth(Integer.toString(topic.partitions()));
                 onGrown();
             }

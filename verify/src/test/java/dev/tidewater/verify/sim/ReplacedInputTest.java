@@ -54,6 +54,19 @@ class ReplacedInputTest extends StagedJob {
                 .containsOnly(RangeStatus.UNKNOWN);
     }
 
+    @Test
+    void anInputThatHadGrownAndIsCreatedAgainIsNoLongerSaidToHaveGrown() {
+        cluster.kafka().grow(Ledger.INPUT, 2 * scenario.partitions());
+        world.timeline().runFor(10 * Timeline.SECONDS);
+        assertThat(ranges()).allMatch(range -> range.problem().orElseThrow().contains("partitions but had"));
+
+        cluster.kafka().recreate(Ledger.INPUT, scenario.partitions());
+        world.timeline().runFor(10 * Timeline.SECONDS);
+
+        assertThat(ranges()).allMatch(range -> range.problem().orElseThrow().contains("reset-input"));
+        assertThat(ranges()).isNotEmpty().extracting(RangeStatus::lag).containsOnly(RangeStatus.UNKNOWN);
+    }
+
     private List<RangeStatus> ranges() {
         return operator.status().orElseThrow().workers().stream()
                 .flatMap(worker -> worker.ranges().stream())
