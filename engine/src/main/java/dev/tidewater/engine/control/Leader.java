@@ -84,7 +84,7 @@ final class Leader implements Exchange.Handler {
         this.planning = new Planning(context, roster, admissions, scaling, this::fence);
         this.savepoints = new SavepointTaker(context, roster, guard);
         this.journal = new JournalWatch(context, roster);
-        this.journalReplacer = new JournalReplacer(context, journal, this::endWithoutFence);
+        this.journalReplacer = new JournalReplacer(context, journal, savepoints, this::endWithoutFence);
         this.remedies = new Remedies(
                 context, roster, planning, closingTerms, stuck, new StoreAcceptor(guard, markers), journalReplacer);
         this.overview = new Overview(context, roster, admissions, closingTerms, stuck, planning);

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.control.remedies;
 
+import dev.tidewater.engine.control.savepoints.SavepointTaker;
 import dev.tidewater.engine.control.log.ControlEvent;
 import dev.tidewater.engine.control.log.ControlState;
 import dev.tidewater.engine.control.log.LeaderContext;
@@ -24,13 +25,15 @@ public final class JournalReplacer {
     private final LeaderContext context;
     private final ControlState state;
     private final JournalWatch watch;
+    private final SavepointTaker savepoints;
     private final Consumer<Member> endTerm;
 
     /** @param endTerm logs the end of a term that has no open epoch */
-    public JournalReplacer(LeaderContext context, JournalWatch watch, Consumer<Member> endTerm) {
+    public JournalReplacer(LeaderContext context, JournalWatch watch, SavepointTaker savepoints, Consumer<Member> endTerm) {
         this.context = context;
         this.state = context.state();
         this.watch = watch;
+this.savepoints = savepoints;
         this.endTerm = endTerm;
     }
 
@@ -60,12 +63,14 @@ public final class JournalReplacer {
                         "The workers save all their state to the store and join again, and the job goes on with the new topic "
                                 + context.topics().journal()
                                 + ". Nothing is lost, unless a worker stops before that is done."
-                                + " The records of the old topic can never be used again.",
+                                + " The records of the old topic can never be used again, and a savepoint that has no cut yet fails.",
                         () -> {}));
     }
 
     /** Returns whether it has. */
     boolean completeIfReady() {
+        // A cut needs a commit, which needs the journal.
+        savepoints.failUncut("the job's journal was lost; take another savepoint when it has been replaced");
         if (obstacle().isPresent()) {
             return false;
         }

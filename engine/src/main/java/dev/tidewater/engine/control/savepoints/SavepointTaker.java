@@ -106,6 +106,13 @@ public final class SavepointTaker {
         return Optional.empty();
     }
 
+    /** Fails the savepoint that is under way, if it has no cut yet. */
+    public void failUncut(String why) {
+        state.savingUnderWay()
+                .filter(saving -> saving.phase() == SaveStatus.Phase.CUTTING)
+                .ifPresent(_ -> end(Optional.of(why)));
+    }
+
     private void carryOn(LoggedSavepoint saving) {
         if (saving.phase() == SaveStatus.Phase.COPYING) {
             copying = new PartCopier(context, roster, guard, saving.id(), this::end);

@@ -1,0 +1,29 @@
+package dev.tidewater.verify.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.verify.sim.cluster.Cluster;
+import dev.tidewater.verify.sim.world.Timeline;
+import org.junit.jupiter.api.Test;
+
+class SavepointWithoutJournalTest extends StagedTallies {
+    @Test
+    void aSavepointThatCannotBeCutDoesNotHoldUpTheJournalsReplacement() {
+        cluster.kafka().empty(Cluster.TOPICS.journal());
+        senders.touchEveryKey();
+        await(() -> problems().contains("replace-journal"));
+        operator.client().save("", _ -> {});
+        world.timeline().runFor(Timeline.SECONDS);
+
+        operator.client().remedy(new Remedy.ReplaceJournal(), true, _ -> {});
+        world.timeline().runFor(10 * Timeline.SECONDS);
+
+        assertThat(problems()).doesNotContain("journal");
+        serveEveryKey();
+    }
+
+    private String problems() {
+        return operator.status().orElseThrow().problems().toString();
+    }
+}
