@@ -157,7 +157,7 @@ public final class Decisions {
 
     private void onTrimmedTo(long start) {
         if (start > restatedOffset) {
-            if (restatedOffset > 0) {
+            if (restatedOffset > 0 || generation == 0) {
                 LOG.warn(
                         "Something else has trimmed the control log {}, so the job's state is written there again. It must have no retention limit",
                         log.topic());
