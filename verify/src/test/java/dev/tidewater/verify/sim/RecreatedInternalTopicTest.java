@@ -33,5 +33,4 @@ class RecreatedInternalTopicTest extends StagedTallies {
         await(() -> !answers.isEmpty());
         return answers.getFirst();
     }
-
 }

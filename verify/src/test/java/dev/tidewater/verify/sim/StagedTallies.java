@@ -15,7 +15,6 @@ import dev.tidewater.verify.sim.world.Trace;
 import dev.tidewater.verify.sim.world.World;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
-
 import org.junit.jupiter.api.BeforeEach;
 
 /** A job of two stages, with declared state, to which nothing happens but what a test does. */
@@ -28,8 +27,8 @@ abstract class StagedTallies {
     final TallySenders senders = new TallySenders(world, scenario, cluster.kafka(), checker);
     final Operator operator = new Operator(world, scenario, cluster, Optional::empty);
 
-@BeforeEach
-void runUntilIdle() {
+    @BeforeEach
+    void runUntilIdle() {
         Trace.silence();
         cluster.kafka().observe(checker);
         cluster.start();
@@ -40,8 +39,7 @@ void runUntilIdle() {
         operator.client().command(new Command.Rescale(scenario.workers()), _ -> {});
         serveEveryKey();
         world.timeline().runFor(5 * Timeline.SECONDS);
-
-}
+    }
 
     void serveEveryKey() {
         senders.touchEveryKey();

@@ -1,6 +1,5 @@
 package dev.tidewater.verify.sim;
 
-
 import dev.tidewater.engine.port.Store;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.world.Timeline;
@@ -14,19 +13,23 @@ import org.junit.jupiter.api.Test;
 class UnreadableSampleTest extends StagedTallies {
     @Test
     void aWorkerThatCannotReadTheSamplesForItsTrialIsNamedAndJoinsOnceItCan() {
-await(() -> !cluster.store().runs().isEmpty());
-world.timeline().runFor(5 * Timeline.SECONDS);
+        await(() -> !cluster.store().runs().isEmpty());
+        world.timeline().runFor(5 * Timeline.SECONDS);
         AtomicBoolean damaged = new AtomicBoolean(true);
         cluster.deploy(
                 () -> new Cluster.Build(cluster.job(), "newer", Assertions::fail), (_, why) -> Assertions.fail(why));
         cluster.tap((_, ports) -> ports.withStore(failingToRead(ports.store(), damaged)));
         var _ = cluster.addWorker("newer");
 
-await(() -> operator.status().orElseThrow().problems().stream().anyMatch(problem -> problem.startsWith("worker newer cannot join") && problem.contains("is damaged")));
+        await(() -> operator.status().orElseThrow().problems().stream()
+                .anyMatch(problem -> problem.startsWith("worker newer cannot join") && problem.contains("is damaged")));
 
-damaged.set(false);
-await(() -> operator.status().filter(job -> job.workers().size() == cluster.workers().size() && job.problems().isEmpty()).isPresent());
-}
+        damaged.set(false);
+        await(() -> operator.status()
+                .filter(job -> job.workers().size() == cluster.workers().size()
+                        && job.problems().isEmpty())
+                .isPresent());
+    }
 
     private static Store failingToRead(Store real, AtomicBoolean fails) {
         return (Store) Proxy.newProxyInstance(
@@ -41,5 +44,4 @@ await(() -> operator.status().filter(job -> job.workers().size() == cluster.work
                     }
                 });
     }
-
 }

@@ -1,10 +1,10 @@
 package dev.tidewater.engine.control.remedies;
 
-import dev.tidewater.engine.control.savepoints.SavepointTaker;
 import dev.tidewater.engine.control.log.ControlEvent;
 import dev.tidewater.engine.control.log.ControlState;
 import dev.tidewater.engine.control.log.LeaderContext;
 import dev.tidewater.engine.control.log.Member;
+import dev.tidewater.engine.control.savepoints.SavepointTaker;
 import dev.tidewater.engine.control.storage.JournalWatch;
 import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.protocol.Remedy;
@@ -29,11 +29,12 @@ public final class JournalReplacer {
     private final Consumer<Member> endTerm;
 
     /** @param endTerm logs the end of a term that has no open epoch */
-    public JournalReplacer(LeaderContext context, JournalWatch watch, SavepointTaker savepoints, Consumer<Member> endTerm) {
+    public JournalReplacer(
+            LeaderContext context, JournalWatch watch, SavepointTaker savepoints, Consumer<Member> endTerm) {
         this.context = context;
         this.state = context.state();
         this.watch = watch;
-this.savepoints = savepoints;
+        this.savepoints = savepoints;
         this.endTerm = endTerm;
     }
 
