@@ -207,7 +207,7 @@ final class LedgerSimulation extends Simulation {
             settleAndAudit();
             blackout();
         } else {
-            losses.loseTheLastCopyOfARun(twins::runsInUse);
+            losses.loseTheLastCopyOfARun(twins::runsInUse, twins::isWorkingSet);
             senders.touchEveryKey();
             settleAndAudit();
         }

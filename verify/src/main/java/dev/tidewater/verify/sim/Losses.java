@@ -72,8 +72,8 @@ final class Losses {
         world.coverage().reached(Situation.LOST_RUNS_MENDED);
     }
 
-    /** The job must say so, and delete nothing until the backup is restored. */
-    void loseTheLastCopyOfARun(Supplier<Set<String>> runsInUse) {
+    /** The job must say so, and delete nothing until the backup is restored. A working set it can do without. */
+    void loseTheLastCopyOfARun(Supplier<Set<String>> runsInUse, Predicate<String> isWorkingSet) {
         Optional<String> victim = cluster.store().runs().stream()
                 .filter(runsInUse.get()::contains)
                 .findFirst();
@@ -91,7 +91,9 @@ final class Losses {
         String garbage = new RunName(RunName.parse(victim.get()).orElseThrow().instance(), new Term(0), 0).toString();
         cluster.store().plant(garbage);
         cluster.machines().forEach(cluster::boot);
-        if (runsInUse.get().contains(victim.get())) {
+        if (isWorkingSet.test(victim.get())) {
+            progress.await("the job to rest without a working set", progress::unrest);
+        } else if (runsInUse.get().contains(victim.get())) {
             awaitProblem(victim.get());
             world.timeline().runFor(3 * collectionNanos);
             if (!cluster.store().names().contains(garbage)) {

@@ -2,6 +2,7 @@ package dev.tidewater.verify.sim.check;
 
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.checkpoint.Span;
+import dev.tidewater.engine.run.Family;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.ports.SimPartition;
 import dev.tidewater.verify.sim.world.Timeline;
@@ -60,6 +61,13 @@ public final class TwinChecker {
                 .flatMap(checkpoint -> checkpoint.layers().stream())
                 .map(layer -> layer.run().name())
                 .collect(Collectors.toSet());
+    }
+
+    /** Such a run is only a copy, which its range drops if it cannot be read. */
+    public boolean isWorkingSet(String run) {
+        return ownership.latestCheckpoints().stream()
+                .flatMap(checkpoint -> checkpoint.layers().stream())
+                .anyMatch(layer -> layer.run().name().equals(run) && layer.run().family() == Family.WORKING_SET);
     }
 
     private void check(Checkpoint checkpoint) {
