@@ -27,12 +27,12 @@ differences from `v0.1.0`, with one question for each: could a real bug hide beh
 | `LogContract` lost tests | All but two moved to `BasicLogContract`. Those two were about searching and stamping by a commit's time, and their successors test floors. |
 | The `POISON` run resets clocks after its storm | As `ALARMS` always did. A processing-time timer rightly waits for its worker's clock. |
 | `KafkaTopicsIT` sets an output to `delete` | Its broker now compacts by default, which is harsher, and a compacted topic refuses the test's records for having no key. |
-| `RangeCacheTest` lost its tests of loading ahead, and `MissHabitsTest` went | Their mechanisms were replaced by pins and read-ahead, which have tests of their own. |
+| `RangeCacheTest` lost its tests of loading ahead, and `MissHabitsTest` went | Their mechanisms were replaced by pins and read-ahead, which have tests of their own. The limit on memory for running ahead was left with none, and now has `RunAheadBudgetTest`. |
 | `MeteringTest` lost five tests | They tested the job's own read-ahead, which is gone. The comparison with the literal specification stays. |
 | `FormatVersionsTest` went | The golden files hold each field by name, where it hashed only types. |
 | `EmptiedVoterIT` is skipped on Kafka 3.9 | It still runs on the bundled version. |
 | The fault check sets repeats and doomed input aside | A repeat must equal a record from before the fault, comes once, and is counted against what the remedy said. |
-| `FleetSimulationTest` does not count reads by key among a worker's peers | The bound of 12 is the same, a bound of 3 at rest is new, and reads still count as messages. But nothing now bounds the connections that reads open. |
+| `FleetSimulationTest` does not count reads by key among a worker's peers | The bound of 12 is the same, a bound of 3 at rest is new, and reads still count as messages. A second check found that a read which went to every node would pass both bounds, so the nodes that a worker asks are now held to 20. Those that it answers have no bound. |
 | The `lost-objects` drill gives workers fresh copies first | A storm had damaged the last copy, and then blocking is right. The simulator still loses runs under old copies. |
 | Tests of savepoints run `savepoint detach` before they wait for the job to let go | A job no longer rewrites its savepoint unasked. What they then require is the same. |
 | `RequestChecker` allows repeated requests when a call that threw is tried again early | Only after a call has thrown. As with a blocked range, it excuses all of that worker's keys at that moment, and not just the one. |
@@ -40,6 +40,7 @@ differences from `v0.1.0`, with one question for each: could a real bug hide beh
 ## Milder than it was
 The fault check's brokers now have `quota.window.num=2`, where Kafka's default is 11. With the default, a broker once paused the job for 189 s after its
 quota was lifted, and the run gave up. The pause is Kafka's, and no check of answers was relaxed. But the fault check no longer shows that a job gets through pauses of minutes.
+Its quota also rose, from 20 kB a second to 70 for the metering job and 200 for the shop at the default rate, and `deposed-broker` no longer comes with a quota on fetches.
 
 ## The ways out, against each other
 Each way out had been tested alone. Reading them in pairs found five faults, each of which now has a test that fails without its fix.

@@ -11,6 +11,7 @@ import java.util.function.ToLongFunction;
  *
  * @param workerKafkaCalls the mean over all workers, spares included
  * @param mostPeers the most nodes that any one worker sent to, controllers included, other than for reads by key
+ * @param mostAskedForReads the most nodes to which any one worker sent a read by key
  */
 public record FleetStage(
         String name,
@@ -22,7 +23,8 @@ public record FleetStage(
         double controllerAppendedKilobytes,
         double workerMessages,
         double workerKafkaCalls,
-        int mostPeers) {
+        int mostPeers,
+        int mostAskedForReads) {
 
     public static final String HEADER = """
                                           | controllers, a second                         | a worker, a second
@@ -41,7 +43,11 @@ public record FleetStage(
                 sum(controllers, count -> count.appendedBytes) / seconds / 1000,
                 sum(workers, count -> count.messages) / seconds / workers.size(),
                 sum(workers, count -> count.kafkaCalls) / seconds / workers.size(),
-                workers.stream().mapToInt(count -> count.peers.size()).max().orElse(0));
+                workers.stream().mapToInt(count -> count.peers.size()).max().orElse(0),
+                workers.stream()
+                        .mapToInt(count -> count.askedForReads.size())
+                        .max()
+                        .orElse(0));
     }
 
     public String row() {

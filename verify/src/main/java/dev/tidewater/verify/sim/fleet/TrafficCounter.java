@@ -25,6 +25,7 @@ final class TrafficCounter {
         long appends;
         long appendedBytes;
         final Set<Address> peers = new HashSet<>();
+        final Set<Address> askedForReads = new HashSet<>();
     }
 
     private record OpenRead(Address caller, long id) {}
@@ -43,7 +44,7 @@ final class TrafficCounter {
         });
         Network network = spy(Network.class, ports.network(), arguments -> {
             Count count = countOf(machine);
-            if (arguments[0] instanceof Address peer && !isOfARead(peer, arguments)) {
+            if (arguments[0] instanceof Address peer && !isOfARead(peer, arguments, count)) {
                 count.peers.add(peer);
             }
             if (arguments[arguments.length - 1] instanceof byte[] message) {
@@ -71,9 +72,9 @@ final class TrafficCounter {
 
     /**
      * Whether a message is a read by key, or the one reply to it. Those go wherever the job's clients choose to ask, so the
-     * peers that they add show the clients' rate, and nothing about the fleet.
+     * peers that they add show the clients' rate, and nothing about the fleet. Whom a node asks is counted apart.
      */
-    private boolean isOfARead(Address peer, Object[] arguments) {
+    private boolean isOfARead(Address peer, Object[] arguments, Count sender) {
         if (arguments.length < 3 || !(arguments[2] instanceof byte[] bytes)) {
             return false;
         }
@@ -81,6 +82,7 @@ final class TrafficCounter {
             case Message.Call call
             when call.request() instanceof Request.Read -> {
                 openReads.add(new OpenRead(call.caller(), call.id()));
+                sender.askedForReads.add(peer);
                 yield true;
             }
             case Message.Reply reply -> openReads.remove(new OpenRead(peer, reply.id()));

@@ -35,6 +35,14 @@ class FleetSimulationTest {
         assertThat(large).allSatisfy(stage -> assertThat(stage.mostPeers()).isBetween(1, 12));
     }
 
+    /** At the highest rate that can be drawn, clients ask a worker five times in a stage on average, and the busiest about 12. */
+    @Test
+    void aWorkerSendsReadsToOnlyAFewOthers() {
+        assertThat(atPeak(large).mostAskedForReads()).isPositive();
+        assertThat(large)
+                .allSatisfy(stage -> assertThat(stage.mostAskedForReads()).isLessThanOrEqualTo(20));
+    }
+
     /** The third is a client from outside the cluster. */
     @Test
     void atRestAWorkerTalksOnlyToTheTwoControllers() {
