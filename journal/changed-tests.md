@@ -42,6 +42,9 @@ The fault check's brokers now have `quota.window.num=2`, where Kafka's default i
 quota was lifted, and the run gave up. The pause is Kafka's, and no check of answers was relaxed. But the fault check no longer shows that a job gets through pauses of minutes.
 Its quota also rose, from 20 kB a second to 70 for the metering job and 200 for the shop at the default rate, and `deposed-broker` no longer comes with a quota on fetches.
 
+One later change has not had this check. `SavepointsIT` expected `--fresh-input` on the saved topic to count every record twice, and now expects
+[a refusal](changing-inputs.md#a-savepoint-that-retention-has-passed). `ChangingInputIT` covers that option on another topic.
+
 ## The ways out, against each other
 Each way out had been tested alone. Reading them in pairs found five faults, each of which now has a test that fails without its fix.
 

@@ -197,7 +197,7 @@ final class Routes {
         }
         if (topic != null && partition.index() >= topic.partitions().size()) {
             return Answers.refused("Kafka has no partition " + partition + ": the topic has "
-                    + topic.partitions().size() + ". If it was created again, it needs as many as before");
+                    + topic.partitions().size() + ". An input or output that is created again needs as many as before");
         }
         return Answers.unavailable("Kafka has no leader for " + partition + " just now");
     }
