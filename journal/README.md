@@ -20,7 +20,8 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 ## State
 - [State in memory](state-in-memory.md)
 - [Run files](run-files.md), and [runs or RocksDB](runs-or-rocksdb.md)
-- [What a miss costs](misses.md), and [the quarter hour](quarter-hour.md)
+- [Calls that wait](calls-that-wait.md), and [reading ahead](working-set.md). They replace [rehearsed calls](misses.md) and [read-ahead in the job](quarter-hour.md)
+- [Deleting a range of entries](range-deletions.md)
 - [Big merges](big-merges.md)
 - [A failover with the working set in the store](failover-from-the-store.md)
 
@@ -64,5 +65,5 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [Checking the calls that wait](checking-calls.md)
 - [Checking the tests that changed after 0.1, and the ways out against each other](changed-tests.md)
 - [Faults on separate machines](faults-on-separate-machines.md)
-- [The long runs](long-runs.md), and [running the tests](running-the-tests.md)
+- [The long runs](long-runs.md), [running the tests](running-the-tests.md), and [recovering on two cores](two-cores.md)
 - [What grows with the fleet](scale.md)

@@ -1,5 +1,7 @@
 # What a miss costs
 
+*[Parked calls](calls-that-wait.md) have replaced the look-ahead that this page describes.*
+
 ## The problem
 At a new quarter hour each meter reads three old slots: a day, a week and 35 days back. For some seconds nearly every event
 does. On 1-core machines at 15,000 events/s a worker, the first such stretch put one worker 7 s behind, with no rescale.

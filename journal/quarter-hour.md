@@ -1,5 +1,7 @@
 # The quarter hour, at 10 GB a worker
 
+*The engine now [reads ahead by itself](working-set.md), and the job that this page describes is at the tag `v0.1.0`.*
+
 ## The problem
 The headline benchmark added 3.2 to 9.6 s, and 0.5 to 0.8 s with no quarter hour in it. We had been making misses cheaper
 ([misses.md](misses.md)) without knowing what was left to gain. So we first had each worker log where its events wait
