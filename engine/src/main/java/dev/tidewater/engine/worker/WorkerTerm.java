@@ -302,10 +302,11 @@ final class WorkerTerm implements Exchange.Handler {
     /** About a millisecond of processing, after which answers and messages get their turn. */
     private void step() {
         stepScheduled = false;
-        long deadlineNanos = ports.loop().nanos() + STEP_NANOS;
+        long startNanos = ports.loop().nanos();
+        long deadlineNanos = startNanos + STEP_NANOS;
         List<HeldRange> inTurn = new ArrayList<>(ranges.values());
         Collections.rotate(inTurn, -firstToRun++);
-        inTurn.sort(Comparator.comparingLong(HeldRange::placeInBacklog));
+        inTurn.sort(Comparator.comparingLong(range -> range.placeInBacklog(startNanos)));
         snapshots.startIfPressed(workshop.committer().counted());
         boolean more = false;
         for (HeldRange range : inTurn) {

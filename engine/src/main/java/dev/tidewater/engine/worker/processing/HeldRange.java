@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class HeldRange implements Participant {
 
     private static final int LAG_OF_A_BACKLOG = 4096;
+    private static final long LONGEST_WAIT_NANOS = 500_000_000;
 
     private enum Phase {
         WAITING,
@@ -47,10 +48,12 @@ public final class HeldRange implements Participant {
     private Phase phase = Phase.WAITING;
     private @Nullable Processor processor;
     private boolean reportedLanded;
+    private long turnNanos;
 
     public HeldRange(Workshop workshop, Grant grant) {
         this.workshop = workshop;
         this.grant = grant;
+        this.turnNanos = workshop.facilities().ports().loop().nanos();
         this.log = new EpochLog(workshop.facilities().ports().loop(), grant);
         this.input = workshop.inputs().open(grant.range(), grant.offsetHint());
         Network network = workshop.facilities().ports().network();
@@ -94,14 +97,24 @@ public final class HeldRange implements Participant {
 
     /** Returns whether it could go on at once. */
     public boolean process(long deadlineNanos) {
+        long nowNanos = workshop.facilities().ports().loop().nanos();
+        if (nowNanos <= deadlineNanos) {
+            turnNanos = nowNanos;
+        }
         return phase == Phase.OPEN && processor().process(deadlineNanos);
     }
 
     /**
      * Ranges that keep up come first. The others go in the order of their reads, each to the end of its read, so that a
      * commit holds many events of few keys rather than few of many.
+     *
+     * <p>One read can fill many commits, and so last for minutes while Kafka is slow. A range that has been left out for long
+     * therefore goes before all others.
      */
-    public long placeInBacklog() {
+    public long placeInBacklog(long nowNanos) {
+        if (nowNanos - turnNanos > LONGEST_WAIT_NANOS) {
+            return turnNanos - nowNanos;
+        }
         return input.isEmpty() || input.lag() <= LAG_OF_A_BACKLOG
                 ? 0
                 : input.headBatch().serial();
