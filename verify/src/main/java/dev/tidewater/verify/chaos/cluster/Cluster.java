@@ -46,8 +46,6 @@ public final class Cluster implements AutoCloseable {
     private static final List<String> SETTINGS_FOR_OPERATIONS = List.of(
             "--set=log.cleaner.backoff.ms=500",
             "--set=log.retention.check.interval.ms=1000",
-            // A client must pay off this many seconds of traffic, which after a backlog would take it minutes.
-            "--set=quota.window.num=2",
             "--set=replica.socket.timeout.ms=10000",
             "--set=replica.lag.time.max.ms=10000");
 
