@@ -39,8 +39,11 @@ public final class WorkingSetChecker {
     private final SimStore store;
     private final LedgerOracle oracle;
 
-    /** By working set, the commits that it may hold although no layer did when it was first seen. */
-    private final Map<String, List<Span>> aheadBy = new HashMap<>();
+    /**
+     * By working set, its earliest checkpoint, whose spans are the commits that it may hold although no layer did. A successor's
+     * checkpoint can be seen before that of the epoch which saved it.
+     */
+    private final Map<String, Checkpoint> earliest = new HashMap<>();
 
     private final Set<List<Layer>> checked = new HashSet<>();
 
@@ -52,7 +55,8 @@ public final class WorkingSetChecker {
     public void check(Checkpoint checkpoint) {
         List<List<Span>> ahead = checkpoint.layers().stream()
                 .filter(layer -> layer.run().family() == Family.WORKING_SET)
-                .map(file -> aheadBy.computeIfAbsent(file.run().name(), _ -> checkpoint.spans()))
+                .map(file -> earliest.merge(file.run().name(), checkpoint, WorkingSetChecker::earlier))
+                .map(Checkpoint::spans)
                 .toList();
         if (ahead.isEmpty()
                 || ahead.stream().flatMap(List::stream).anyMatch(span -> isNotInALayerYet(span, checkpoint))
@@ -67,6 +71,10 @@ public final class WorkingSetChecker {
         } catch (IOException | MalformedException _) {
             // A fault has damaged a run.
         }
+    }
+
+    private static Checkpoint earlier(Checkpoint seen, Checkpoint other) {
+        return other.epoch().compareTo(seen.epoch()) < 0 ? other : seen;
     }
 
     private static boolean isNotInALayerYet(Span earlier, Checkpoint checkpoint) {
