@@ -38,9 +38,9 @@ differences from `v0.1.0`, with one question for each: could a real bug hide beh
 | `RequestChecker` allows repeated requests when a call that threw is tried again early | Only after a call has thrown. As with a blocked range, it excuses all of that worker's keys at that moment, and not just the one. |
 
 ## Milder than it was
-The fault check's brokers now have `quota.window.num=2`, where Kafka's default is 11. With the default, a broker once paused the job for 189 s after its
-quota was lifted, and the run gave up. The pause is Kafka's, and no check of answers was relaxed. But the fault check no longer shows that a job gets through pauses of minutes.
-Its quota also rose, from 20 kB a second to 70 for the metering job and 200 for the shop at the default rate, and `deposed-broker` no longer comes with a quota on fetches.
+With Kafka's default `quota.window.num`, a broker once paused the job for 189 s after its quota was lifted, and the fault check gave up. The window was then shortened,
+which made the fault milder, so the default is back. But the quota also rose, from 20 kB a second to 70 for the metering job and 200 for the shop at the default rate, and
+`deposed-broker` no longer comes with a quota on fetches. No check of answers was relaxed.
 
 One later change has not had this check. `SavepointsIT` expected `--fresh-input` on the saved topic to count every record twice, and now expects
 [a refusal](changing-inputs.md#a-savepoint-that-retention-has-passed). `ChangingInputIT` covers that option on another topic.

@@ -57,7 +57,7 @@ The failure is open. One worker had all 24 ranges, and each commit took seconds.
 join gave under ten results in ten seconds, and its event time stood still for 140 s. It went on when the follower was quick again. Our guess is
 that the few bytes which such commits carry are not shared fairly among ranges.
 
-The checker now gives workers fresh copies before the store loses its runs. It also sizes the quota by the load, and shortens the time that Kafka measures it over.
+The checker now gives workers fresh copies before the store loses its runs. It also sizes the quota by the load.
 Two short runs followed, with only `quota`, `lost-objects` and `doubled-partitions`, at a load average of 200. Metering on 4.4 passed. The shop on 3.9
 **failed**: it had not caught up 120 s after its storm, and the status named the interval join's ranges.
 

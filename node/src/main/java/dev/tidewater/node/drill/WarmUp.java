@@ -38,6 +38,7 @@ public final class WarmUp {
     private final CompletableFuture<Supplier<InputSample>> sampler = new CompletableFuture<>();
     private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
     private volatile @Nullable Drill current;
+    private final long beganNanos = System.nanoTime();
     private volatile boolean warm;
 
     private WarmUp(LoadedJob loaded, boolean storeIsS3, Optional<MutualTls> tls, Path directory, Duration longest) {
@@ -71,9 +72,12 @@ public final class WarmUp {
         sampler.complete(samples);
     }
 
-    /** Once true, it stays so, since later drills only add a little. */
+    /**
+     * Once true, it stays so, since later drills only add a little. On a full machine the compiler hardly runs and a drill
+     * takes all its time, so after half of that the worker offers itself as it is.
+     */
     public boolean isWarm() {
-        return warm || stopped.isDone();
+        return warm || stopped.isDone() || System.nanoTime() - beganNanos > longest.toNanos() / 2;
     }
 
     /** Does not wait. */
