@@ -1,16 +1,20 @@
 package dev.tidewater.engine.run;
 
 import java.io.IOException;
-import java.util.HashMap;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decoded blocks up to a number of bytes, dropping the least recently used. Runs never change and names are never used
- * again, so nothing here goes stale. Thread-safe.
+ * Decoded blocks up to a number of bytes, dropping the oldest that has not been used since it was last passed over. Runs
+ * never change and names are never used again, so nothing here goes stale.
+ *
+ * <p>It is thread-safe without a common lock. Threads of low priority use it too, and on a full machine one that was preempted
+ * while it held such a lock kept every read waiting.
  */
 final class BlockCache {
     /** What an entry's objects take besides their arrays' content. */
@@ -36,12 +40,24 @@ final class BlockCache {
         T load() throws IOException;
     }
 
-    private record Entry(Object value, long bytes) {}
+    private static final class Entry {
+        final Place<?> place;
+        final Object value;
+        final long bytes;
+        volatile boolean used;
+
+        Entry(Place<?> place, Object value, long bytes) {
+            this.place = place;
+            this.value = value;
+            this.bytes = bytes;
+        }
+    }
 
     private final long limitBytes;
-    private final Map<Place<?>, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
-    private final Map<Place<?>, Flight> flights = new HashMap<>();
-    private long heldBytes;
+    private final Map<Place<?>, Entry> entries = new ConcurrentHashMap<>();
+    private final Queue<Entry> oldestFirst = new ConcurrentLinkedQueue<>();
+    private final Map<Place<?>, Flight> flights = new ConcurrentHashMap<>();
+    private final AtomicLong heldBytes = new AtomicLong();
 
     BlockCache(long limitBytes) {
         this.limitBytes = limitBytes;
@@ -49,35 +65,58 @@ final class BlockCache {
 
     /** The cached value, or the loader's, which should {@link #put} it. Callers that miss together share one load. */
     <T> T get(Place<T> place, Loader<T> loader) throws IOException {
-        Flight flight;
-        synchronized (this) {
-            Entry entry = entries.get(place);
-            if (entry != null) {
-                return place.type().cast(entry.value());
-            }
-            flight = flights.computeIfAbsent(place, _ -> new Flight());
+        Optional<T> cached = peek(place);
+        if (cached.isPresent()) {
+            return cached.get();
         }
+        Flight flight = flights.computeIfAbsent(place, _ -> new Flight());
         try {
-            return place.type().cast(flight.outcome(loader));
+            // An earlier flight may have ended since the first look.
+            return place.type().cast(flight.outcome(() -> {
+                Optional<T> landed = peek(place);
+                return landed.isPresent() ? landed.get() : loader.load();
+            }));
         } finally {
-            synchronized (this) {
-                flights.remove(place, flight);
-            }
+            flights.remove(place, flight);
         }
     }
 
-    synchronized <T> Optional<T> peek(Place<T> place) {
-        return Optional.ofNullable(entries.get(place)).map(entry -> place.type().cast(entry.value()));
+    <T> Optional<T> peek(Place<T> place) {
+        Entry entry = entries.get(place);
+        if (entry == null) {
+            return Optional.empty();
+        }
+        if (!entry.used) {
+            entry.used = true;
+        }
+        return Optional.of(place.type().cast(entry.value));
     }
 
-    synchronized <T> void put(Place<T> place, T value, long bytes) {
-        Entry entry = new Entry(value, bytes + ENTRY_OVERHEAD_BYTES);
-        if (entry.bytes() > limitBytes || entries.putIfAbsent(place, entry) != null) {
+    <T> void put(Place<T> place, T value, long bytes) {
+        Entry entry = new Entry(place, value, bytes + ENTRY_OVERHEAD_BYTES);
+        if (entry.bytes > limitBytes || entries.putIfAbsent(place, entry) != null) {
             return;
         }
-        heldBytes += entry.bytes();
-        for (Iterator<Entry> oldest = entries.values().iterator(); heldBytes > limitBytes; oldest.remove()) {
-            heldBytes -= oldest.next().bytes();
+        heldBytes.addAndGet(entry.bytes);
+        evictDownToTheLimit();
+        oldestFirst.add(entry);
+    }
+
+    private void evictDownToTheLimit() {
+        // Readers could otherwise mark entries as fast as they are passed over.
+        int chances = entries.size();
+        while (heldBytes.get() > limitBytes) {
+            Entry oldest = oldestFirst.poll();
+            if (oldest == null) {
+                return;
+            }
+            if (oldest.used && chances-- > 0) {
+                oldest.used = false;
+                oldestFirst.add(oldest);
+            } else {
+                entries.remove(oldest.place);
+                heldBytes.addAndGet(-oldest.bytes);
+            }
         }
     }
 
