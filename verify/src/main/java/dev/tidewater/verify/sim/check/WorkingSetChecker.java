@@ -7,6 +7,7 @@ import dev.tidewater.engine.cell.Page;
 import dev.tidewater.engine.cell.PageQuery;
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.checkpoint.Span;
+import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.memory.MemoryDisk;
 import dev.tidewater.engine.memory.MemoryStore;
@@ -27,6 +28,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * P8: a saved working set, with the layers above it, says what the other layers say. A wrong one seldom gives a wrong answer,
@@ -39,11 +42,8 @@ public final class WorkingSetChecker {
     private final SimStore store;
     private final LedgerOracle oracle;
 
-    /**
-     * By working set, its earliest checkpoint, whose spans are the commits that it may hold although no layer did. A successor's
-     * checkpoint can be seen before that of the epoch which saved it.
-     */
-    private final Map<String, Checkpoint> earliest = new HashMap<>();
+    /** By working set, the checkpoint in which each epoch was first seen to have it. */
+    private final Map<String, SortedMap<Epoch, Checkpoint>> sightings = new HashMap<>();
 
     private final Set<List<Layer>> checked = new HashSet<>();
 
@@ -55,8 +55,7 @@ public final class WorkingSetChecker {
     public void check(Checkpoint checkpoint) {
         List<List<Span>> ahead = checkpoint.layers().stream()
                 .filter(layer -> layer.run().family() == Family.WORKING_SET)
-                .map(file -> earliest.merge(file.run().name(), checkpoint, WorkingSetChecker::earlier))
-                .map(Checkpoint::spans)
+                .map(file -> aheadBy(file, checkpoint))
                 .toList();
         if (ahead.isEmpty()
                 || ahead.stream().flatMap(List::stream).anyMatch(span -> isNotInALayerYet(span, checkpoint))
@@ -73,8 +72,18 @@ public final class WorkingSetChecker {
         }
     }
 
-    private static Checkpoint earlier(Checkpoint seen, Checkpoint other) {
-        return other.epoch().compareTo(seen.epoch()) < 0 ? other : seen;
+    /**
+     * The commits that a working set may hold although no layer did, when it was first seen in the oldest epoch that had all
+     * these keys. A successor can be seen before its predecessor, and a sibling's spans say nothing about these keys.
+     */
+    private List<Span> aheadBy(Layer file, Checkpoint checkpoint) {
+        SortedMap<Epoch, Checkpoint> seen = sightings.computeIfAbsent(file.run().name(), _ -> new TreeMap<>());
+        seen.putIfAbsent(checkpoint.epoch(), checkpoint);
+        return seen.values().stream()
+                .filter(first -> first.range().slice().covers(checkpoint.range().slice()))
+                .findFirst()
+                .orElseThrow()
+                .spans();
     }
 
     private static boolean isNotInALayerYet(Span earlier, Checkpoint checkpoint) {
