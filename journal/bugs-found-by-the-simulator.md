@@ -121,5 +121,8 @@ there was nothing to withdraw. It now does so in every round of collection, whic
 **No lag, half a minute ago** (seed 231741). While the control log is slow the status is the last one that became durable, and under a quota that was 35 s old. It said that the
 job was throttled, but also that no input was waiting. A lag of 0 that is older than 2 s is now shown as unknown.
 
+**A skipped record that came after all** (seeds 522766 and 533755 at 241617f; a known limit). An operator skipped a doubtful record, and its fenced worker woke and
+sent it, out of order. The guarantees list this caveat, but `OrderChecker` did not know it. It now allows as many late records in a topic as were skipped there.
+
 **The checker took a working set for state** (seed 471067 at ae7ae5c; no bug). It demanded that nothing be collected while a run was lost, but that run was a saved
 working set, which its range rightly dropped. For such a run the simulator now demands that the job comes to rest without it.

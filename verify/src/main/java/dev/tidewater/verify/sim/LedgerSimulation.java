@@ -236,7 +236,7 @@ final class LedgerSimulation extends Simulation {
     }
 
     private void harmOutputs() {
-        fences.listen(new ResumptionChecker(world.coverage(), cluster.kafka(), exactlyOnce)::onDecision);
+        fences.listen(new ResumptionChecker(world.coverage(), cluster.kafka(), exactlyOnce, order)::onDecision);
         OutputTrial trial = new OutputTrial(world, scenario, cluster, senders, operator, exactlyOnce);
         for (int rounds = world.dice().between(1, 2); rounds > 0; rounds--) {
             trial.playRound();

@@ -22,11 +22,13 @@ public final class ResumptionChecker {
     private final Coverage coverage;
     private final SimKafka kafka;
     private final ExactlyOnceChecker exactlyOnce;
+    private final OrderChecker order;
 
-    public ResumptionChecker(Coverage coverage, SimKafka kafka, ExactlyOnceChecker exactlyOnce) {
+    public ResumptionChecker(Coverage coverage, SimKafka kafka, ExactlyOnceChecker exactlyOnce, OrderChecker order) {
         this.coverage = coverage;
         this.kafka = kafka;
         this.exactlyOnce = exactlyOnce;
+        this.order = order;
     }
 
     public void onDecision(ControlEvent event) {
@@ -47,6 +49,7 @@ public final class ResumptionChecker {
         if (price.group(1).equals("lose")) {
             coverage.reached(Situation.OUTPUT_SKIPPED);
             exactlyOnce.allowLosses(remedy.topic(), records);
+            order.allowLate(remedy.topic(), records);
         } else {
             coverage.reached(Situation.OUTPUT_RESENT);
             exactlyOnce.allowRepeats(remedy.topic(), records);
