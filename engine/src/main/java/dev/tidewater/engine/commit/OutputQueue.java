@@ -61,6 +61,7 @@ final class OutputQueue {
     private Optional<Moment> evidence = Optional.empty();
     private long evidenceKeepsNanos = EVIDENCE_KEEPS_NANOS;
     private Optional<OutputDoubt> doubt = Optional.empty();
+    private boolean lastSearchWasSlow;
     private boolean everAcknowledged;
     private boolean busy;
 
@@ -177,6 +178,7 @@ final class OutputQueue {
         backoff.succeeded();
         everAcknowledged = true;
         evidenceKeepsNanos = EVIDENCE_KEEPS_NANOS;
+        lastSearchWasSlow = false;
         batchBytes = Math.min(MAX_BATCH_BYTES, batchBytes + batchBytes / 8 + 1);
         doubt = Optional.empty();
         floor = end;
@@ -210,15 +212,26 @@ final class OutputQueue {
         ports.log().traceProducer(partition, producerId, floor, result -> {
             switch (result) {
                 case Result.Ok<ProducerTrace>(ProducerTrace trace) -> {
-                    if (ports.loop().nanos() - began.nanos() > evidenceKeepsNanos) {
-                        // Or a partition that takes this long to search would be searched for ever.
-                        evidenceKeepsNanos *= 2;
-                    }
+                    onSearchTook(ports.loop().nanos() - began.nanos());
                     onTrace(trace, began);
                 }
                 case Result.Failed<ProducerTrace> failed -> backoff.retry(failed.detail(), this::search);
             }
         });
+    }
+
+    /**
+     * A partition whose every search outlasts its evidence would be searched for ever, so there the evidence keeps longer. One slow
+     * search does not show that, since a pause of this process looks the same, and what was found before a pause is truly old.
+     */
+    private void onSearchTook(long nanos) {
+        boolean slow = nanos > EVIDENCE_KEEPS_NANOS;
+        if (!slow) {
+            evidenceKeepsNanos = EVIDENCE_KEEPS_NANOS;
+        } else if (lastSearchWasSlow && nanos > evidenceKeepsNanos) {
+            evidenceKeepsNanos *= 2;
+        }
+        lastSearchWasSlow = slow;
     }
 
     private void onTrace(ProducerTrace trace, Moment began) {

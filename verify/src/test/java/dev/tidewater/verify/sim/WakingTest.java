@@ -24,6 +24,7 @@ import dev.tidewater.verify.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -46,6 +47,36 @@ class WakingTest {
         }
     }
 
+    @Test
+    void whatASearchFoundBeforeAPauseIsNoReasonToSendAfterIt() {
+        for (long pauseAfterMicros = 0; pauseAfterMicros < 3_000; pauseAfterMicros += 50) {
+            World world = World.create(new Dice(1));
+            SimKafka kafka = new SimKafka(world, 0);
+            kafka.grow(OUTPUT.topic(), 1);
+            kafka.grow(JOURNAL.topic(), 1);
+            List<Partition> written = new ArrayList<>();
+            kafka.observe((partition, _, _) -> written.add(partition));
+            SimLoop loop = new SimLoop(world, "publisher");
+            SimLog log = new SimLog(world, kafka, loop, SECONDS);
+            log.append(JOURNAL, new byte[1], _ -> {});
+            world.timeline().runFor(SECONDS);
+            Position floor = new Position(kafka.idOf(OUTPUT.topic()), 0);
+            Ports ports =
+                    new Ports(loop, log, null, null, null, null, world.dice().generator(), _ -> {});
+            Publisher.ofFencedTerm(ports, JOURNAL, 1).add(commitOfOneOutput(floor));
+
+            world.timeline().runFor(pauseAfterMicros * 1_000);
+            Runnable wake = loop.pause();
+            world.timeline().runFor(15 * SECONDS);
+            kafka.recreate(OUTPUT.topic(), 1);
+            written.clear();
+            wake.run();
+            world.timeline().runFor(5 * SECONDS);
+
+            assertThat(written).as("paused after %d us", pauseAfterMicros).doesNotContain(OUTPUT);
+        }
+    }
+
     private static int copies(int seed, boolean suspended, long skewMillis) {
         World world = World.create(new Dice(seed));
         SimKafka kafka = new SimKafka(world, 0);
@@ -57,7 +88,7 @@ class WakingTest {
         SimLog log = new SimLog(world, kafka, loop, SECONDS);
         log.append(JOURNAL, new byte[1], _ -> {});
         world.timeline().runFor(SECONDS);
-        Commit commit = commitOfOneOutput();
+        Commit commit = commitOfOneOutput(Position.BEGINNING);
 
         Runnable wake = suspended ? loop.suspend() : loop.pause();
         world.timeline().runFor(ABSENCE_NANOS);
@@ -71,10 +102,10 @@ class WakingTest {
         return (int) written.stream().filter(OUTPUT::equals).count();
     }
 
-    private static Commit commitOfOneOutput() {
+    private static Commit commitOfOneOutput(Position floor) {
         ByteWriter records = new ByteWriter(64);
         OutputRecords.write(records, new byte[0], Codecs.LONG.encode(1L));
-        OutputBatch batch = new OutputBatch(OUTPUT, 0, 1, records.toArray(), Position.BEGINNING);
+        OutputBatch batch = new OutputBatch(OUTPUT, 0, 1, records.toArray(), floor);
         return new Commit(new Term(1), 1, 0, Optional.empty(), List.of(), List.of(batch));
     }
 }
