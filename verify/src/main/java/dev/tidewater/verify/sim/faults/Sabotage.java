@@ -187,6 +187,11 @@ final class Sabotage {
         switch (dice.below(3)) {
             case 0 -> {
                 world.coverage().reached(Situation.RESTART_WITH_OLD_DISK);
+                if (machine.alive()) {
+                    // A blackout has started it meanwhile, and no disk turns into an older one under a running process.
+                    LOG.info("{} loses power again, to come back with an old disk", machine);
+                    machine.losePower();
+                }
                 machine.disk().restoreImage();
             }
             case 1 -> {
