@@ -126,3 +126,14 @@ sent it, out of order. The guarantees list this caveat, but `OrderChecker` did n
 
 **The checker took a working set for state** (seed 471067 at ae7ae5c; no bug). It demanded that nothing be collected while a run was lost, but that run was a saved
 working set, which its range rightly dropped. For such a run the simulator now demands that the job comes to rest without it.
+
+## Against ae7ae5c: a pause that passed for a slow search
+**A skipped record came out late, after its key's later ones** (seed 477032). A worker was paused for 11 s while it searched an output partition. Meanwhile the
+topic was created again, the worker was fenced, and an operator skipped its records. It woke to the old answer, "the partition lacks them". That was too old
+to act on, but a search that outlasted its evidence doubled the time that evidence keeps, and did so for its own answer. We first took this for the documented
+caveat about skipped records; a trace of the publisher showed a send on evidence 11 s old. The time now doubles only from the second slow search in a row, and a
+quick search resets it. Never doubling would stop the outputs of a partition that really is that slow. `WakingTest` stages the pause.
+
+**Files that were never deleted** (seed 474423) were the simulator's mistake. A worker had exited on SIGTERM, and a blackout started it before its own restart was due.
+That restart then put an old disk under the running process, which lists its files only when a term begins. The fault now cuts the power first, so the
+worker still gets the old disk, and the checker is unchanged.
