@@ -282,8 +282,8 @@ final class OutputQueue {
         }
         return trace.deletedOffsets() == 0
                 ? Optional.empty()
-                : Optional.of("the broker has forgotten the producer, and records after offset " + floor.offset()
-                        + " have been deleted or compacted");
+                : Optional.of("the broker has forgotten producer " + producerId + ", and records after offset "
+                        + floor.offset() + " have been deleted or compacted");
     }
 
     /** Whatever was written before a batch that the trace found does not matter, wherever it went. */

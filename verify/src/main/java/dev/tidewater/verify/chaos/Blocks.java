@@ -1,5 +1,6 @@
 package dev.tidewater.verify.chaos;
 
+import dev.tidewater.verify.chaos.clients.Follower;
 import dev.tidewater.verify.chaos.clients.Numbering;
 import dev.tidewater.verify.chaos.clients.Repeats;
 import dev.tidewater.verify.chaos.clients.Routine;
@@ -13,8 +14,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -26,6 +29,9 @@ record Blocks(Operator operator) {
     private static final Pattern SKIPPED =
             Pattern.compile("(\\w+)-(\\d+): offsets (\\d+) to (\\d+) are never processed");
     private static final Pattern RESENT = Pattern.compile("may duplicate up to (\\d+) records? of ([\\w.-]+),");
+
+    private static final Pattern FORGOTTEN =
+            Pattern.compile("publish to ([\\w.-]+)-(\\d+): the broker has forgotten producer (\\d+)");
 
     /** Says whether the job runs after each. */
     boolean run() throws IOException {
@@ -158,6 +164,41 @@ record Blocks(Operator operator) {
         operator.readToTheEnd(workload.outputs());
         workload.follower().divert(_ -> false);
         return freed;
+    }
+
+    /**
+     * A storm can do the same by chance, when a broker restarts after a purge. The block is then right, so the operator resends,
+     * but only once Kafka itself confirms that it does not know the producer. Any other block stays, and fails the run.
+     */
+    boolean recoverFromStorm(BooleanSupplier recovery) {
+        List<ConsumerRecord<String, String>> lost =
+                operator.operations().outputLosses().takeLostTails();
+        if (lost.isEmpty()) {
+            return recovery.getAsBoolean();
+        }
+        Follower follower = operator.workload().follower();
+        Repeats repeats = new Repeats(lost, operator.setting().recorder());
+        try (var _ = Routine.every(1000, "operator", () -> resendWhatKafkaHasForgotten(repeats))) {
+            return recovery.getAsBoolean();
+        } finally {
+            operator.readToTheEnd(operator.workload().outputs());
+            follower.divert(_ -> false);
+        }
+    }
+
+    private void resendWhatKafkaHasForgotten(Repeats repeats) {
+        List<MatchResult> blocks = operator.setting().api().status().stream()
+                .flatMap(status -> status.health().reasons().stream())
+                .flatMap(reason -> FORGOTTEN.matcher(reason).results())
+                .toList();
+        for (MatchResult block : blocks) {
+            TopicPartition partition = new TopicPartition(block.group(1), Integer.parseInt(block.group(2)));
+            if (!operator.kafka().remembers(partition, Long.parseLong(block.group(3)))) {
+                operator.setting().recorder().note("the operator resends to " + partition);
+                operator.workload().follower().divert(repeats);
+                resend(List.of("resume-output", "--topic", block.group(1), "--partition", block.group(2), "--resend"));
+            }
+        }
     }
 
     /** Each of the dead workers' terms may be blocked on each output, and they need not all show at once. */

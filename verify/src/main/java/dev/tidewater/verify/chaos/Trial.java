@@ -157,7 +157,10 @@ final class Trial implements AutoCloseable {
                         options.duration.dividedBy(storms),
                         options.isShop() && nemesis.isPresent() && storm == storms,
                         operations);
-                if (!recover("after storm " + storm)) {
+                String when = "after storm " + storm;
+                if (!operator()
+                        .map(own -> new Blocks(own).recoverFromStorm(() -> recover(when)))
+                        .orElseGet(() -> recover(when))) {
                     return;
                 }
                 if (nemesis.isPresent()) {

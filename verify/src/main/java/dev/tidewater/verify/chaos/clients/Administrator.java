@@ -107,6 +107,18 @@ public final class Administrator implements AutoCloseable {
         return offsets(partitions, OffsetSpec.earliest());
     }
 
+    /** Whether the partition's leader has any memory of a producer. */
+    public boolean remembers(TopicPartition partition, long producerId) {
+        return insist(
+                        "describe producers",
+                        () -> admin.describeProducers(List.of(partition))
+                                .partitionResult(partition)
+                                .get())
+                .activeProducers()
+                .stream()
+                .anyMatch(producer -> producer.producerId() == producerId);
+    }
+
     public void deleteBelow(Map<TopicPartition, Long> offsets) {
         Map<TopicPartition, RecordsToDelete> doomed = new HashMap<>();
         offsets.forEach((partition, offset) -> doomed.put(partition, RecordsToDelete.beforeOffset(offset)));

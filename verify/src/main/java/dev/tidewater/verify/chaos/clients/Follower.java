@@ -5,7 +5,10 @@ import static java.util.stream.Collectors.toMap;
 
 import dev.tidewater.verify.chaos.check.InputRules;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,6 +35,10 @@ public final class Follower implements AutoCloseable {
     /** Marks a record that the checker itself wrote to an output. */
     static final String FOREIGN_HEADER = "chaos-foreign";
 
+    /** More than the batches that a worker can have in flight to one partition. */
+    public static final int TAIL_RECORDS = 2000;
+
+    private final Map<TopicPartition, Deque<ConsumerRecord<String, String>>> tails = new HashMap<>();
     private final Kafka kafka;
     private final Taker taker;
     private final Map<TopicPartition, Long> positions = new ConcurrentHashMap<>();
@@ -156,9 +163,24 @@ public final class Follower implements AutoCloseable {
         return new Routine("consumer", () -> own.poll(Duration.ofMillis(100)).forEach(this::take));
     }
 
+    /** The last records that it has read from each partition, which Kafka may no longer have. */
+    public synchronized List<ConsumerRecord<String, String>> tails() {
+        return tails.values().stream().flatMap(Deque::stream).toList();
+    }
+
+    private synchronized void remember(ConsumerRecord<String, String> record) {
+        Deque<ConsumerRecord<String, String>> tail =
+                tails.computeIfAbsent(partitionOf(record), _ -> new ArrayDeque<>());
+        tail.addLast(record);
+        if (tail.size() > TAIL_RECORDS) {
+            tail.removeFirst();
+        }
+    }
+
     private void take(ConsumerRecord<String, String> record) {
         if (!isForeign(record) && !diverted.test(record)) {
             taker.take(record);
+            remember(record);
         }
         positions.put(partitionOf(record), record.offset() + 1);
     }

@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.random.RandomGenerator;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -20,15 +22,13 @@ import org.apache.kafka.common.TopicPartition;
  * not read, so a lost or doubled record still shows.
  */
 public final class OutputLosses {
-    /** More than the batches that a worker can have in flight to one partition. */
-    private static final int TAIL_RECORDS = 2000;
-
     private final Cluster cluster;
     private final Nemesis nemesis;
     private final Administrator kafka;
     private final Operations.Clients clients;
     private final RandomGenerator random;
     private final Recorder recorder;
+    private final Queue<ConsumerRecord<String, String>> lost = new ConcurrentLinkedQueue<>();
     private boolean happened;
 
     OutputLosses(
@@ -49,8 +49,15 @@ public final class OutputLosses {
     /** The last records of each output. Nobody may be writing to them. */
     public List<ConsumerRecord<String, String>> tailsOfOutputs() {
         Map<TopicPartition, Long> from = new HashMap<>(readToTheEnd());
-        from.replaceAll((_, end) -> end - TAIL_RECORDS);
+        from.replaceAll((_, end) -> end - Follower.TAIL_RECORDS);
         return kafka.read(from);
+    }
+
+    /** What was at the outputs' ends at each loss since this was last called. */
+    public List<ConsumerRecord<String, String>> takeLostTails() {
+        List<ConsumerRecord<String, String>> tails = List.copyOf(lost);
+        lost.clear();
+        return tails;
     }
 
     /** Kills every node of the job, as {@link #killAmidBatches} does. Nothing else may be going on. */
@@ -72,6 +79,7 @@ public final class OutputLosses {
             Routine.sleep(100);
         }
         kafka.deleteBelow(readToTheEnd());
+        lost.addAll(clients.follower().tails());
         return restart;
     }
 
@@ -99,6 +107,7 @@ public final class OutputLosses {
         // For what their sockets still held, and then for every broker to hear that it is to delete no more.
         Routine.sleep(3000);
         deletion.run();
+        lost.addAll(clients.follower().tails());
         Routine.sleep(2000);
         return restart;
     }
