@@ -46,7 +46,7 @@ The plain job, with 10 GB a worker on 2-core machines. [docs/benchmarks.md](../d
 
 | | 0.1 | parked calls |
 | --- | --- | --- |
-| history through Kafka, profiles a second on five workers | 2,100 and falling | 23,450 from start to end |
+| history through Kafka, profiles a second on five workers | 2,100 and falling | 23,450 from start to end, and 30,200 after `82bd60b` and `8daf29a` |
 | processor time of a cold bill | about 2 ms | about 0.6 ms |
 
 ## Wrong guesses
@@ -55,5 +55,8 @@ The plain job, with 10 GB a worker on 2-core machines. [docs/benchmarks.md](../d
 - We expected less work to shorten recovery on two cores. With parked calls alone it took longer: see [two-cores.md](two-cores.md).
 
 ## What is left
+The aims for rescales and failovers are missed, by a wide margin. The worst seconds are the first three of a move, when a new owner has a cold cache. Profiles of
+the old owners show no pause for garbage or locks of that length. We have not found the cause.
+
 A call that hangs in the job's own code still holds its worker's thread. It is named within seconds, but after the restart it hangs the next owner too, until
 an operator runs `skip-record`.
