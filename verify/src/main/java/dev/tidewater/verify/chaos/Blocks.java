@@ -30,8 +30,8 @@ record Blocks(Operator operator) {
             Pattern.compile("(\\w+)-(\\d+): offsets (\\d+) to (\\d+) are never processed");
     private static final Pattern RESENT = Pattern.compile("may duplicate up to (\\d+) records? of ([\\w.-]+),");
 
-    private static final Pattern FORGOTTEN =
-            Pattern.compile("publish to ([\\w.-]+)-(\\d+): the broker has forgotten producer (\\d+)");
+    private static final Pattern FORGOTTEN = Pattern.compile(
+            "publish to ([\\w.-]+)-(\\d+): the broker has forgotten producer (\\d+), and records after offset (\\d+)");
 
     /** Says whether the job runs after each. */
     boolean run() throws IOException {
@@ -168,7 +168,7 @@ record Blocks(Operator operator) {
 
     /**
      * A storm can do the same by chance, when a broker restarts after a purge. The block is then right, so the operator resends,
-     * but only once Kafka itself confirms that it does not know the producer. Any other block stays, and fails the run.
+     * but only once Kafka itself confirms that it has neither the producer nor the records. Any other block stays, and fails the run.
      */
     boolean recoverFromStorm(BooleanSupplier recovery) {
         List<ConsumerRecord<String, String>> lost =
@@ -193,7 +193,8 @@ record Blocks(Operator operator) {
                 .toList();
         for (MatchResult block : blocks) {
             TopicPartition partition = new TopicPartition(block.group(1), Integer.parseInt(block.group(2)));
-            if (!operator.kafka().remembers(partition, Long.parseLong(block.group(3)))) {
+            if (!operator.kafka().remembers(partition, Long.parseLong(block.group(3)))
+                    && operator.kafka().hasGapFrom(partition, Long.parseLong(block.group(4)))) {
                 operator.setting().recorder().note("the operator resends to " + partition);
                 operator.workload().follower().divert(repeats);
                 resend(List.of("resume-output", "--topic", block.group(1), "--partition", block.group(2), "--resend"));

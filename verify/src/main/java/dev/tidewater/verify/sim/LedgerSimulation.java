@@ -55,6 +55,7 @@ final class LedgerSimulation extends Simulation {
     private final HealthChecker health;
     private final TwinChecker twins;
     private final Losses losses;
+    private final ResumptionChecker resumptions;
     private final RequestChecker requests = new RequestChecker(world.coverage());
 
     LedgerSimulation(long seed) {
@@ -65,6 +66,7 @@ final class LedgerSimulation extends Simulation {
         operator = new Operator(world, scenario, cluster, nemesis::lastMove);
         exactlyOnce = new ExactlyOnceChecker(oracle);
         order = new OrderChecker(scenario.outputPartitions());
+        resumptions = new ResumptionChecker(world.coverage(), cluster.kafka(), exactlyOnce);
         ownership = new OwnershipChecker(world.coverage(), this::onMove);
         fences = new FenceChecker(world.coverage(), ownership);
         reads = new ReadChecker(oracle, ownership::committedOffset);
@@ -81,7 +83,7 @@ final class LedgerSimulation extends Simulation {
         cluster.tap(requests::watch);
         twins.listen(new WorkingSetChecker(cluster.store(), oracle)::check);
         cluster.kafka().observe(fences);
-        cluster.kafka().observe((partition, _, entry) -> checkOutput(partition, entry));
+        cluster.kafka().observe(this::checkOutput);
         storm();
         calm();
         blackout();
@@ -105,14 +107,16 @@ final class LedgerSimulation extends Simulation {
         senders.onMove();
     }
 
-    private void checkOutput(Partition partition, Entry entry) {
+    private void checkOutput(Partition partition, long offset, Entry entry) {
         LedgerResult.decode(partition, entry).ifPresent(result -> {
             LOG.debug("{} has {}", partition, result);
             if (entry.headers().contains(new Header("truncated", "true"))) {
                 world.coverage().reached(Situation.DEAD_LETTER_TRUNCATED);
             }
             if (exactlyOnce.check(result)) {
-                order.check(partition, result);
+                if (!resumptions.wasSkipped(partition, offset)) {
+                    order.check(partition, result);
+                }
                 reads.check(result);
             }
         });
@@ -236,7 +240,7 @@ final class LedgerSimulation extends Simulation {
     }
 
     private void harmOutputs() {
-        fences.listen(new ResumptionChecker(world.coverage(), cluster.kafka(), exactlyOnce, order)::onDecision);
+        fences.listen(resumptions::onDecision);
         OutputTrial trial = new OutputTrial(world, scenario, cluster, senders, operator, exactlyOnce);
         for (int rounds = world.dice().between(1, 2); rounds > 0; rounds--) {
             trial.playRound();

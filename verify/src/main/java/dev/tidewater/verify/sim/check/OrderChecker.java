@@ -19,15 +19,9 @@ public final class OrderChecker {
 
     private final int outputPartitions;
     private final Map<Stream, Integer> lastCounts = new HashMap<>();
-    private final Map<String, Long> allowedLate = new HashMap<>();
 
     public OrderChecker(int outputPartitions) {
         this.outputPartitions = outputPartitions;
-    }
-
-    /** A record that an operator chose to skip may still be sent by a fenced node that wakes, as the guarantees say. */
-    public void allowLate(String topic, long records) {
-        allowedLate.merge(topic, records, Long::sum);
     }
 
     public void check(Partition partition, LedgerResult result) {
@@ -43,11 +37,8 @@ public final class OrderChecker {
         if (Keys.partition(Partitioner.MURMUR2, key, 0, key.length, outputPartitions) != partition.index()) {
             throw new Violation("P2", "a record for " + outputKey + " went to the wrong partition, " + partition);
         }
-        Stream stream = new Stream(partition, line.key());
-        Integer last = lastCounts.get(stream);
-        if (last == null || last < line.count()) {
-            lastCounts.put(stream, line.count());
-        } else if (allowedLate.merge(partition.topic(), -1L, Long::sum) < 0) {
+        Integer last = lastCounts.put(new Stream(partition, line.key()), line.count());
+        if (last != null && last >= line.count()) {
             throw new Violation("P2", partition + " has " + line + " after the result of that key's event " + last);
         }
     }

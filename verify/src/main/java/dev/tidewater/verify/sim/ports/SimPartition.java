@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -168,6 +169,14 @@ public final class SimPartition {
     }
 
     /** Newest first. A broker looks for expired producers now and then; this one has always just done so. */
+    /** The sequence of the record at an offset, if this producer wrote it. Compaction must not have reached it. */
+    public Optional<Integer> sequenceAt(long offset, long producerId) {
+        return batches.stream()
+                .filter(batch -> batch.producerId == producerId && batch.base <= offset && offset < batch.end)
+                .findFirst()
+                .map(batch -> (batch.firstSequence + (int) (offset - batch.base)) & Integer.MAX_VALUE);
+    }
+
     private List<Batch> rememberedBatchesOf(long producerId) {
         List<Batch> found = new ArrayList<>();
         int oldest = firstEndingAfter(forgottenBefore.getOrDefault(producerId, 0L));
