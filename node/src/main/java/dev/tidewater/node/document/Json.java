@@ -115,7 +115,7 @@ public final class Json {
         return switch (value) {
             case null -> throw new IllegalArgumentException(name + " is missing");
             case Map<?, ?> fields when type instanceof Class<?> kind && kind.isRecord() -> recordOf(fields, kind);
-            case Integer number when type == int.class || type == long.class -> number;
+            case Integer number when type == int.class || type == Integer.class || type == long.class -> number;
             case Integer number when type == Long.class -> number.longValue();
             case Long number when type == long.class || type == Long.class -> number;
             case Boolean flag when type == boolean.class || type == Boolean.class -> flag;

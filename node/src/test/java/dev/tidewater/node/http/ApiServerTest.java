@@ -147,6 +147,7 @@ class ApiServerTest {
             POST | /v1/rescale     | ''                     | 400 | the document
             POST | /v1/skip-record | {"stage":"s","topic":"t","partition":0} | 400 | either an offset or a timer
             POST | /v1/resume-output | {"topic":"t","action":"guess"} | 400 | resend or skip
+            POST | /v1/resume-output | {"topic":"t","partition":1,"action":"guess"} | 400 | resend or skip
             POST | /v1/repartition | {"action":"shuffle"}   | 400 | split, merge
             POST | /v1/repartition | {"action":"drain"}     | 400 | name the worker
             GET  | /v1/rescale     | ''                     | 405 | POST
