@@ -79,7 +79,7 @@ public final class OutputLosses {
             Routine.sleep(100);
         }
         kafka.deleteBelow(readToTheEnd());
-        lost.addAll(clients.follower().tails());
+        keepTails();
         return restart;
     }
 
@@ -96,6 +96,12 @@ public final class OutputLosses {
         return happened;
     }
 
+    private void keepTails() {
+        clients.follower().tails().stream()
+                .filter(record -> clients.outputs().contains(record.topic()))
+                .forEach(lost::add);
+    }
+
     private Map<TopicPartition, Long> readToTheEnd() {
         return clients.follower().readToTheEnd(clients.outputs(), kafka);
     }
@@ -107,7 +113,7 @@ public final class OutputLosses {
         // For what their sockets still held, and then for every broker to hear that it is to delete no more.
         Routine.sleep(3000);
         deletion.run();
-        lost.addAll(clients.follower().tails());
+        keepTails();
         Routine.sleep(2000);
         return restart;
     }
