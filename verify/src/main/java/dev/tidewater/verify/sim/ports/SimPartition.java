@@ -168,7 +168,6 @@ public final class SimPartition {
         return world.timeline().wallMillis() - ownClockLagMillis.orElse(0);
     }
 
-    /** Newest first. A broker looks for expired producers now and then; this one has always just done so. */
     /** The sequence of the record at an offset, if this producer wrote it. Compaction must not have reached it. */
     public Optional<Integer> sequenceAt(long offset, long producerId) {
         return batches.stream()
@@ -177,6 +176,7 @@ public final class SimPartition {
                 .map(batch -> (batch.firstSequence + (int) (offset - batch.base)) & Integer.MAX_VALUE);
     }
 
+    /** Newest first. A broker looks for expired producers now and then; this one has always just done so. */
     private List<Batch> rememberedBatchesOf(long producerId) {
         List<Batch> found = new ArrayList<>();
         int oldest = firstEndingAfter(forgottenBefore.getOrDefault(producerId, 0L));
