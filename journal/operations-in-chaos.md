@@ -61,6 +61,19 @@ The checker now gives workers fresh copies before the store loses its runs. It a
 Two short runs followed, with only `quota`, `lost-objects` and `doubled-partitions`, at a load average of 200. Metering on 4.4 passed. The shop on 3.9
 **failed**: it had not caught up 120 s after its storm, and the status named the interval join's ranges.
 
+## Later runs
+| job | Kafka | seed | build | machine | result |
+| --- | --- | --- | --- | --- | --- |
+| metering | 4.4.0 | 3 | `53308ba` | 8 idle cores | Passed. |
+| shop | 3.9.2 | 4 | `53308ba` | 8 idle cores | Passed. A short run on three cores passed too, so the interval join's failure above is not reproduced, and not explained. |
+| metering | 3.9.2 | 1 | `241617f` | 8 idle cores | Passed. |
+| metering, and shop | 4.4.0, and 3.9.2 | 3, and 4 | `241617f` | 8 idle cores | Both **failed**: after a purge the job blocked and asked for `resume-output`, which the checker did not give. See [changed-tests.md](changed-tests.md#milder-than-it-was). |
+| metering | 4.4.0 | 3 | `615cb23` | 32 busy cores | **Failed**: the checker now gave it, and found that `resume-output --partition` had never worked. |
+| shop | 3.9.2 | 4 | `615cb23` | 32 busy cores | **Failed** in `lost-objects`, and that is open. One run was still missing when the checker wiped every disk. The job named it, and gave no wrong answer. Earlier in the run it had also said "healthy" while a partition had given no result for 52 s, which is open too. |
+| metering | 4.4.0 | 3 | `5ce9154` | 32 busy cores | Passed, with one resend after the storm. |
+
+In `lost-objects`, we think that the run was too new for the checker to wait for it. We have not confirmed that.
+
 ## Wrong guesses
 - **A plain kill would leave batches in doubt.** At a few hundred events a second it mostly leaves one, which Kafka recognises when it is resent.
   So 0.1 first passed all three losses of output. Now the workers hear nothing from the outputs' leader for their last second.
