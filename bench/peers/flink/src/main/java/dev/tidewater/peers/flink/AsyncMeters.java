@@ -53,13 +53,8 @@ final class AsyncMeters extends KeyedProcessFunction<String, Input, ProducerReco
 
     /** An ordinary reading needs one attempt. Any other learns from the first which pages to fetch, side by side. */
     private void attempt(Input input, Fetched fetched, Collector<ProducerRecord<byte[], byte[]>> out) throws Exception {
-        Effects effects;
-        try {
-            effects = input.applyTo(job, fetched);
-        } catch (Stored.NotYet e) {
-            effects = null;
-        }
-        if (effects == null || fetched.lacksPages()) {
+        Effects effects = input.applyTo(job, fetched);
+        if (fetched.lacksPages()) {
             fetched.fetchFrom(pages).thenAccept(_ -> attempt(input, fetched, out));
             return;
         }
@@ -98,9 +93,6 @@ final class AsyncMeters extends KeyedProcessFunction<String, Input, ProducerReco
         public byte @Nullable [] page(long number) {
             if (!answered.contains(number)) {
                 wanted.add(number);
-                if (number == OUTLOOK_PAGE && !hasAll) {
-                    throw new NotYet();
-                }
             }
             return present.get(number);
         }

@@ -17,7 +17,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The context of one event. It offers just what metering uses, so that a peer pays for no generality: two values, one
+ * The context of one event. It offers just what metering uses, so that a peer pays for no generality: one value, one
  * map with numbers for keys, and outputs under the event's own key.
  */
 final class Call implements Context {
@@ -38,21 +38,18 @@ final class Call implements Context {
 
     @Override
     public <T> ValueState<T> state(ValueSpec<T> spec) {
-        boolean isHead = spec.name().equals("meter");
+        if (!spec.name().equals("meter")) {
+            throw unused("a second value");
+        }
         return new ValueState<>() {
             @Override
             public @Nullable T get() {
-                byte[] bytes = isHead ? head : pages.outlook();
-                return bytes == null ? null : spec.codec().decode(bytes, 0, bytes.length);
+                return head == null ? null : spec.codec().decode(head, 0, head.length);
             }
 
             @Override
             public void set(T value) {
-                if (isHead) {
-                    head = spec.codec().encode(value);
-                } else {
-                    pages.setOutlook(spec.codec().encode(value));
-                }
+                head = spec.codec().encode(value);
             }
 
             @Override

@@ -12,7 +12,6 @@ final class Pages {
     private static final int MOST_POINT_READS = 16;
 
     private final Stored stored;
-    private byte @Nullable [] newOutlook;
     private final NavigableMap<Long, Page> touched = new TreeMap<>();
 
     Pages(Stored stored) {
@@ -21,14 +20,6 @@ final class Pages {
 
     Page get(long number) {
         return touched.computeIfAbsent(number, _ -> new Page(read(number)));
-    }
-
-    byte @Nullable [] outlook() {
-        return newOutlook != null ? newOutlook : read(Stored.OUTLOOK_PAGE);
-    }
-
-    void setOutlook(byte[] bytes) {
-        newOutlook = bytes;
     }
 
     /** In order, with both ends included. */
@@ -44,7 +35,7 @@ final class Pages {
     }
 
     Map<Long, byte[]> changes() {
-        if (touched.isEmpty() && newOutlook == null) {
+        if (touched.isEmpty()) {
             return Map.of();
         }
         Map<Long, byte[]> changes = new HashMap<>();
@@ -53,17 +44,12 @@ final class Pages {
                 changes.put(number, page.encode());
             }
         });
-        if (newOutlook != null) {
-            changes.put(Stored.OUTLOOK_PAGE, newOutlook);
-        }
         return changes;
     }
 
     private byte @Nullable [] read(long number) {
         try {
             return stored.page(number);
-        } catch (Stored.NotYet e) {
-            throw e;
         } catch (Exception e) {
             throw new IllegalStateException("the peer could not read page " + number, e);
         }
@@ -72,9 +58,7 @@ final class Pages {
     private void scan() {
         try {
             for (Map.Entry<Long, byte[]> page : stored.allPages()) {
-                if (page.getKey() != Stored.OUTLOOK_PAGE) {
-                    touched.putIfAbsent(page.getKey(), new Page(page.getValue()));
-                }
+                touched.putIfAbsent(page.getKey(), new Page(page.getValue()));
             }
         } catch (Exception e) {
             throw new IllegalStateException("the peer could not scan a meter's pages", e);
