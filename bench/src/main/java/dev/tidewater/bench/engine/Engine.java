@@ -50,6 +50,11 @@ public interface Engine {
         return Map.of();
     }
 
+    /** Of each worker that had a share at the last {@link #progress}, if the engine says. */
+    default List<StateSize> stateSizes() {
+        return List.of();
+    }
+
     /** The processes on this machine that do the job's work, spares included. */
     List<ProcessHandle> workerProcesses();
 

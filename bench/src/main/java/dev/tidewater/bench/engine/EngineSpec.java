@@ -19,6 +19,7 @@ import java.util.Optional;
 public record EngineSpec(
         Path launcher,
         Path directory,
+        JobChoice job,
         int partitions,
         Optional<String> bootstrap,
         Optional<String> store,

@@ -31,6 +31,7 @@ final class Tidewater implements Engine {
             Map.entry("moved_bytes", "moved bytes"),
             Map.entry("first_touch_fetches", "first-touch fetches"),
             Map.entry("commits_before_landing", "commits before landing"),
+            Map.entry("misses", "cache misses"),
             Map.entry("twin_reads", "twin reads"));
 
     private final EngineSpec spec;
@@ -182,6 +183,13 @@ final class Tidewater implements Engine {
     }
 
     @Override
+    public List<StateSize> stateSizes() {
+        return status().active().stream()
+                .map(worker -> new StateSize(worker.bytes(), worker.counters().getOrDefault("cache_bytes", 0L)))
+                .toList();
+    }
+
+    @Override
     public List<ProcessHandle> workerProcesses() {
         return List.copyOf(processes.values());
     }
@@ -230,7 +238,8 @@ final class Tidewater implements Engine {
     }
 
     private URI up(int workers, int spares) throws IOException, InterruptedException {
-        List<String> up = command("up", "--job=metering", "--workers=" + workers, "--spares=" + spares);
+        List<String> up = command("up", "--workers=" + workers, "--spares=" + spares);
+        up.addAll(spec.job().options());
         up.add("--partitions=" + spec.partitions());
         up.add("--unflushed");
         spec.bootstrap().ifPresent(bootstrap -> up.add("--bootstrap=" + bootstrap));

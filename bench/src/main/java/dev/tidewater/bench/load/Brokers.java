@@ -29,8 +29,8 @@ final class Brokers {
         this.admin = kafka.admin();
     }
 
-    int partitionCount() throws InterruptedException {
-        var topics = Kafka.await(admin.describeTopics(List.of(Kafka.READINGS)).allTopicNames());
+    int partitionCount(String topic) throws InterruptedException {
+        var topics = Kafka.await(admin.describeTopics(List.of(topic)).allTopicNames());
         return topics.values().iterator().next().partitions().size();
     }
 

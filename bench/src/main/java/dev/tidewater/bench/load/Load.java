@@ -25,7 +25,7 @@ import org.apache.kafka.common.TopicPartition;
  * lanes; {@link #idle} says when they are done. Rates and counts are those of the whole run, of which the shard sends
  * its part. One thread gives the orders, and the first shard's {@link Cue}s reach all the others.
  */
-public final class Load {
+public final class Load implements Workload {
     private static final int HISTORY_WINDOW_SLOTS = 2_000_000;
     private static final int MOST_HISTORY_WINDOW = 100_000;
     private static final int BILLS_WINDOW = 500;
@@ -51,7 +51,7 @@ public final class Load {
         this.spec = spec;
         Kafka kafka = new Kafka(bootstrap, credentials);
         brokers = new Brokers(kafka);
-        int partitionCount = brokers.partitionCount();
+        int partitionCount = brokers.partitionCount(Kafka.READINGS);
         partitions = IntStream.range(0, partitionCount)
                 .filter(spec.shard()::has)
                 .boxed()
@@ -76,28 +76,22 @@ public final class Load {
         startThreads();
     }
 
+    @Override
     public Findings findings() {
         return findings;
     }
 
+    @Override
     public List<Timeline> timelines() {
         return lanes.stream().map(lane -> lane.ledger.timeline()).toList();
     }
 
-    public long sent() {
-        return timelines().stream().mapToLong(Timeline::sent).sum();
-    }
-
-    public long answered() {
-        return timelines().stream().mapToLong(Timeline::answered).sum();
-    }
-
-    /** All that the brokers have stored so far, one replica of it, to within a second. */
+    @Override
     public long brokerBytes() {
         return housekeeping.bytesWritten();
     }
 
-    /** Sends every meter's history as fast as its results come back, and returns how many events that takes. */
+    @Override
     public long sendHistory() {
         int days = spec.history().days();
         int slotsEach = Math.clamp(spec.historySlots(), 1, History.DAY_SLOTS);
@@ -108,7 +102,7 @@ public final class Load {
                 .sum();
     }
 
-    /** Acts on a cue, and passes it on to the other shards. */
+    @Override
     public void give(Cue cue) throws InterruptedException {
         act(cue);
         if (cues.isPresent() && (spec.shard().leads() || cue instanceof Cue.Ready)) {
@@ -116,51 +110,47 @@ public final class Load {
         }
     }
 
-    /** How many shards have yet to say that they are {@link Cue.Ready}. */
+    @Override
     public int unreadyShards() {
         return cues.map(heard -> spec.shard().count() - heard.readyShards()).orElse(0);
     }
 
+    @Override
     public boolean hasEnded() {
         return ended;
     }
 
-    /** Far in the future until the meters' clock is started. */
+    @Override
     public long firstLiveSecond() {
         return firstLiveMicros / Timeline.MICROS_PER_SECOND;
     }
 
-    /** Whether this second's events were sent, and they and all before them have been answered. */
-    public boolean hasAnswered(long epochSecond) {
-        return timelines().stream()
-                .allMatch(timeline -> timeline.hasSentIn(epochSecond + 1) && timeline.answeredThrough(epochSecond));
-    }
-
     /** Bills so many meters, as fast as results come back. A bill reads all of a meter's state. */
+    @Override
     public void bill(int meters) {
         lanes.forEach(lane ->
                 lane.add(new Feed(window(lane, BILLS_WINDOW), lane.sources.sweep(part(lane, meters), true))));
     }
 
-    /** Whether everything has been sent and answered. */
+    @Override
     public boolean idle() {
         return lanes.stream().noneMatch(Lane::sending)
                 && answered() == sent()
                 && badRecords.rejects.unanswered().isEmpty();
     }
 
-    /** A condition that holds once all that is in the output topics now has been checked. */
+    @Override
     public BooleanSupplier outputsChecked() throws InterruptedException {
         Map<TopicPartition, Long> ends = brokers.endOffsets(Kafka.partitions(partitions, Kafka.USAGE, Kafka.NOTICES));
         return () -> checkedUpTo(lanes, ends);
     }
 
-    /** Throws if a sender or a receiver has failed. */
+    @Override
     public void requireHealthy() {
         threads.requireHealthy();
     }
 
-    /** Stops, counts whatever is still unanswered as wrong, and gives the verdict. Call it once. */
+    @Override
     public Answers finish() throws InterruptedException {
         threads.stop();
         for (Lane lane : lanes) {

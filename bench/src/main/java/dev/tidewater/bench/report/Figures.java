@@ -170,13 +170,17 @@ public final class Figures {
         if (cost.sawWorkers()) {
             add("cores", cost.workerCores(), "", others);
         }
-        add("broker bytes an event", cost.brokerBytes() / Math.max(1, events), "", "");
+        if (cost.brokerBytes() > 0) {
+            add("broker bytes an event", cost.brokerBytes() / Math.max(1, events), "", "");
+        }
     }
 
     private void addAnswers(Answers answers) {
-        lines.add(format(
-                "checked too: %d rejects, %d HTTP reads (%d more got no answer)",
-                answers.badRecords(), answers.reads(), answers.failedReads()));
+        if (answers.badRecords() + answers.reads() + answers.failedReads() > 0) {
+            lines.add(format(
+                    "checked too: %d rejects, %d HTTP reads (%d more got no answer)",
+                    answers.badRecords(), answers.reads(), answers.failedReads()));
+        }
         lines.add(
                 answers.wrong() == 0
                         ? format("answers: all %d right", answers.events())

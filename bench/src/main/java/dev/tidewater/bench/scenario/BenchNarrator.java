@@ -3,12 +3,13 @@ package dev.tidewater.bench.scenario;
 import static dev.tidewater.bench.report.Words.format;
 
 import dev.tidewater.bench.engine.Engine;
+import dev.tidewater.bench.engine.JobChoice;
 import dev.tidewater.bench.report.Figures;
 import dev.tidewater.bench.report.Recording;
 import java.nio.file.Path;
 
 /** Terse, for those who measure. It ends with every figure, which scripts pick out. */
-record BenchNarrator(Options options) implements Narrator {
+record BenchNarrator(Options options, JobChoice job) implements Narrator {
     @Override
     public void introduce(String title) {
         System.out.println(title);
@@ -26,12 +27,14 @@ record BenchNarrator(Options options) implements Narrator {
     @Override
     public void showAround(Engine engine) {
         engine.console().ifPresent(page -> System.out.println("Watch it in the console: " + page));
-        engine.keys().ifPresent(keys -> System.out.println("Try: curl " + keys + "m00000000"));
+        if (job.equals(JobChoice.METERING)) {
+            engine.keys().ifPresent(keys -> System.out.println("Try: curl " + keys + "m00000000"));
+        }
     }
 
     @Override
     public String history(long profiles) {
-        return format("Loading the meters' history, as %,d profiles", profiles);
+        return format("Loading the history, as %,d events", profiles);
     }
 
     @Override

@@ -21,7 +21,7 @@ public final class Commands {
     private Commands() {}
 
     public static CommandLine create() {
-        CommandLine bench = group("Runs the metering job under load, checks every answer, and prints its figures.");
+        CommandLine bench = group("Runs a job under load, checks every answer, and prints its figures.");
         List.of(
                         new Everyday(),
                         new Everyday.Share(),
@@ -35,7 +35,12 @@ public final class Commands {
                         new DoubleRescale(),
                         new Busy(),
                         new Faults(),
-                        new Ladder())
+                        new Ladder(),
+                        new Nexmark.Q3(),
+                        new Nexmark.Q5(),
+                        new Nexmark.Q8(),
+                        new Nexmark.Q11(),
+                        new LargeKey())
                 .forEach(scenario -> bench.addSubcommand(command(scenario)));
         bench.addSubcommand(new Merge());
         bench.addSubcommand(new Compare());
@@ -77,8 +82,9 @@ public final class Commands {
                 .setDefaultValueProvider(argument -> argument instanceof OptionSpec option
                         ? scenario.defaults().get(option.longestName())
                         : null);
-        command.getCommandSpec()
-                .usageMessage()
+        CommandSpec spec = command.getCommandSpec();
+        scenario.unusedOptions().forEach(name -> spec.remove(spec.findOption(name)));
+        spec.usageMessage()
                 .sortOptions(false)
                 .abbreviateSynopsis(true)
                 .showDefaultValues(true)

@@ -3,6 +3,7 @@ package dev.tidewater.bench.scenario;
 import static dev.tidewater.bench.report.Words.format;
 
 import dev.tidewater.bench.engine.Engine;
+import dev.tidewater.bench.engine.JobChoice;
 import dev.tidewater.bench.report.Recording;
 import dev.tidewater.bench.report.Summary;
 import java.nio.file.Path;
@@ -83,7 +84,7 @@ record DemoNarrator(Options options) implements Narrator {
     @Override
     public void conclude(Recording recording, Path out) {
         if (!Summary.suffices(recording)) {
-            new BenchNarrator(options).conclude(recording, out);
+            new BenchNarrator(options, JobChoice.METERING).conclude(recording, out);
             return;
         }
         System.out.println();

@@ -3,8 +3,8 @@ package dev.tidewater.bench.scenario;
 import static dev.tidewater.bench.report.Words.format;
 
 import dev.tidewater.bench.engine.Progress;
-import dev.tidewater.bench.load.Load;
 import dev.tidewater.bench.load.WallClock;
+import dev.tidewater.bench.load.Workload;
 import dev.tidewater.bench.report.Figures;
 import dev.tidewater.bench.report.Recording;
 import dev.tidewater.bench.report.Words;
@@ -22,16 +22,16 @@ final class Display {
     /** At a time. A sick broker gives a large fleet hundreds, all alike. */
     private static final int MOST_PROBLEMS = 3;
 
-    private final Load load;
+    private final Workload load;
     private final long intervalSeconds;
     private final long startSecond = WallClock.second();
     private final Set<String> said = new HashSet<>();
     private long printedSecond = startSecond;
-    private long printedAnswered;
+    private long printedDone;
     private long printedMicros = WallClock.micros();
     private long historyEvents;
 
-    Display(Load load, Duration interval) {
+    Display(Workload load, Duration interval) {
         this.load = load;
         this.intervalSeconds = Math.max(1, interval.toSeconds());
     }
@@ -51,19 +51,19 @@ final class Display {
             return;
         }
         progress.problems().stream().limit(MOST_PROBLEMS).forEach(problem -> sayOnce("problem: " + problem));
-        long answered = load.answered();
+        long done = load.eventsDone();
         long nowMicros = WallClock.micros();
-        double rate = (answered - printedAnswered) * 1e6 / (nowMicros - printedMicros);
+        double rate = (done - printedDone) * 1e6 / (nowMicros - printedMicros);
         String workers =
                 progress.workers() <= MOST_DOTS ? "●".repeat(progress.workers()) : progress.workers() + " workers";
-        String detail = answered < historyEvents
-                ? format("%s %3d%%", bar((double) answered / historyEvents), 100 * answered / historyEvents)
+        String detail = done < historyEvents
+                ? format("%s %3d%%", bar((double) done / historyEvents), 100 * done / historyEvents)
                 : latency() + backlog(rate) + moving(progress);
         System.out.println(
                 format("%4d s  %-8s %,9.0f events/s  %s", WallClock.second() - startSecond, workers, rate, detail)
                         .stripTrailing());
         printedSecond = WallClock.second();
-        printedAnswered = answered;
+        printedDone = done;
         printedMicros = nowMicros;
     }
 

@@ -44,7 +44,8 @@ final class Merge implements Callable<Integer> {
         List<Recording> recordings = shards.stream().map(ReportFiles::read).toList();
         Recording whole = recordings.stream().reduce(Recording::plus).orElseThrow();
         for (int i = 0; i < shards.size(); i++) {
-            if (!recordings.get(i).hasTrafficThroughout(whole.stretches())) {
+            // A lone shard is the whole load, and a job with windows has seconds without results.
+            if (shards.size() > 1 && !recordings.get(i).hasTrafficThroughout(whole.stretches())) {
                 throw new BenchException("the shard in " + shards.get(i) + " sent nothing in part of the run, so the"
                         + " figures would be of a lighter load; see its log");
             }

@@ -3,8 +3,8 @@ package dev.tidewater.bench.scenario;
 import dev.tidewater.bench.engine.BenchException;
 import dev.tidewater.bench.engine.Engine;
 import dev.tidewater.bench.engine.Progress;
-import dev.tidewater.bench.load.Load;
 import dev.tidewater.bench.load.WallClock;
+import dev.tidewater.bench.load.Workload;
 import dev.tidewater.bench.report.Cost;
 import dev.tidewater.bench.report.Words;
 import java.time.Duration;
@@ -26,7 +26,7 @@ final class Observer {
     private static final long LONGEST_REST_MICROS = 500_000;
 
     private final Engine engine;
-    private final Load load;
+    private final Workload load;
     private final Display display;
     private final Duration patience;
     private final List<ProcessHandle> brokers;
@@ -38,7 +38,8 @@ final class Observer {
     private long nextPollMicros;
 
     /** @param polls whether to follow the engine, which one shard does for all */
-    Observer(Engine engine, Load load, Display display, Duration patience, boolean polls) throws InterruptedException {
+    Observer(Engine engine, Workload load, Display display, Duration patience, boolean polls)
+            throws InterruptedException {
         this.polls = polls;
         this.engine = engine;
         this.load = load;

@@ -3,6 +3,7 @@ package dev.tidewater.bench.scenario;
 import dev.tidewater.bench.check.MeterKeys;
 import dev.tidewater.bench.engine.BenchException;
 import dev.tidewater.bench.engine.EngineSpec;
+import dev.tidewater.bench.engine.JobChoice;
 import dev.tidewater.bench.load.LoadSpec;
 import dev.tidewater.bench.load.Shard;
 import dev.tidewater.bench.load.Traffic;
@@ -19,6 +20,18 @@ import picocli.CommandLine.Option;
 
 /** The options that every scenario takes. The defaults here are those of "one machine, every day". */
 final class Options {
+    static final List<String> ONLY_FOR_METERING = List.of(
+            "--meters",
+            "--history",
+            "--import",
+            "--traffic",
+            "--settle",
+            "--quarter-hour-at",
+            "--avoid-quarter-hour",
+            "--bill",
+            "--bill-all",
+            "--lanes");
+
     private static final int EVENTS_PER_SECOND_PER_LANE = 200_000;
 
     @Option(names = "--meters", defaultValue = "100000", description = "Meters, in all shards together.")
@@ -188,9 +201,12 @@ final class Options {
         return Path.of(System.getProperty("tidewater.home", ".")).toAbsolutePath();
     }
 
-    void validate() {
+    void validateMetering() {
         require(meters > 0 && meters <= MeterKeys.MOST_METERS, "--meters must be from 1 to " + MeterKeys.MOST_METERS);
         require(historySlots >= 0 && historySlots <= History.KEPT_SLOTS, "--history must be from 0 to 3360");
+    }
+
+    void validate() {
         require(rate > 0 && (lanes == null || lanes > 0), "--rate and --lanes must be positive");
         require(workers > 0 && peak > 0, "--workers and --peak must be positive");
         require(steady.toSeconds() > 0 && window.toSeconds() > 0, "--steady and --window must be at least 1s");
@@ -206,10 +222,11 @@ final class Options {
         return new LoadSpec(seed, meters, historySlots, importHistory, traffic, shard, laneCount, linger);
     }
 
-    EngineSpec engineSpec(Path clusterDirectory) {
+    EngineSpec engineSpec(JobChoice job, Path clusterDirectory) {
         return new EngineSpec(
                 home().resolve("tidewater"),
                 clusterDirectory,
+                job,
                 partitions,
                 Optional.ofNullable(bootstrap),
                 Optional.ofNullable(store),
@@ -221,7 +238,7 @@ final class Options {
                 importHistory ? Optional.of(load().generatorArguments()) : Optional.empty());
     }
 
-    private static void require(boolean condition, String otherwise) {
+    static void require(boolean condition, String otherwise) {
         if (!condition) {
             throw new BenchException(otherwise);
         }

@@ -8,8 +8,8 @@ import dev.tidewater.bench.engine.Engine;
 import dev.tidewater.bench.engine.Processes;
 import dev.tidewater.bench.engine.Progress;
 import dev.tidewater.bench.load.Cue;
-import dev.tidewater.bench.load.Load;
 import dev.tidewater.bench.load.WallClock;
+import dev.tidewater.bench.load.Workload;
 import dev.tidewater.bench.report.Cost;
 import dev.tidewater.bench.report.Recording;
 import dev.tidewater.bench.report.Stretch;
@@ -31,7 +31,7 @@ final class Run {
     private final Options options;
     private final Engine engine;
     private final Narrator narrator;
-    private final Load load;
+    private final Workload load;
     private final Display display;
     private final Observer observer;
     private final List<Stretch> stretches = new ArrayList<>();
@@ -44,11 +44,11 @@ final class Run {
         void take() throws InterruptedException;
     }
 
-    Run(Options options, Engine engine, Narrator narrator) throws InterruptedException {
+    Run(Options options, Engine engine, Workload load, Narrator narrator) throws InterruptedException {
         this.narrator = narrator;
         this.options = options;
         this.engine = engine;
-        this.load = new Load(options.load(), engine.bootstrap(), engine.keys(), engine.credentials());
+        this.load = load;
         this.display = new Display(load, options.progressInterval);
         this.observer = new Observer(engine, load, display, options.patience, options.shard.leads());
     }
@@ -61,7 +61,7 @@ final class Run {
         return narrator;
     }
 
-    Load load() {
+    Workload load() {
         return load;
     }
 
@@ -95,7 +95,7 @@ final class Run {
             long profiles = load.sendHistory();
             display.expectHistory(profiles);
             announce(narrator.history(profiles));
-            observer.await("the history's results", load::idle, load::answered);
+            observer.await("the history's results", load::idle, () -> load.eventsDone() + load.answered());
         }
         if (options.pin) {
             Processes.pinEach(engine.workerProcesses());
@@ -226,9 +226,11 @@ final class Run {
         load.give(new Cue.End());
         awaitAnswers();
         int billed = options.billAll ? options.meters : Math.min(options.billed, options.meters);
-        announce(narrator.billing(billed));
-        load.bill(billed);
-        awaitAnswers();
+        if (billed > 0) {
+            announce(narrator.billing(billed));
+            load.bill(billed);
+            awaitAnswers();
+        }
         // A doubled output would come after the last one that was due.
         pause(Duration.ofSeconds(1));
         observer.await("the ends of the output topics", load.outputsChecked(), () -> 0);

@@ -2,10 +2,14 @@ package dev.tidewater.bench.scenario;
 
 import dev.tidewater.bench.engine.BenchException;
 import dev.tidewater.bench.engine.Engine;
+import dev.tidewater.bench.engine.JobChoice;
+import dev.tidewater.bench.load.Load;
+import dev.tidewater.bench.load.Workload;
 import dev.tidewater.bench.report.Recording;
 import dev.tidewater.bench.report.ReportFiles;
 import dev.tidewater.bench.report.Words;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Mixin;
@@ -29,7 +33,31 @@ abstract class Scenario implements Callable<Integer> {
     }
 
     Narrator narrator() {
-        return new BenchNarrator(options);
+        return new BenchNarrator(options, job());
+    }
+
+    /** The names of those in {@link Options} that this scenario does not take. */
+    List<String> unusedOptions() {
+        return List.of();
+    }
+
+    void validate() {
+        options.validate();
+        options.validateMetering();
+    }
+
+    JobChoice job() {
+        return JobChoice.METERING;
+    }
+
+    /** For the title. */
+    String sizes() {
+        return Words.format(
+                "%,d meters of %,d slots, %s traffic", options.meters, options.historySlots, options.traffic);
+    }
+
+    Workload connect(Engine engine) throws InterruptedException {
+        return new Load(options.load(), engine.bootstrap(), engine.keys(), engine.credentials());
     }
 
     int startingWorkers() {
@@ -42,10 +70,8 @@ abstract class Scenario implements Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException {
-        options.validate();
-        String title = Words.format(
-                "%s on %s: %,d meters of %,d slots, %s traffic, seed %d",
-                command.name(), options.engine, options.meters, options.historySlots, options.traffic, options.seed);
+        validate();
+        String title = Words.format("%s on %s: %s, seed %d", command.name(), options.engine, sizes(), options.seed);
         Path out = options.out != null
                 ? options.out
                 : Options.home().resolve(".run/bench/" + command.name() + "-" + options.seed);
@@ -55,14 +81,14 @@ abstract class Scenario implements Callable<Integer> {
 
         Recording recording;
         boolean completed;
-        try (Site site = new Site(options, out)) {
+        try (Site site = new Site(options, job(), out)) {
             Engine engine = site.engine();
             narrator.whileStarting(
                     startingWorkers(),
                     spares,
                     options.shard.leads() ? () -> engine.start(startingWorkers(), spares) : engine::attach);
             narrator.showAround(engine);
-            Run run = new Run(options, engine, narrator);
+            Run run = new Run(options, engine, connect(engine), narrator);
             completed = perform(run);
             recording = run.finish(title, completed);
         }

@@ -3,6 +3,7 @@ package dev.tidewater.bench.scenario;
 import dev.tidewater.bench.engine.BenchException;
 import dev.tidewater.bench.engine.Engine;
 import dev.tidewater.bench.engine.EngineProvider;
+import dev.tidewater.bench.engine.JobChoice;
 import dev.tidewater.bench.engine.Processes;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,11 +21,11 @@ final class Site implements AutoCloseable {
     private boolean closed;
     private volatile boolean exiting;
 
-    Site(Options options, Path out) {
+    Site(Options options, JobChoice job, Path out) {
         EngineProvider provider = EngineProvider.named(options.engine);
         this.out = out;
         this.directory = newDirectory(options.directory);
-        this.engine = provider.create(options.engineSpec(directory));
+        this.engine = provider.create(options.engineSpec(job, directory));
         Runtime.getRuntime().addShutdownHook(new Thread(this::exit, "clean-up"));
     }
 

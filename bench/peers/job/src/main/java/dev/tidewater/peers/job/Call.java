@@ -1,12 +1,12 @@
 package dev.tidewater.peers.job;
 
-import dev.tidewater.api.Service;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.ListSpec;
 import dev.tidewater.api.ListState;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.MapState;
 import dev.tidewater.api.Output;
+import dev.tidewater.api.Service;
 import dev.tidewater.api.Timers;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;

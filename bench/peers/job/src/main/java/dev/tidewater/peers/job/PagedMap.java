@@ -1,12 +1,12 @@
 package dev.tidewater.peers.job;
 
-import java.util.Objects;
-import dev.tidewater.api.Scan;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.MapState;
+import dev.tidewater.api.Scan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A meter's closed slots, by number, laid out in pages. */
