@@ -36,7 +36,7 @@ public final class Follower implements AutoCloseable {
     static final String FOREIGN_HEADER = "chaos-foreign";
 
     /** More than the batches that a worker can have in flight to one partition. */
-    public static final int TAIL_RECORDS = 2000;
+    private static final int TAIL_RECORDS = 2000;
 
     private final Map<TopicPartition, Deque<ConsumerRecord<String, String>>> tails = new HashMap<>();
     private final Kafka kafka;

@@ -1,6 +1,5 @@
 package dev.tidewater.verify.chaos.cluster;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
@@ -49,10 +48,6 @@ public final class Cluster implements AutoCloseable {
             "--set=replica.socket.timeout.ms=10000",
             "--set=replica.lag.time.max.ms=10000");
 
-    /** Processes are restarted all the time and share few cores, so they start fast and stay small. */
-    private static final String JVM =
-            "-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=2 -ea:dev.tidewater...";
-
     /**
      * What to run.
      *
@@ -82,7 +77,7 @@ public final class Cluster implements AutoCloseable {
     final List<Node> controllers = new ArrayList<>();
     final List<Node> workers = new ArrayList<>();
 
-    private final Path launcher;
+    private final Launcher launcher;
     private final Path directory;
     private final Shape shape;
     private final Recorder recorder;
@@ -96,20 +91,20 @@ public final class Cluster implements AutoCloseable {
     private Optional<Node> stranger = Optional.empty();
 
     /** @param preparation is done to Kafka before the job's nodes start */
-    public Cluster(Path launcher, Path directory, Shape shape, Optional<Consumer<Kafka>> preparation, Recorder recorder)
+    public Cluster(Path script, Path directory, Shape shape, Optional<Consumer<Kafka>> preparation, Recorder recorder)
             throws IOException {
-        this.launcher = launcher;
         this.directory = directory;
         this.shape = shape;
         this.recorder = recorder;
         sandbox = Sandbox.isInside() ? Optional.of(new Sandbox()) : Optional.empty();
+        launcher = new Launcher(script, directory, shape.kafka(), sandbox, recorder);
         store = new StoreServer(directory.resolve("store"), sandbox.isPresent() ? Sandbox.STORE_HOST : "127.0.0.1");
         secrets = shape.tls() ? Optional.of(new Secrets(directory.resolve("secrets"))) : Optional.empty();
         layOutBrokers();
         layOutJob();
         assign(shape.job());
         if (secrets.isPresent()) {
-            secrets.get().issue(launcher, hosts, kafka());
+            secrets.get().issue(script, hosts, kafka());
         }
         Runtime.getRuntime().addShutdownHook(new Thread(this::killAll));
         for (Node broker : brokers) {
@@ -194,19 +189,12 @@ public final class Cluster implements AutoCloseable {
 
     /** Runs one of the operator's commands against the job. */
     public Reply command(List<String> arguments) {
-        List<String> line = new ArrayList<>(List.of(launcher.toString()));
-        line.addAll(arguments);
+        List<String> line = new ArrayList<>(arguments);
         line.add("--url=" + String.join(",", urls));
         secrets.ifPresent(own -> line.add("--secrets=" + own.ofNodes()));
-        try {
-            Process process = new ProcessBuilder(line).redirectErrorStream(true).start();
-            String output = new String(process.getInputStream().readAllBytes(), UTF_8).strip();
-            Reply reply = new Reply(process.onExit().join().exitValue(), output);
-            recorder.note("command " + arguments + ": " + reply);
-            return reply;
-        } catch (IOException e) {
-            throw new UncheckedIOException("cannot run " + line, e);
-        }
+        Reply reply = launcher.run(line);
+        recorder.note("command " + arguments + ": " + reply);
+        return reply;
     }
 
     /** Starts a worker called {@code stranger1}, whose store is an empty directory, and returns what kills it. */
@@ -284,7 +272,7 @@ public final class Cluster implements AutoCloseable {
     }
 
     Path logOf(String name) {
-        return directory.resolve("logs").resolve(name + ".log");
+        return launcher.logOf(name);
     }
 
     List<Node> jobNodes() {
@@ -326,7 +314,7 @@ public final class Cluster implements AutoCloseable {
             if (shape.operations()) {
                 arguments.addAll(SETTINGS_FOR_OPERATIONS);
             }
-            brokers.add(node(place, arguments));
+            brokers.add(launcher.node(place.name(), place.endpoint(), arguments));
             quorum.add(place.second());
         }
     }
@@ -374,29 +362,10 @@ public final class Cluster implements AutoCloseable {
 
     private Node node(Place place, List<String> own, List<String> shared) throws IOException {
         List<String> addresses = List.of("--listen=" + place.endpoint(), "--http=" + place.second());
-        return node(
-                place,
+        return launcher.node(
+                place.name(),
+                place.endpoint(),
                 Stream.of(own, addresses, shared).flatMap(Collection::stream).toList());
-    }
-
-    private Node node(Place place, List<String> arguments) throws IOException {
-        List<String> line = new ArrayList<>();
-        sandbox.ifPresent(box -> line.addAll(box.prefixToRunOn(place.name())));
-        line.add(launcher.toString());
-        line.addAll(arguments);
-        Path log = logOf(place.name());
-        Files.createDirectories(log.getParent());
-        ProcessBuilder launch = new ProcessBuilder(line)
-                .redirectErrorStream(true)
-                .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
-        Map<String, String> environment = launch.environment();
-        environment.putIfAbsent("TIDEWATER_BROKER_OPTS", JVM + " -Xms256m -Xmx512m");
-        environment.putIfAbsent("TIDEWATER_CONTROLLER_OPTS", JVM + " -Xms64m -Xmx192m");
-        environment.putIfAbsent("TIDEWATER_WORKER_OPTS", JVM + " -Xms128m -Xmx384m");
-        environment.put("TIDEWATER_KAFKA", shape.kafka());
-        environment.put("AWS_ACCESS_KEY_ID", StoreServer.KEY);
-        environment.put("AWS_SECRET_ACCESS_KEY", StoreServer.KEY);
-        return new Node(place.name(), place.endpoint(), directory.resolve(place.name()), launch, recorder);
     }
 
     private List<Place> places(String kind, int count) throws IOException {

@@ -46,11 +46,10 @@ public final class OutputLosses {
         this.recorder = recorder;
     }
 
-    /** The last records of each output. Nobody may be writing to them. */
+    /** The last records that the job wrote to each output, whether or not Kafka still has them. Nobody may be writing. */
     public List<ConsumerRecord<String, String>> tailsOfOutputs() {
-        Map<TopicPartition, Long> from = new HashMap<>(readToTheEnd());
-        from.replaceAll((_, end) -> end - Follower.TAIL_RECORDS);
-        return kafka.read(from);
+        readToTheEnd();
+        return tailsRead();
     }
 
     /** What was at the outputs' ends at each loss since this was last called. */
@@ -79,7 +78,7 @@ public final class OutputLosses {
             Routine.sleep(100);
         }
         kafka.deleteBelow(readToTheEnd());
-        keepTails();
+        lost.addAll(tailsRead());
         return restart;
     }
 
@@ -96,10 +95,10 @@ public final class OutputLosses {
         return happened;
     }
 
-    private void keepTails() {
-        clients.follower().tails().stream()
+    private List<ConsumerRecord<String, String>> tailsRead() {
+        return clients.follower().tails().stream()
                 .filter(record -> clients.outputs().contains(record.topic()))
-                .forEach(lost::add);
+                .toList();
     }
 
     private Map<TopicPartition, Long> readToTheEnd() {
@@ -113,7 +112,7 @@ public final class OutputLosses {
         // For what their sockets still held, and then for every broker to hear that it is to delete no more.
         Routine.sleep(3000);
         deletion.run();
-        keepTails();
+        lost.addAll(tailsRead());
         Routine.sleep(2000);
         return restart;
     }
@@ -129,9 +128,7 @@ public final class OutputLosses {
     private void letCompact() {
         List<ConsumerRecord<String, String>> tails = tailsOfOutputs();
         Map<TopicPartition, ConsumerRecord<String, String>> lasts = new HashMap<>();
-        tails.stream()
-                .filter(record -> !Follower.isForeign(record))
-                .forEach(record -> lasts.put(new TopicPartition(record.topic(), record.partition()), record));
+        tails.forEach(record -> lasts.put(new TopicPartition(record.topic(), record.partition()), record));
         Map<TopicPartition, Long> offsets = lasts.entrySet().stream()
                 .collect(toMap(Map.Entry::getKey, last -> last.getValue().offset()));
         kafka.overwrite(tails);
