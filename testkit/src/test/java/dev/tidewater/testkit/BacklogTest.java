@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
+import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.engine.client.Client;
 import dev.tidewater.engine.control.Controller;
+import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.memory.MemoryDisk;
 import dev.tidewater.engine.memory.MemoryStore;
 import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
@@ -22,6 +25,7 @@ import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.protocol.WorkerInfo;
 import dev.tidewater.engine.worker.Worker;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -64,7 +68,10 @@ class BacklogTest {
     private final ManualLoop loop = new ManualLoop();
     private final MemoryNetwork network = new MemoryNetwork(loop);
     private final MemoryStore store = new MemoryStore();
-    private final WatchedLog log = new WatchedLog(loop, TOPICS, JOB.outputTopics(), 1);
+    private WatchedLog log = new WatchedLog(loop, TOPICS, JOB.outputTopics(), 1);
+
+    /** The time that calls have taken, which only the worker's clock shows. */
+    private long spentNanos;
 
     @Test
     void aWorkerThatWaitsForSnapshotsDoesNotWaitForTicksToo() {
@@ -102,6 +109,45 @@ class BacklogTest {
         assertThat(Duration.ofNanos(nanosAtOutput(2 * timers) - firstNanos))
                 .as("the time to fire them, if hundreds share each wait")
                 .isLessThan(READ_TIME.multipliedBy(timers / 50));
+    }
+
+    @Test
+    void aRangeThatIsFarBehindIsNotStarvedByOneThatJustKeepsUp() {
+        log = new WatchedLog(loop, TOPICS, JOB.outputTopics(), 2);
+        String busy = keyIn(0);
+        String behind = keyIn(1);
+        Job job = Job.reading("in", Codecs.STRING, Codecs.BYTES).writing(OUT).process((key, value, context) -> {
+            spentNanos += 100_000;
+            context.emit(OUT, key, "");
+            if (key.equals(busy)) {
+                send(0, busy, 1);
+            }
+        });
+        send(0, busy, 3_000);
+        send(1, behind, 50_000);
+        start(job, 0, 0, withCache(4 << 20));
+
+        nanosAtOutput(50_000);
+
+        assertThat(log.published("out").stream()
+                        .filter(record -> Arrays.equals(record.key(), Codecs.STRING.encode(behind)))
+                        .count())
+                .as("its share of five seconds' calls")
+                .isGreaterThan(5_000);
+    }
+
+    private static String keyIn(int partition) {
+        return Stream.iterate("k", key -> key + "k")
+                .filter(key ->
+                        Keys.partition(Partitioner.MURMUR2, Codecs.STRING.encode(key), 0, key.length(), 2) == partition)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private void send(int partition, String key, int events) {
+        for (int event = 0; event < events; event++) {
+            log.add(new Partition("in", partition), Codecs.STRING.encode(key), new byte[1]);
+        }
     }
 
     /** A tick is a second. */
@@ -154,7 +200,28 @@ class BacklogTest {
                 loop.schedule(kind == Kind.LOCAL_READ ? READ_TIME.toNanos() : 0, () -> loop.submit(kind, task, then));
             }
         };
+        Loop working = new Loop() {
+            @Override
+            public long nanos() {
+                return loop.nanos() + (CONTROLLERS.contains(address) ? 0 : spentNanos);
+            }
+
+            @Override
+            public long jobNanos() {
+                return loop.jobNanos();
+            }
+
+            @Override
+            public long wallMillis() {
+                return loop.wallMillis();
+            }
+
+            @Override
+            public void schedule(long delayNanos, Runnable action) {
+                loop.schedule(delayNanos, action);
+            }
+        };
         return new Ports(
-                loop, log, network.join(address), tasks, new MemoryDisk(), store, new SplittableRandom(0), _ -> {});
+                working, log, network.join(address), tasks, new MemoryDisk(), store, new SplittableRandom(0), _ -> {});
     }
 }

@@ -306,7 +306,7 @@ final class WorkerTerm implements Exchange.Handler {
         long deadlineNanos = startNanos + STEP_NANOS;
         List<HeldRange> inTurn = new ArrayList<>(ranges.values());
         Collections.rotate(inTurn, -firstToRun++);
-        inTurn.sort(Comparator.comparingLong(range -> range.placeInBacklog(startNanos)));
+        inTurn.sort(Comparator.comparingLong(range -> range.placeInBacklog(startNanos, firstToRun)));
         snapshots.startIfPressed(workshop.committer().counted());
         boolean more = false;
         for (HeldRange range : inTurn) {

@@ -2,6 +2,7 @@ package dev.tidewater.engine.worker.processing;
 
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.commit.JournalRecord;
+import dev.tidewater.engine.input.InputBatch;
 import dev.tidewater.engine.input.InputQueue;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
@@ -32,6 +33,7 @@ public final class HeldRange implements Participant {
 
     private static final int LAG_OF_A_BACKLOG = 4096;
     private static final long LONGEST_WAIT_NANOS = 500_000_000;
+    private static final int STEPS_PER_BACKLOG_TURN = 3;
 
     private enum Phase {
         WAITING,
@@ -110,14 +112,20 @@ public final class HeldRange implements Participant {
      *
      * <p>One read can fill many commits, and so last for minutes while Kafka is slow. A range that has been left out for long
      * therefore goes before all others.
+     *
+     * <p>That is one turn in half a second, and on a full worker the ranges that keep up would take all the rest. So a backlog
+     * whose records have waited as long goes first in every third step.
      */
-    public long placeInBacklog(long nowNanos) {
+    public long placeInBacklog(long nowNanos, int step) {
         if (nowNanos - turnNanos > LONGEST_WAIT_NANOS) {
             return turnNanos - nowNanos;
         }
-        return input.isEmpty() || input.lag() <= LAG_OF_A_BACKLOG
-                ? 0
-                : input.headBatch().serial();
+        if (input.isEmpty() || input.lag() <= LAG_OF_A_BACKLOG) {
+            return 0;
+        }
+        InputBatch head = input.headBatch();
+        boolean goesFirst = step % STEPS_PER_BACKLOG_TURN == 0 && nowNanos - head.readNanos() > LONGEST_WAIT_NANOS;
+        return goesFirst ? Long.MIN_VALUE + head.serial() : head.serial();
     }
 
     /** The age of the record that is next in turn. */
