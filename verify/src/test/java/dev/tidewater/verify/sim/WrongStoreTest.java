@@ -220,11 +220,6 @@ class WrongStoreTest extends StagedJob {
                 .contains("cannot create the job, because the store sim://store fails");
     }
 
-    private void serveEveryKey() {
-        senders.touchEveryKey();
-        progress.await("every result", exactlyOnce::missing);
-    }
-
     private Stream<JobStatus.Worker> workers() {
         return operator.status().stream().flatMap(job -> job.workers().stream());
     }

@@ -54,7 +54,7 @@ public final class Decisions {
                 ports, log, ControlRecord.FORMAT, generation + 1, ControlRecord.Claim.class::isInstance, onFenced);
         this.restatedNanos = ports.loop().nanos();
         showSignOfLife();
-        ports.loop().schedule(settings.failureTimeout(), this::watchStart);
+        ports.loop().schedule(pulse(), this::watchStart);
     }
 
     /** The listener sees each event just before it is applied. */
@@ -138,7 +138,11 @@ public final class Decisions {
         if (afterUnsent.isEmpty()) {
             whenConfirmed(() -> {});
         }
-        ports.loop().schedule(settings.failureTimeout().dividedBy(4), this::showSignOfLife);
+        ports.loop().schedule(pulse(), this::showSignOfLife);
+    }
+
+    private Duration pulse() {
+        return settings.failureTimeout().dividedBy(4);
     }
 
     /**
@@ -151,7 +155,7 @@ public final class Decisions {
                 // It may be a successor that has trimmed it.
                 whenConfirmed(() -> onTrimmedTo(extent.start()));
             }
-            ports.loop().schedule(settings.failureTimeout(), this::watchStart);
+            ports.loop().schedule(pulse(), this::watchStart);
         });
     }
 
