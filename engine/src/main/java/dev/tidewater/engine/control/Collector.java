@@ -86,8 +86,12 @@ final class Collector {
             return Optional.empty();
         }
         return jobRoots()
-                .map(roots -> Stream.concat(roots.stream(), saving.stream().flatMap(it -> it.parts().stream()))
-                        .toList());
+                .map(roots ->
+                        Stream.concat(roots.stream(), savepointParts().stream()).toList());
+    }
+
+    private List<Checkpoint> savepointParts() {
+        return state.savingUnderWay().map(LoggedSavepoint::parts).orElse(List.of());
     }
 
     /** Every checkpoint that a range may yet be read from; or nothing, if some term has not said enough to tell. */
@@ -166,13 +170,14 @@ final class Collector {
         context.decisions().whenConfirmed(() -> ports.tasks().submit(Tasks.Kind.UPKEEP, task, _ -> releasing = false));
     }
 
+    /** The audit goes on while a savepoint is being cut, which can take minutes. Only the deletions wait. */
     private void sweepStore(Runnable then) {
-        Optional<List<Checkpoint>> audited = roots();
+        Optional<List<Checkpoint>> audited = jobRoots();
         if (audited.isEmpty()) {
             then.run();
             return;
         }
-        audit.run(audited.get(), listing -> {
+        audit.run(audited.get(), savepointParts(), listing -> {
             if (listing.isPresent() && deleting == 0) {
                 // What replaced an audited run meanwhile has not been seen in the store, so both stay for now.
                 roots().map(latest -> Stream.concat(audited.get().stream(), latest.stream())

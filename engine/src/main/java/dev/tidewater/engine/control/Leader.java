@@ -74,7 +74,8 @@ final class Leader implements Exchange.Handler {
         this.decisions = context.decisions();
         this.roster = new Roster(context);
         this.markers = new Markers(unguarded, guard, generation);
-        StoreAudit audit = new StoreAudit(context, roster, guard, markers);
+        this.savepoints = new SavepointTaker(context, roster, guard);
+        StoreAudit audit = new StoreAudit(context, roster, guard, markers, savepoints::failIfItNeeds);
         this.collector = new Collector(context, roster, audit);
         this.admissions = new Admissions(context, collector::jobRoots);
         this.assignments = new Assignments(context, roster);
@@ -82,7 +83,6 @@ final class Leader implements Exchange.Handler {
         this.closingTerms = new ClosingTerms(context);
         this.stuck = new StuckWorkers(context);
         this.planning = new Planning(context, roster, admissions, scaling, this::fence);
-        this.savepoints = new SavepointTaker(context, roster, guard);
         this.journal = new JournalWatch(context, roster);
         this.journalReplacer = new JournalReplacer(context, journal, savepoints, this::endWithoutFence);
         this.remedies = new Remedies(

@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
  * <pre>
  * CUTTING → COPYING  every range's checkpoint is logged, which keeps its runs and spans from the collector
  * COPYING → DONE     each part has been replaced by its copy, and the manifest is in the store
- * either  → FAILED   no cut could be had, or an operator gave up; never once all parts are copied
+ * either  → FAILED   no cut could be had, the store lost a run, or an operator gave up; never once all parts are copied
  * </pre>
  *
  * @param writers how many of the job's schemas had been at work by the cut

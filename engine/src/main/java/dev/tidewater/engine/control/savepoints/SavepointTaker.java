@@ -17,6 +17,7 @@ import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.SaveStatus;
 import dev.tidewater.engine.run.Layer;
+import dev.tidewater.engine.run.Run;
 import dev.tidewater.engine.savepoint.Catalog;
 import dev.tidewater.engine.savepoint.SavepointId;
 import dev.tidewater.engine.store.StoreGuard;
@@ -111,6 +112,18 @@ public final class SavepointTaker {
         state.savingUnderWay()
                 .filter(saving -> saving.phase() == SaveStatus.Phase.CUTTING)
                 .ifPresent(_ -> end(Optional.of(why)));
+    }
+
+    /** Fails the savepoint that is under way, if it has yet to copy a run that is gone. It would otherwise try for ever. */
+    public void failIfItNeeds(Run lost) {
+        boolean needed = state.savingUnderWay().stream()
+                .flatMap(saving -> saving.partsLeft().stream())
+                .flatMap(part -> part.layers().stream())
+                .anyMatch(layer -> layer.run().equals(lost));
+        if (needed) {
+            end(Optional.of("the store lost " + lost.name()
+                    + " before it was copied. The job itself no longer needs that file, so take another savepoint"));
+        }
     }
 
     private void carryOn(LoggedSavepoint saving) {

@@ -30,6 +30,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,10 +52,17 @@ public final class StoreAudit {
     private final Roster roster;
     private final StoreGuard guard;
     private final Markers markers;
+    private final Consumer<Run> onSavepointLoss;
+
+    /** As of the last audit after which this controller was still the leader. */
     private List<Loss> losses = List.of();
+
     private Optional<String> listingFailure = Optional.empty();
 
-    public StoreAudit(LeaderContext context, Roster roster, StoreGuard guard, Markers markers) {
+    /** @param onSavepointLoss is told of a lost run that a savepoint has yet to copy, and that no range has any more */
+    public StoreAudit(
+            LeaderContext context, Roster roster, StoreGuard guard, Markers markers, Consumer<Run> onSavepointLoss) {
+        this.onSavepointLoss = onSavepointLoss;
         this.context = context;
         this.state = context.state();
         this.roster = roster;
@@ -63,15 +72,16 @@ public final class StoreAudit {
 
     /**
      * @param roots as they were before the listing began, so that all their runs must be in it
+     * @param parts the same for the savepoint that is being copied, if one is
      * @param then is given the names of the job's objects, if the listing is clean
      */
-    public void run(List<Checkpoint> roots, Consumer<Optional<Set<String>>> then) {
+    public void run(List<Checkpoint> roots, List<Checkpoint> parts, Consumer<Optional<Set<String>>> then) {
         List<Member> audience = List.copyOf(state.members());
         String prefix = state.layout().instance() + ".";
         Optional<StoreMarker> marker = state.storeMarker();
         Optional<SavepointId> borrowed = state.provenance()
                 .origin()
-                .filter(origin -> roots.stream()
+                .filter(origin -> Stream.concat(roots.stream(), parts.stream())
                         .flatMap(root -> root.layers().stream())
                         .anyMatch(layer -> origin.owns(layer.run())));
         Store store = context.ports().store();
@@ -90,11 +100,10 @@ public final class StoreAudit {
                 then.accept(Optional.empty());
                 return;
             }
-            note(lossesOf(
-                    roots,
-                    objects,
-                    run -> run.name().startsWith(prefix)
-                            || borrowed.filter(id -> id.owns(run)).isPresent()));
+            Predicate<Run> listed = run -> run.name().startsWith(prefix)
+                    || borrowed.filter(id -> id.owns(run)).isPresent();
+            List<Loss> found = lossesOf(roots, objects, listed);
+            List<Loss> ofParts = lossesOf(parts, objects, listed);
             if (borrowed.filter(id -> Catalog.asksToDetach(id, objects.keySet()))
                     .isPresent()) {
                 audience.forEach(member -> context.exchange()
@@ -102,10 +111,14 @@ public final class StoreAudit {
                                 member.address(),
                                 new Message.DetachSavepoint(member.admission().nonce())));
             }
-            // A worker deletes its old files on a clean report, which a leader that has been deposed cannot give.
-            List<Loss> found = losses;
-            context.decisions().whenConfirmed(() -> audience.forEach(member -> tell(member, found)));
-            if (!losses.isEmpty()) {
+            // A deposed leader's roots are old. It would miss real losses, and take what its successor has collected
+            // for lost.
+            context.decisions().whenConfirmed(() -> {
+                note(found);
+                audience.forEach(member -> tell(member, found));
+                reportSavepointLosses(ofParts);
+            });
+            if (!found.isEmpty()) {
                 then.accept(Optional.empty());
                 return;
             }
@@ -161,6 +174,15 @@ public final class StoreAudit {
             }
         }
         return found;
+    }
+
+    /** Workers keep the files of their ranges, so nobody can be counted on to upload one that only a savepoint needs. */
+    private void reportSavepointLosses(List<Loss> ofParts) {
+        Set<Run> beingRepaired = losses.stream().map(Loss::run).collect(Collectors.toSet());
+        ofParts.stream()
+                .map(Loss::run)
+                .filter(run -> !beingRepaired.contains(run))
+                .forEach(onSavepointLoss);
     }
 
     private void note(List<Loss> found) {

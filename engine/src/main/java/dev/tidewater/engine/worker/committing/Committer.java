@@ -314,7 +314,17 @@ public final class Committer {
         restatedNanos = now;
         List<Checkpoint> checkpoints =
                 ranges.stream().flatMap(range -> range.restate().stream()).toList();
-        return Optional.of(new Restatement(checkpoints, facilities.shelf().settledBelow()));
+        Restatement next = new Restatement(checkpoints, facilities.shelf().settledBelow());
+        // A failover needs these runs until a later restatement counts. If the store loses one, this disk has the last
+        // copy.
+        runsOf(next).forEach(facilities.shelf()::hold);
+        return Optional.of(next);
+    }
+
+    private static Stream<String> runsOf(Restatement restatement) {
+        return restatement.checkpoints().stream()
+                .flatMap(checkpoint -> checkpoint.layers().stream())
+                .map(layer -> layer.run().name());
     }
 
     private void onCounted(Commit commit, RecoveryPoint here, List<Participant> released) {
@@ -325,6 +335,7 @@ public final class Committer {
         publisher.whenPublished(() -> pulse.waited(Pulse.Stage.PUBLISH, loop.nanos() - countedNanos));
         publisher.whenPublished(pulse.sampler()::onPublished);
         commit.restatement().ifPresent(restated -> {
+            runsOf(restatement).forEach(facilities.shelf()::release);
             restatement = restated;
             if (!released.isEmpty() && publisher.backlogBytes() > 0) {
                 facilities.ports().witness().saw(Rare.RELEASE_WAITED_FOR_OUTPUTS);
