@@ -155,9 +155,13 @@ public final class InputQueue {
         return Math.max(0, endOffset - position());
     }
 
-    /** For operators. Unlike {@link #lag}, it goes on growing while nothing is read. */
-    public long reportedLag() {
-        return Math.max(lag(), watchedEnd - position());
+    /**
+     * For operators: how far its partition goes on beyond a committed offset. Unlike {@link #lag}, it goes on growing while nothing
+     * is read. It is unknown before the first answer from Kafka, and once records go to partitions that no range reads.
+     */
+    public long reportedLag(long committedOffset) {
+        long end = Math.max(endOffset, watchedEnd);
+        return end == UNSEEN || isBlocked() ? RangeStatus.UNKNOWN : Math.max(0, end - committedOffset);
     }
 
     /** What it waits for once it has been emptied, unless it is at the end of its partition. */
@@ -165,7 +169,7 @@ public final class InputQueue {
         if (!problem.isEmpty() || isBlocked() || endOffset == UNSEEN) {
             return Optional.of(Wait.INPUT);
         }
-        return reportedLag() == 0 ? Optional.empty() : Optional.of(heldBack ? Wait.TRANSACTION : Wait.INPUT);
+        return reportedLag(position()) == 0 ? Optional.empty() : Optional.of(heldBack ? Wait.TRANSACTION : Wait.INPUT);
     }
 
     /** Whether its topic has gained partitions, so that its range may apply no event and fire no timer. */

@@ -156,6 +156,24 @@ public record RangeStatus(
                 reading);
     }
 
+    public RangeStatus withoutProblem() {
+        return new RangeStatus(
+                range,
+                epoch,
+                phase,
+                offset,
+                lag,
+                watermark,
+                load,
+                bytes,
+                bytesLeft,
+                Optional.empty(),
+                Optional.empty(),
+                waitsFor,
+                stalledMillis,
+                reading);
+    }
+
     /** This range when it is known not to be moving, so with no rate. */
     public RangeStatus atRest(long trueOffset, long trueLag, Wait wait, long stallMillis) {
         return new RangeStatus(

@@ -15,7 +15,7 @@ public final class Arrivals {
         Map<Integer, Long> lags = new HashMap<>();
         Map<Integer, Long> seen = new HashMap<>();
         for (RangeStatus range : ranges) {
-            if (range.phase() != RangeStatus.Phase.WAITING) {
+            if (range.phase() != RangeStatus.Phase.WAITING && range.lag() != RangeStatus.UNKNOWN) {
                 seen.merge(range.range().partition(), range.offset() + range.lag(), Math::max);
                 lags.merge(range.range().partition(), range.lag(), Math::max);
             }

@@ -45,7 +45,15 @@ class InputsTest {
         arrive(90);
 
         assertThat(queue.lag()).as("by its last read").isEqualTo(10);
-        assertThat(queue.reportedLag()).isEqualTo(100);
+        assertThat(queue.reportedLag(queue.position())).isEqualTo(100);
+    }
+
+    @Test
+    void theLagOfARangeThatHasHeardNothingFromKafkaIsUnknown() {
+        InputQueue queue = inputs.open(Range.whole(0), 0);
+        queue.start(Checkpoint.empty(new Epoch(1), Range.whole(0), 0), Optional.empty());
+
+        assertThat(queue.reportedLag(0)).isEqualTo(RangeStatus.UNKNOWN);
     }
 
     @Test

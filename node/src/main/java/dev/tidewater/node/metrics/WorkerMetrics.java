@@ -73,7 +73,12 @@ final class WorkerMetrics {
                 "range_epoch",
                 "The range's epoch.",
                 it -> it.epoch().number());
-        each(ranges, sheet, "range_lag_records", "How far its partition goes on, as last read.", RangeStatus::lag);
+        each(
+                ranges,
+                sheet,
+                "range_lag_records",
+                "How far its partition goes on beyond its last commit, as last read.",
+                it -> Sheet.unlessUnknown((double) it.lag()));
         each(ranges, sheet, "range_state_bytes", "The size of its state.", RangeStatus::bytes);
         each(ranges, sheet, "range_landing_bytes", "State that has yet to land.", RangeStatus::bytesLeft);
         each(

@@ -13,6 +13,7 @@ import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import java.time.Duration;
@@ -21,10 +22,12 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -122,6 +125,7 @@ final class Cut {
                 List.copyOf(reaches.entrySet()),
                 (share, answer) -> {
                     Address owner = state.member(share.getKey()).address();
+                    String id = state.member(share.getKey()).id();
                     if (pause) {
                         pausedWorkers.add(owner);
                     }
@@ -130,12 +134,38 @@ final class Cut {
                             new Request.Cut(attempt, share.getValue(), pause, timeout.toMillis()),
                             Response.Parts.class,
                             timeout,
-                            answer);
+                            result -> answer.accept(
+                                    result instanceof Result.Failed<Response.Parts> failed
+                                            ? Result.failed(
+                                                    failed.fault(),
+                                                    explain(id, share.getKey(), share.getValue(), failed.detail()))
+                                            : result));
                 },
                 answers -> {
                     answers.forEach(answer -> parts.addAll(answer.checkpoints()));
                     next.run();
                 });
+    }
+
+    /** A worker answers only once its ranges have come far enough and their outputs are published, so its report has the cause. */
+    private String explain(String id, Term owner, List<Request.Reach> reaches, String failure) {
+        Optional<String> cause = roster.reportOf(owner)
+                .filter(_ -> roster.isResponsive(owner))
+                .flatMap(report -> Stream.concat(
+                                report.problems().stream().map(problem -> "it " + problem),
+                                report.ranges().stream().flatMap(range -> shortfallOf(range, reaches).stream()))
+                        .findFirst());
+        return id + " gave no checkpoints: " + cause.orElse(failure);
+    }
+
+    private static Optional<String> shortfallOf(RangeStatus range, List<Request.Reach> reaches) {
+        if (reaches.stream()
+                .noneMatch(reach -> reach.epoch().equals(range.epoch()) && range.offset() < reach.offset())) {
+            return Optional.empty();
+        }
+        return range.problem()
+                .or(() -> range.waitsFor().map(wait -> "it waits for " + wait.words()))
+                .map(why -> range.range() + " is behind (" + why + ")");
     }
 
     private void resume(Address worker, Consumer<Result<Response.Ready>> answer) {

@@ -104,9 +104,7 @@ final class Starts {
                 .ifPresentOrElse(
                         refuse,
                         () -> UnreadCheck.run(
-                                context.ports(),
-                                stage,
-                                obstacle -> obstacle.ifPresentOrElse(refuse, () -> check(index + 1))));
+                                context, stage, obstacle -> obstacle.ifPresentOrElse(refuse, () -> check(index + 1))));
     }
 
     private void place(int index) {

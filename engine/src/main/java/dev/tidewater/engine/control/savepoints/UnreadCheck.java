@@ -2,12 +2,15 @@ package dev.tidewater.engine.control.savepoints;
 
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
+import dev.tidewater.engine.control.log.LeaderContext;
+import dev.tidewater.engine.control.log.Obstacle;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.savepoint.SavedPositions;
 import dev.tidewater.engine.time.BoundedLateness;
 import dev.tidewater.engine.time.WatermarkRule;
@@ -27,6 +30,7 @@ final class UnreadCheck {
     private static final int READ_BYTES = 1 << 20;
 
     private final Ports ports;
+    private final Obstacle delay;
     private final StageStart start;
     private final Stage<?, ?> stage;
     private final Optional<BoundedLateness<?>> clock;
@@ -35,8 +39,9 @@ final class UnreadCheck {
     /** Whether any record could stand in the way. */
     private final boolean judges;
 
-    private UnreadCheck(Ports ports, StageStart start, Consumer<Optional<String>> then) {
-        this.ports = ports;
+    private UnreadCheck(LeaderContext context, StageStart start, Consumer<Optional<String>> then) {
+        this.ports = context.ports();
+        this.delay = context.obstacle();
         this.start = start;
         this.stage = start.stage();
         this.clock = start.mixesPartitions() ? clockOf(stage) : Optional.empty();
@@ -51,8 +56,8 @@ final class UnreadCheck {
     }
 
     /** Answers with why the job must not start, if it must not. */
-    static void run(Ports ports, StageStart start, Consumer<Optional<String>> then) {
-        new UnreadCheck(ports, start, then).scanFrom(0);
+    static void run(LeaderContext context, StageStart start, Consumer<Optional<String>> then) {
+        new UnreadCheck(context, start, then).scanFrom(0);
     }
 
     private static <V> Optional<BoundedLateness<?>> clockOf(Stage<?, V> stage) {
@@ -79,6 +84,7 @@ final class UnreadCheck {
         ports.log().read(start.sourceOf(partition), offset, READ_BYTES, result -> {
             switch (result) {
                 case Result.Ok<Records>(Records records) -> {
+                    noteIfHeldBack(partition, offset, records);
                     long watermark = start.highestWatermarkOf(partition);
                     Optional<String> obstacle = IntStream.range(0, records.count())
                             .mapToObj(index -> obstacleIn(partition, records, index, watermark))
@@ -96,11 +102,21 @@ final class UnreadCheck {
                 when fault == Result.Fault.TRIMMED || fault == Result.Fault.TRUNCATED ->
                     then.accept(Optional.of("its unread records could not be checked: " + detail));
                 case Result.Failed<Records> failed -> {
-                    backoff.problem().ifPresent(why -> LOG.warn("Cannot check the unread records: {}", why));
+                    delay.noteIfFailed("check the records that the savepoint has not read", failed);
                     backoff.retry(failed.detail(), () -> read(partition, offset, backoff));
                 }
             }
         });
+    }
+
+    private void noteIfHeldBack(int partition, long offset, Records records) {
+        if (records.nextOffset() > offset) {
+            delay.clear();
+        } else if (offset < records.endOffset()) {
+            delay.note(
+                    "cannot check the records of %s from offset %d on, which it must before it restores the savepoint. It waits for %s"
+                            .formatted(start.sourceOf(partition), offset, Wait.TRANSACTION.words()));
+        }
     }
 
     private boolean isOfUse(int partition) {

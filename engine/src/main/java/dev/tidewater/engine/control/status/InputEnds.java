@@ -3,8 +3,12 @@ package dev.tidewater.engine.control.status;
 import dev.tidewater.engine.control.log.LeaderContext;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.TopicId;
+import dev.tidewater.engine.port.TopicUse;
+import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.RangeStatus;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
@@ -22,7 +26,8 @@ final class InputEnds {
     /**
      * An end, and when it was asked for.
      *
-     * @param offset {@link RangeStatus#UNKNOWN} if the topic was created again, since its end says nothing about the job's offsets
+     * @param offset {@link RangeStatus#UNKNOWN} if the topic was created again or has gained partitions, since this end then does
+     *     not say how much is waiting
      */
     record End(long offset, long askedNanos) {}
 
@@ -32,6 +37,10 @@ final class InputEnds {
     /** Whoever has waited longest goes first. */
     private final SequencedSet<Integer> wanted = new LinkedHashSet<>();
 
+    /** By stage, the id of an input that has gained partitions. */
+    private final Map<Integer, TopicId> grown = new HashMap<>();
+
+    private final Set<Integer> stagesInFlight = new HashSet<>();
     private int inFlight;
     private int leftThisRound;
 
@@ -41,14 +50,35 @@ final class InputEnds {
 
     /** Empty if Kafka did not answer the latest question. */
     Optional<End> of(int partition) {
-        return Optional.ofNullable(ends.get(partition));
+        return Optional.ofNullable(ends.get(partition))
+                .map(end -> hasGrown(partition) ? new End(RangeStatus.UNKNOWN, end.askedNanos()) : end);
     }
 
     void beginRound(Set<Integer> partitions) {
         wanted.retainAll(partitions);
         wanted.addAll(partitions);
         leftThisRound = MAX_PER_ROUND;
+        partitions.stream().map(context.state().layout()::stageOf).distinct().forEach(this::lookForGrowth);
         askNext();
+    }
+
+    private boolean hasGrown(int partition) {
+        Layout layout = context.state().layout();
+        int stage = layout.stageOf(partition);
+        return layout.inputs().get(stage).state().topicId().equals(grown.get(stage));
+    }
+
+    private void lookForGrowth(int stage) {
+        Layout.Input input = context.state().layout().inputs().get(stage);
+        if (context.topics().useOf(input.topic()) == TopicUse.EXTERNAL && stagesInFlight.add(stage)) {
+            context.ports().log().describeTopic(input.topic(), result -> {
+                stagesInFlight.remove(stage);
+                if (result instanceof Result.Ok<Log.TopicInfo>(Log.TopicInfo topic)
+                        && topic.partitions() > input.partitions()) {
+                    grown.put(stage, topic.id());
+                }
+            });
+        }
     }
 
     private void askNext() {

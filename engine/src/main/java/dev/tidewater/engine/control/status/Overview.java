@@ -241,6 +241,9 @@ public final class Overview {
         }
         unowned.forEach(range -> stalls.add(range, Optional.empty()));
         problems.addAll(stalls.problems());
+        if (problems.isEmpty() && rangesOf(workers, unowned).anyMatch(ranges::isUnproven)) {
+            problems.add("the controller has just taken over, and has yet to see every range make progress");
+        }
         return problems;
     }
 
@@ -250,7 +253,7 @@ public final class Overview {
         obstacles.addAll(stuck.problems());
         admissions.obstacle().ifPresent(why -> obstacles.add("the controller " + why));
         if (obstacles.isEmpty()) {
-            Stream.concat(workers.stream().flatMap(worker -> worker.ranges().stream()), unowned.stream())
+            rangesOf(workers, unowned)
                     .filter(range -> range.lag() > 0 && ranges.ownersLost(range) >= OWNERS_LOST_TO_A_RECORD)
                     .forEach(range -> obstacles.add(range.range() + placeOf(range.range())
                             + " has lost one owner after another at offset " + range.offset()
@@ -289,12 +292,17 @@ public final class Overview {
             problems.add(id + " has gone silent");
         }
         roster.reportOf(term)
+                .filter(_ -> roster.isResponsive(term))
                 .ifPresent(report -> report.problems().forEach(problem -> problems.add(id + " " + problem)));
         for (RangeStatus range : worker.ranges()) {
             range.problem()
                     .ifPresent(problem ->
                             problems.add(range.range() + " on " + id + placeOf(range.range()) + ": " + problem));
         }
+    }
+
+    private static Stream<RangeStatus> rangesOf(List<JobStatus.Worker> workers, List<RangeStatus> unowned) {
+        return Stream.concat(workers.stream().flatMap(worker -> worker.ranges().stream()), unowned.stream());
     }
 
     private static long count(List<JobStatus.Worker> workers, Role role) {

@@ -50,6 +50,9 @@ final class RangeProgress {
 
         int ownersLost;
 
+        /** Whether this leader has seen it move, or found it with nothing to do. Until then it may have been stalled for hours. */
+        boolean seenWell;
+
         Track(long now) {
             wellNanos = now;
             clearNanos = now;
@@ -111,6 +114,11 @@ final class RangeProgress {
         }
     }
 
+    /** Whether it is too soon after a takeover to tell a stalled range from one that is well. */
+    boolean isUnproven(RangeStatus range) {
+        return state.plan().number() > 0 && !range.isStalled() && !trackOf(state.tenure(range.epoch())).seenWell;
+    }
+
     /** How many of its owners have failed since it last moved or was idle. */
     int ownersLost(RangeStatus range) {
         return trackOf(state.tenure(range.epoch())).ownersLost;
@@ -130,8 +138,10 @@ final class RangeProgress {
                 track.clearNanos = now;
                 track.ownersLost = 0;
             }
+            boolean heldByProducer = atWork && told.waitsFor().equals(Optional.of(Wait.TRANSACTION));
+            track.seenWell |= idle || heldByProducer || (track.offset >= 0 && told.offset() != track.offset);
             track.offset = told.offset();
-            track.end = told.offset() + told.lag();
+            track.end = told.offset() + Math.max(0, told.lag());
             if (atWork && now - track.wellNanos < TRUST_NANOS) {
                 return told;
             }
@@ -141,14 +151,20 @@ final class RangeProgress {
         long lag = isTruncated(tenure) ? RangeStatus.UNKNOWN : lagOf(tenure, track);
         if (lag == 0) {
             track.clearNanos = now;
+            track.seenWell |= begun && atWork;
         }
         Wait wait = atWork ? told.waitsFor().orElse(Wait.PREDECESSOR) : waitOfOrphan(tenure);
         // A range with no owner at work answers no reads, so it is stalled even if no input waits.
         long stillNanos = now - (begun && atWork ? track.clearNanos : track.wellNanos);
         boolean stalled = state.plan().number() > 0
                 && stillNanos > (wait == Wait.TRANSACTION ? TRANSACTION_PATIENCE_NANOS : patienceNanos);
-        return told.atRest(
-                track.offset, lag, wait, stalled ? Duration.ofNanos(stillNanos).toMillis() : 0);
+        // What a dead or silent owner last complained of may have been mended long ago.
+        return (atWork ? told : told.withoutProblem())
+                .atRest(
+                        track.offset,
+                        lag,
+                        wait,
+                        stalled ? Duration.ofNanos(stillNanos).toMillis() : 0);
     }
 
     /** Only Kafka's own word, since the owner stopped speaking for the range, can show that nothing is waiting. */
@@ -156,9 +172,9 @@ final class RangeProgress {
         Optional<InputEnds.End> asked =
                 ends.of(tenure.range().partition()).filter(end -> end.askedNanos() > track.wellNanos);
         long lag = Math.max(track.end, asked.map(InputEnds.End::offset).orElse(-1L)) - track.offset;
-        boolean recreated =
+        boolean incomparable =
                 asked.filter(end -> end.offset() == RangeStatus.UNKNOWN).isPresent();
-        if (recreated || track.offset < 0 || (lag <= 0 && asked.isEmpty())) {
+        if (incomparable || track.offset < 0 || (lag <= 0 && asked.isEmpty())) {
             return RangeStatus.UNKNOWN;
         }
         return Math.max(0, lag);
@@ -198,6 +214,7 @@ final class RangeProgress {
     private void inherit(ControlEvent.Move move) {
         Track next = new Track(context.nanos());
         next.offset = Long.MAX_VALUE;
+        next.seenWell = true;
         state.currentIn(move.range()).forEach(tenure -> {
             statusOf(tenure);
             Track before = trackOf(tenure);
@@ -208,6 +225,7 @@ final class RangeProgress {
             if (state.plan().number() > 0) {
                 next.wellNanos = Math.min(next.wellNanos, before.wellNanos);
                 next.clearNanos = Math.min(next.clearNanos, before.clearNanos);
+                next.seenWell &= before.seenWell;
             }
         });
         tracks.put(move.epoch(), next);

@@ -187,7 +187,7 @@ public final class Processor {
                 sealed.epoch(),
                 state.hasLanded() ? RangeStatus.Phase.SETTLED : RangeStatus.Phase.LANDING,
                 counted.offset(),
-                input.reportedLag(),
+                input.reportedLag(counted.offset()),
                 Optional.of(firedThrough()).filter(millis -> millis != WatermarkRule.NONE),
                 load.rates(),
                 state.lineage().bytes(),
