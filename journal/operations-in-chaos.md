@@ -53,7 +53,7 @@ These had every operation, 500 meters or customers, three partitions and up to t
 | metering | 4.4.0 | 3 | 300 | Spoiled twice by the checker. First it crashed on a dead letter with no value. Then it deleted a run whose local copy a storm had damaged; the job blocked and named the run. That run was stopped, and not judged. |
 | shop | 3.9.2 | 4 | 150 | **Failed** under `slow-follower`. Later a broker paused the job for 189 s over a quota that had been lifted, so the three operations after that were left out. At the end the store held 3.27 MB against a limit of 3, and the heir had not caught up after 120 s. |
 
-The failure is open. One worker had all 24 ranges, and each commit took seconds. The first stage went on at a fifth of the input's rate, but the interval
+The failure is [explained now](shop-failures.md). One worker had all 24 ranges, and each commit took seconds. The first stage went on at a fifth of the input's rate, but the interval
 join gave under ten results in ten seconds, and its event time stood still for 140 s. It went on when the follower was quick again. Our guess is
 that the few bytes which such commits carry are not shared fairly among ranges.
 
@@ -65,14 +65,14 @@ Two short runs followed, with only `quota`, `lost-objects` and `doubled-partitio
 | job | Kafka | seed | build | machine | result |
 | --- | --- | --- | --- | --- | --- |
 | metering | 4.4.0 | 3 | `53308ba` | 8 idle cores | Passed. |
-| shop | 3.9.2 | 4 | `53308ba` | 8 idle cores | Passed. A short run on three cores passed too, so the interval join's failure above is not reproduced, and not explained. |
+| shop | 3.9.2 | 4 | `53308ba` | 8 idle cores | Passed. A short run on three cores passed too, so the interval join's failure above was not reproduced then. |
 | metering | 3.9.2 | 1 | `241617f` | 8 idle cores | Passed. |
 | metering, and shop | 4.4.0, and 3.9.2 | 3, and 4 | `241617f` | 8 idle cores | Both **failed**: after a purge the job blocked and asked for `resume-output`, which the checker did not give. See [changed-tests.md](changed-tests.md#milder-than-it-was). |
 | metering | 4.4.0 | 3 | `615cb23` | 32 busy cores | **Failed**: the checker now gave it, and found that `resume-output --partition` had never worked. |
-| shop | 3.9.2 | 4 | `615cb23` | 32 busy cores | **Failed** in `lost-objects`, and that is open. One run was still missing when the checker wiped every disk. The job named it, and gave no wrong answer. Earlier in the run it had also said "healthy" while a partition had given no result for 52 s, which is open too. |
+| shop | 3.9.2 | 4 | `615cb23` | 32 busy cores | **Failed** in `lost-objects`. One run was still missing when the checker wiped every disk. The job named it, and gave no wrong answer. Earlier in the run it had also said "healthy" while a partition had given no result for 52 s. |
 | metering | 4.4.0 | 3 | `5ce9154` | 32 busy cores | Passed, with one resend after the storm. |
 
-In `lost-objects`, we think that the run was too new for the checker to wait for it. We have not confirmed that.
+In `lost-objects`, we thought that the run was too new for the checker to wait for it. That was wrong: [the engine was at fault](shop-failures.md), there and in the status.
 
 ## Wrong guesses
 - **A plain kill would leave batches in doubt.** At a few hundred events a second it mostly leaves one, which Kafka recognises when it is resent.
