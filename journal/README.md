@@ -11,7 +11,7 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [Reads that never go back in time](reads.md)
 - [Deleting what nobody needs](garbage.md)
 - [Knowing the store, and outlasting a lost journal](store-identity.md)
-- [Forgotten producers and wrong clocks](forgotten-producers.md), and [outputs whose records are gone](outputs-without-evidence.md)
+- [Forgotten producers and wrong clocks](forgotten-producers.md), [outputs whose records are gone](outputs-without-evidence.md), and [late outputs](late-outputs.md)
 - [A Kafka voter with an empty disk](an-emptied-voter.md)
 - [A deposed leader that still answers](deposed-leaders.md), and [the settings of topics between stages](topics-between-stages.md)
 - [Inputs that are created again, trimmed or grown](changing-inputs.md)

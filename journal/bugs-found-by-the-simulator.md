@@ -121,15 +121,8 @@ there was nothing to withdraw. It now does so in every round of collection, whic
 **No lag, half a minute ago** (seed 231741). While the control log is slow the status is the last one that became durable, and under a quota that was 35 s old. It said that the
 job was throttled, but also that no input was waiting. A lag of 0 that is older than 2 s is now shown as unknown.
 
-**A skipped record that came after all** (seeds 522766 and 533755 at 241617f; a known limit). An operator skipped a doubtful record, and its fenced worker woke and
-sent it, out of order. The guarantees list this caveat, but `OrderChecker` did not know it. A first change let any records be late, as many as were skipped, and would have hidden a real bug (seed 477032). Now only the skipped sequences of that producer are excused.
-
-**A lost record that came back, still open** (seeds 522766 and 528256 at 241617f). The stricter check showed that these two were not skipped records. An output lost its tail in an unclean election,
-an operator went on, and most of a minute later a fenced worker woke and sent what had been lost. A search is enough evidence for a worker to send, though it does not show that the worker's term
-still stands. Requiring a commit as well would close this and the case above. We have not built that.
-
-**An output repeated, still open** (seed 519519 at 241617f). A fenced worker's batch arrived under four seconds after its partition was compacted and the broker had forgotten the producer.
-That looks like the caveat about a copy that is on its way, but we have not confirmed it. The checker does not excuse it. It came once in 40,000 seeds.
+**A skipped record that came after all, and an output that was repeated** (seeds 522766, 528256, 533755 and 519519 at 241617f). We first excused the former as a known limit,
+and took the latter for another. Both were bugs that could be fixed: see [late outputs](late-outputs.md).
 
 **The checker took a working set for state** (seed 471067 at ae7ae5c; no bug). It demanded that nothing be collected while a run was lost, but that run was a saved
 working set, which its range rightly dropped. For such a run the simulator now demands that the job comes to rest without it.

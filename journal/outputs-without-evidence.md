@@ -38,7 +38,7 @@ We use all four. If none decides, nobody can know, and the partition blocks unti
 - The simulator's first faults never left a healthy worker with an unanswered batch for long, so the planted bug `forget-an-unanswered-batch` went uncaught.
   It now takes output topics offline too.
 - We expected a skipped record to stay skipped. The model's first run showed a zombie that knows its record was never written, and writes it late. That is one copy, out of
-  order. It needs a fenced node that wakes and sends before it notices the fence, so it is a caveat.
+  order. It needs a fenced node that wakes and sends before it notices the fence, so we made it a caveat, and [closed it later](late-outputs.md).
 - A resend puts the producer back at an earlier sequence, so another publisher of the same term can see what looks like a lost tail. The model found that as a livelock,
   since it lacked the rule that blocks there. If that publisher is the leading controller, the operator is asked a second time.
 - It is tempting to take the partition's end after asking for producer state. A zombie's batch can fall between the two, and the floor then hides it from a

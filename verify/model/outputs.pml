@@ -13,6 +13,9 @@ mtype = {
     readEndBeforeState,       // without it: exactlyOnceInOrder
     blockIfOffsetsDeleted,    // without it: exactlyOnceInOrder
     resumeOnlyThatDoubt,      // without it: exactlyOnceInOrder
+    checkFenceAfterSearch,    // without it: exactlyOnceInOrder
+    waitBeforeSkipping,       // without it: exactlyOnceInOrder
+    checkFloorsEpoch,         // without it: exactlyOnceInOrder
     stampByBrokersClock       // without it: exactlyOnceInOrder
 }
 
@@ -30,16 +33,19 @@ short batchStarts, otherProducers, deleted;
 byte forgotten;
 
 // What a reader expects next, and how far the operator has agreed that it may be disappointed.
-byte expected, missed, mayRepeat, mayLose;
+byte expected, mayRepeat, mayLose;
 
 // A batch that timed out and may still arrive. A count of 0 means none.
 byte lateFirst, lateCount;
 
-bool finished, succeeded, senderSkewed;
+bool finished, succeeded, senderSkewed, cutBack;
 
 // Publisher 0 is the owner. Each has a next sequence and a floor, and may wait for some records to be replicated before it goes on.
 byte nextOf[3], floorOf[3], awaits[3], thenNext[3], thenFloor[3], behindAtOf[3];
 byte started = 1, dead;
+
+// The publishers that have searched since they were fenced. Their fence check never passes.
+byte lapsed;
 bool searchDue[3];
 #define next nextOf[id]
 #define floor floorOf[id]
@@ -115,6 +121,7 @@ inline search() {
     describeProducer();
     mustSearch = false;
     behindAt = 0;
+    lapsed = lapsed | (id < started - 1 && has(checkFenceAfterSearch) -> bitOf(id) : 0);
     if
     :: id > 0 && resumed && next <= resumedNext && floor <= resumedFloor -> next = resumedNext; floor = resumedFloor
     :: else
@@ -156,7 +163,7 @@ inline resume(skipped) {
 }
 
 #define ownId (id > 0 && !has(sharedProducerId))
-#define maySend (!member(id, dead) && awaits[id] == 0 && !mustSearch && inDoubt == 0 && next < OUTPUTS)
+#define maySend (!member(id, dead) && !member(id, lapsed) && awaits[id] == 0 && !mustSearch && inDoubt == 0 && next < OUTPUTS)
 #define isLeading (id > 0 && id == started - 1)
 
 inline send(count) {
@@ -198,7 +205,13 @@ end:
         search()
     }
     :: d_step { inDoubt > 0 && isLeading -> resume(0) }
-    :: d_step { inDoubt > 0 && isLeading -> resume(inDoubt) }
+    // A skip waits until no batch is on its way, and every fenced publisher's evidence is too old to send on.
+    :: d_step { inDoubt > 0 && isLeading && (lateCount == 0 || !has(waitBeforeSkipping)) ->
+        for (i : 0 .. id - 1) {
+            searchDue[i] = searchDue[i] || has(waitBeforeSkipping)
+        }
+        resume(inDoubt)
+    }
     // Resuming a live owner fences it.
     :: d_step { inDoubt > 0 && started == 1 && !mustFence -> mustFence = true }
     :: d_step { id > 0 && next == OUTPUTS && !finished -> finished = true }
@@ -231,13 +244,11 @@ inline forget() {
 
 inline read(sequence) {
     if
-    // A zombie may know that a skipped record was never written, and write it after all.
-    :: member(sequence, missed) -> missed = missed & ~bitOf(sequence)
-    :: sequence < expected && !member(sequence, missed) -> promise(exactlyOnceInOrder, mayRepeat > 0); mayRepeat--
+    // A record that comes after later ones must be part of a resend.
+    :: sequence < expected -> promise(exactlyOnceInOrder, mayRepeat > 0); mayRepeat--
     :: else ->
         promise(exactlyOnceInOrder, sequence - expected <= mayLose);
         mayLose = mayLose - (sequence - expected);
-        missed = missed | (bitOf(sequence) - bitOf(expected));
         expected = sequence + 1
     fi
 }
@@ -271,15 +282,21 @@ end:
     od
 }
 
-// A finisher starts from what the journal says is published, which may be less than the owner knows. The commit's floor is 0.
+// A finisher starts from what the journal says is published, which may be less than the owner knows. The commit's floor is 0,
+// or 1 if an unclean election had just taken the log back from there. The floor's leader epoch shows that.
 inline startFinisher(noted) {
     nextOf[started] = noted;
+    floorOf[started] = (cutBack && !has(checkFloorsEpoch));
     searchDue[started] = has(searchBeforeFinishing);
     run publisher(started);
     started++
 }
 
 init {
+    if
+    :: !has(checkFloorsEpoch) -> cutBack = true
+    :: skip
+    fi;
     run publisher(0);
     do
     :: atomic { faults > 0 && started < 3 -> faults--; startFinisher(0) }

@@ -162,8 +162,7 @@ public final class KafkaLog implements Log, AutoCloseable {
                 records.length,
                 now -> Batches.ofOutputs(producerId, firstSequence, count, records, now),
                 () -> clock.moment().mayBeLaterThan(made, MAX_PUBLISH_WAIT_NANOS),
-                io.onLoop(result ->
-                        then.accept(result.map(first -> new Position(first.topicId(), first.offset() + count))))));
+                io.onLoop(result -> then.accept(result.map(first -> first.plus(count))))));
     }
 
     /** If the broker does not remember the id, it takes as long as reading the records does. */

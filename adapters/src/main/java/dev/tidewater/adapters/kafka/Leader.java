@@ -1,6 +1,7 @@
 package dev.tidewater.adapters.kafka;
 
 import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.port.TopicId;
 import org.apache.kafka.common.Uuid;
 
@@ -27,5 +28,9 @@ record Leader(Partition partition, Uuid topicId, Endpoint broker, int epoch) {
     /** Newer responses name a topic only by id, and older ones only by name. */
     boolean leadsTopic(String name, Uuid id) {
         return name.isEmpty() ? id.equals(topicId) : name.equals(partition.topic());
+    }
+
+    Position positionAt(long offset) {
+        return new Position(idOf(topicId), offset, epoch);
     }
 }

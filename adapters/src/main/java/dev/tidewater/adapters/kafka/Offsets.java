@@ -53,8 +53,7 @@ final class Offsets {
                             leader -> queries.add(
                                     leader,
                                     ListOffsetsRequest.LATEST_TIMESTAMP,
-                                    end -> part.accept(
-                                            end.map(offset -> new Position(Leader.idOf(leader.topicId()), offset))))));
+                                    end -> part.accept(end.map(leader::positionAt)))));
         }
     }
 

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
@@ -70,14 +71,14 @@ final class ProducerSearch {
 
     void start(Position floor, LongSupplier brokersMillis) {
         offsets.end(leader, Answers.onOk(then, offset -> {
-            Position end = new Position(Leader.idOf(leader.topicId()), offset);
+            Position end = leader.positionAt(offset);
             describe(producers -> producers.stream()
                     .filter(state -> state.producerId() == producerId && state.lastSequence() >= 0)
                     .filter(state -> brokersMillis.getAsLong() - state.lastTimestamp() < MAX_STATE_AGE_MILLIS)
                     .findFirst()
                     .ifPresentOrElse(
                             state -> answerOnceReplicated(ProducerTrace.remembered(end, state.lastSequence())),
-                            () -> scan(new ProducerTrace.Scan(floor, end), offset)));
+                            () -> scan(floor, end)));
         }));
     }
 
@@ -96,24 +97,29 @@ final class ProducerSearch {
 
     /** Producer state covers batches that a new leader might lack. The end of the current epoch is the end of those too. */
     private void answerOnceReplicated(ProducerTrace trace) {
+        findEndOfEpoch(leader.epoch(), written -> {
+            if (written < 0) {
+                then.accept(Answers.unavailable("the leader of " + partition + " does not know where its log ends"));
+            } else {
+                long deadlineMillis = timers.nowMillis() + Pace.MAX_TIMEOUT_MILLIS;
+                awaitReplication(trace.end().offset(), written, deadlineMillis, trace);
+            }
+        });
+    }
+
+    private void findEndOfEpoch(int epoch, LongConsumer next) {
         OffsetForLeaderTopicCollection topics = new OffsetForLeaderTopicCollection();
         topics.add(new OffsetForLeaderTopic()
                 .setTopic(partition.topic())
                 .setPartitions(List.of(new OffsetForLeaderPartition()
                         .setPartition(partition.index())
                         .setCurrentLeaderEpoch(leader.epoch())
-                        .setLeaderEpoch(leader.epoch()))));
+                        .setLeaderEpoch(epoch))));
         ask(OffsetsForLeaderEpochRequest.Builder.forConsumer(topics), OffsetsForLeaderEpochResponse.class, response -> {
             EpochEndOffset found =
                     response.data().topics().iterator().next().partitions().getFirst();
-            if (!isOk(found.errorCode(), "find the end of")) {
-                return;
-            }
-            if (found.endOffset() < 0) {
-                then.accept(Answers.unavailable("the leader of " + partition + " does not know where its log ends"));
-            } else {
-                long deadlineMillis = timers.nowMillis() + Pace.MAX_TIMEOUT_MILLIS;
-                awaitReplication(trace.end().offset(), found.endOffset(), deadlineMillis, trace);
+            if (isOk(found.errorCode(), "find the end of")) {
+                next.accept(found.endOffset());
             }
         });
     }
@@ -132,9 +138,14 @@ final class ProducerSearch {
         }
     }
 
-    private void scan(ProducerTrace.Scan scan, long end) {
-        offsets.extentAt(
-                leader, Answers.onOk(then, extent -> fetch(scan, Math.max(scan.nextOffset(), extent.start()), end)));
+    /** Asks for the log's start last, so that an epoch's end which is only the start cannot pass for a true one. */
+    private void scan(Position floor, Position end) {
+        findEndOfEpoch(
+                floor.leaderEpoch(),
+                epochEnd -> offsets.extentAt(leader, Answers.onOk(then, extent -> {
+                    ProducerTrace.Scan scan = new ProducerTrace.Scan(floor, end, extent.start(), epochEnd);
+                    fetch(scan, Math.max(scan.nextOffset(), extent.start()), end.offset());
+                })));
     }
 
     private void fetch(ProducerTrace.Scan scan, long offset, long end) {

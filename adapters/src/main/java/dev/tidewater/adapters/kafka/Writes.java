@@ -168,7 +168,7 @@ final class Writes {
                         clock.onStampRefused(sent);
                     }
                     return error == Errors.NONE || error == Errors.DUPLICATE_SEQUENCE_NUMBER
-                            ? Result.ok(new Position(Leader.idOf(leader.topicId()), partition.baseOffset()))
+                            ? Result.ok(leader.positionAt(partition.baseOffset()))
                             : Answers.failure("write to " + leader.partition(), error);
                 }
             }

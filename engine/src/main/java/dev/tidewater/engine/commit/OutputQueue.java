@@ -2,6 +2,7 @@ package dev.tidewater.engine.commit;
 
 import dev.tidewater.engine.commit.JournalRecord.OutputBatch;
 import dev.tidewater.engine.port.Backoff;
+import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Moment;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
@@ -23,8 +24,8 @@ import java.util.function.Supplier;
  * producer takes any sequence, and would let a second batch overtake the first and shut it out.
  *
  * <p>A broker that has forgotten the producer also takes a batch twice. So a batch leaves only on recent evidence that the
- * partition lacks it: any copy is then too young to be forgotten. The evidence is a commit that counted, or a search. A
- * search that proves nothing either way is a doubt. The queue then sends nothing, and searches again until the partition or
+ * partition lacks it: any copy is then too young to be forgotten. The evidence is a commit that counted, or a search followed
+ * by a {@link FenceCheck}, since an operator may have told a successor to go on without the batch. A search that proves nothing either way is a doubt. The queue then sends nothing, and searches again until the partition or
  * an operator settles it. A batch also waits while the brokers' time is in doubt, since one that is stamped too early is
  * forgotten however young it is.
  */
@@ -32,7 +33,11 @@ final class OutputQueue {
     /** Larger batches gain nothing, and this is just under Kafka's default limit. */
     private static final int MAX_BATCH_BYTES = 1_000_000;
 
-    private static final long EVIDENCE_KEEPS_NANOS = Duration.ofSeconds(10).toNanos();
+    /** A batch may leave on evidence that is about to lapse, wait in the Kafka client, and then spend ten seconds on its way. */
+    private static final Duration LATE_BATCH_WAIT = Duration.ofNanos(
+                    EvidenceLifetime.USUAL_NANOS + Log.MAX_PUBLISH_WAIT_NANOS)
+            .plusSeconds(10);
+
     private static final Duration DOUBT_INTERVAL = Duration.ofSeconds(1);
 
     private record Request(OutputBacklog.Batch batch, Moment evidence) {}
@@ -42,7 +47,9 @@ final class OutputQueue {
     private final OutputWatch watch;
     private final OutputTopic topic;
     private final TimeInquiry time;
+    private final FenceCheck fenceCheck;
     private final Supplier<Optional<Moment>> unfenced;
+    private final EvidenceLifetime lifetime;
     private final Backoff backoff;
     private final OutputBacklog backlog = new OutputBacklog();
     private final Deque<Resumption> resumptions = new ArrayDeque<>();
@@ -54,14 +61,16 @@ final class OutputQueue {
     /** The records before this sequence may have been written by requests that were never answered. */
     private long unansweredThrough;
 
+    /** Until then a batch may still arrive, from a request that was never answered or from a publisher that was fenced. */
+    private long quietFromNanos;
+
     /** Shrinks when a batch is refused, which finds the topic's limit or the record that it will not take. */
     private long batchBytes = MAX_BATCH_BYTES;
 
     private long refusedSequence = -1;
     private Optional<Moment> evidence = Optional.empty();
-    private long evidenceKeepsNanos = EVIDENCE_KEEPS_NANOS;
     private Optional<OutputDoubt> doubt = Optional.empty();
-    private boolean lastSearchWasSlow;
+    private boolean awaitingLateBatches;
     private boolean everAcknowledged;
     private boolean busy;
 
@@ -72,6 +81,7 @@ final class OutputQueue {
             long producerId,
             OutputWatch watch,
             TimeInquiry time,
+            FenceCheck fenceCheck,
             Supplier<Optional<Moment>> unfenced) {
         this.ports = ports;
         this.partition = partition;
@@ -79,7 +89,9 @@ final class OutputQueue {
         this.watch = watch;
         this.topic = watch.topic(partition.topic());
         this.time = time;
+        this.fenceCheck = fenceCheck;
         this.unfenced = unfenced;
+        this.lifetime = new EvidenceLifetime(ports.loop());
         this.backoff = new Backoff(ports.loop());
     }
 
@@ -92,6 +104,8 @@ final class OutputQueue {
         if (!busy) {
             busy = true;
             floor = batch.floor();
+            expectLateBatches();
+            evidence.ifPresent(lifetime::onUsed);
             proceed();
         }
     }
@@ -108,7 +122,17 @@ final class OutputQueue {
     Optional<String> problem() {
         return backoff.problem()
                 .map(why -> "cannot publish to " + partition + ": " + why)
-                .or(() -> doubt().map(OutputDoubt::describe));
+                .or(() -> doubt().map(OutputDoubt::describe))
+                .or(() -> awaitingLateBatches ? Optional.of(describeWait()) : Optional.empty());
+    }
+
+    private String describeWait() {
+        return "resumes publishing to " + partition + " within " + LATE_BATCH_WAIT.toSeconds()
+                + " s, when no earlier request can still arrive; there is nothing to do";
+    }
+
+    private void expectLateBatches() {
+        quietFromNanos = ports.loop().nanos() + LATE_BATCH_WAIT.toNanos();
     }
 
     private void proceed() {
@@ -128,7 +152,7 @@ final class OutputQueue {
     }
 
     private void send(Request request) {
-        if (isStale(request.evidence())) {
+        if (lifetime.isOver(request.evidence())) {
             ports.witness().saw(Rare.OUTPUT_SOUGHT_AFTER_A_LONG_WAIT);
             search();
             return;
@@ -147,11 +171,6 @@ final class OutputQueue {
                         result -> onAnswer(request, result));
     }
 
-    /** A suspension shows only as a jump between the clocks, and after any jump the age is unknown. */
-    private boolean isStale(Moment lacking) {
-        return Moment.now(ports.loop()).mayBeLaterThan(lacking, evidenceKeepsNanos);
-    }
-
     private void onAnswer(Request request, Result<Position> result) {
         switch (result) {
             case Result.Ok<Position>(Position end) -> onAcknowledged(request, end);
@@ -167,6 +186,7 @@ final class OutputQueue {
                     unansweredThrough = Math.max(
                             unansweredThrough,
                             backlog.nextSequence() + request.batch().count());
+                    expectLateBatches();
                 }
                 doubt = Optional.empty();
                 backoff.retry(failed.detail(), () -> send(request));
@@ -177,8 +197,7 @@ final class OutputQueue {
     private void onAcknowledged(Request request, Position end) {
         backoff.succeeded();
         everAcknowledged = true;
-        evidenceKeepsNanos = EVIDENCE_KEEPS_NANOS;
-        lastSearchWasSlow = false;
+        lifetime.onUsed(request.evidence());
         batchBytes = Math.min(MAX_BATCH_BYTES, batchBytes + batchBytes / 8 + 1);
         doubt = Optional.empty();
         floor = end;
@@ -211,27 +230,10 @@ final class OutputQueue {
         Moment began = Moment.now(ports.loop());
         ports.log().traceProducer(partition, producerId, floor, result -> {
             switch (result) {
-                case Result.Ok<ProducerTrace>(ProducerTrace trace) -> {
-                    onSearchTook(ports.loop().nanos() - began.nanos());
-                    onTrace(trace, began);
-                }
+                case Result.Ok<ProducerTrace>(ProducerTrace trace) -> onTrace(trace, began);
                 case Result.Failed<ProducerTrace> failed -> backoff.retry(failed.detail(), this::search);
             }
         });
-    }
-
-    /**
-     * A partition whose every search outlasts its evidence would be searched for ever, so there the evidence keeps longer. One slow
-     * search does not show that, since a pause of this process looks the same, and what was found before a pause is truly old.
-     */
-    private void onSearchTook(long nanos) {
-        boolean slow = nanos > EVIDENCE_KEEPS_NANOS;
-        if (!slow) {
-            evidenceKeepsNanos = EVIDENCE_KEEPS_NANOS;
-        } else if (lastSearchWasSlow && nanos > evidenceKeepsNanos) {
-            evidenceKeepsNanos *= 2;
-        }
-        lastSearchWasSlow = slow;
     }
 
     private void onTrace(ProducerTrace trace, Moment began) {
@@ -244,12 +246,11 @@ final class OutputQueue {
             doubt = Optional.empty();
         }
         if (!resumptions.isEmpty()) {
-            apply(resumptions.removeFirst());
-            search();
+            resumeOnceQuiet(began);
             return;
         }
         // Nobody but this queue can have written for a term that is not fenced.
-        Optional<Moment> alone = unfenced.get().filter(moment -> !isStale(moment));
+        Optional<Moment> alone = unfenced.get().filter(moment -> !lifetime.isOver(moment));
         long maybeWritten =
                 Math.max(0, (alone.isPresent() ? unansweredThrough : backlog.endSequence()) - backlog.nextSequence());
         Optional<String> lostEvidence = lostEvidence(trace);
@@ -262,10 +263,21 @@ final class OutputQueue {
             block(Kind.EVIDENCE_GONE, records, trace.end(), lostEvidence.get());
         } else {
             doubt = doubt.filter(it -> it.kind() == Kind.RECORD_REFUSED);
-            evidence = lostEvidence.isPresent() ? alone : Optional.of(began);
             floor = trace.end();
-            proceed();
+            proceedIfUnfenced(began);
         }
+    }
+
+    private void proceedIfUnfenced(Moment searchBegan) {
+        if (!backlog.dropPublished()) {
+            proceed();
+            return;
+        }
+        fenceCheck.whenPassed(() -> {
+            lifetime.onSearchEnded(searchBegan);
+            evidence = Optional.of(searchBegan);
+            proceed();
+        });
     }
 
     /** Why a trace does not prove that the partition never had the backlog's records, if it does not. */
@@ -298,6 +310,24 @@ final class OutputQueue {
         doubt = Optional.of(new OutputDoubt(partition, kind, producerId, backlog.nextSequence(), records, end, detail));
         backoff.succeeded();
         ports.loop().schedule(DOUBT_INTERVAL, this::search);
+    }
+
+    /**
+     * The broker would take a late batch whose records were skipped, or were sent again under another id. So such a resumption
+     * goes by a search that began when none could still arrive.
+     */
+    private void resumeOnceQuiet(Moment searchBegan) {
+        Resumption next = resumptions.getFirst();
+        boolean leavesAGap = next.nextSequence() > backlog.nextSequence()
+                || (next.nextSequence() == backlog.nextSequence() && next.producerId() != producerId);
+        awaitingLateBatches = leavesAGap && searchBegan.nanos() < quietFromNanos;
+        if (awaitingLateBatches) {
+            backoff.succeeded();
+            ports.loop().schedule(Math.max(0, quietFromNanos - ports.loop().nanos()), this::search);
+        } else {
+            apply(resumptions.removeFirst());
+            search();
+        }
     }
 
     /** The doubt may have settled itself before the operator did. Another id would then repeat what has been written since. */

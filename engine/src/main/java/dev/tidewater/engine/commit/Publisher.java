@@ -35,6 +35,7 @@ public final class Publisher {
     private final long producerId;
     private final OutputWatch watch;
     private final TimeInquiry time;
+    private final FenceCheck fenceCheck;
     private final Runnable onProgress;
     private final Map<Partition, OutputQueue> queues = new LinkedHashMap<>();
     private final Deque<Unpublished> unpublished = new ArrayDeque<>();
@@ -42,23 +43,35 @@ public final class Publisher {
     private long publishedThrough;
     private long backlogBytes;
 
-    private Publisher(Ports ports, Partition journal, long producerId, OutputWatch watch, Runnable onProgress) {
+    private Publisher(
+            Ports ports,
+            Partition journal,
+            long producerId,
+            OutputWatch watch,
+            FenceCheck fenceCheck,
+            Runnable onProgress) {
         this.ports = ports;
         this.producerId = producerId;
         this.watch = watch;
         this.time = new TimeInquiry(ports, journal);
+        this.fenceCheck = fenceCheck;
         this.onProgress = onProgress;
     }
 
     /** For the term itself. */
     public static Publisher ofOwnTerm(
-            Ports ports, Partition journal, long producerId, OutputWatch watch, Runnable onProgress) {
-        return new Publisher(ports, journal, producerId, watch, onProgress);
+            Ports ports,
+            Partition journal,
+            long producerId,
+            OutputWatch watch,
+            FenceCheck fenceCheck,
+            Runnable onProgress) {
+        return new Publisher(ports, journal, producerId, watch, fenceCheck, onProgress);
     }
 
     /** For a fenced term, which may have published any prefix of the commits that it is given. */
-    public static Publisher ofFencedTerm(Ports ports, Partition journal, long producerId) {
-        return new Publisher(ports, journal, producerId, new OutputWatch(ports), () -> {});
+    public static Publisher ofFencedTerm(Ports ports, Partition journal, long producerId, FenceCheck leadership) {
+        return new Publisher(ports, journal, producerId, new OutputWatch(ports), leadership, () -> {});
     }
 
     /** Says that nobody else had published for the term by a time, which spares the commits added next a search. */
@@ -117,7 +130,7 @@ public final class Publisher {
 
     private OutputQueue queueOf(Partition partition) {
         return queues.computeIfAbsent(
-                partition, _ -> new OutputQueue(ports, partition, producerId, watch, time, () -> unfenced));
+                partition, _ -> new OutputQueue(ports, partition, producerId, watch, time, fenceCheck, () -> unfenced));
     }
 
     private void advance() {

@@ -195,7 +195,7 @@ public class MemoryLog implements Log {
     }
 
     private Position endOf(Partition partition) {
-        return new Position(TopicId.UNKNOWN, shelf(partition).end());
+        return new Position(TopicId.UNKNOWN, shelf(partition).end(), 0);
     }
 
     /** If so, this answers the call. */

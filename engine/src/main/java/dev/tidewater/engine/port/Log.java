@@ -123,7 +123,8 @@ public interface Log {
      * Finds how far a producer id has got in a partition. Like {@link #extent}, it fails rather than take the word of a
      * leader that may have been deposed.
      *
-     * @param floor where to start reading, if the broker does not remember the id
+     * @param floor where to start reading, if the broker does not remember the id. The search starts lower if a later
+     *     leader did
      */
     void traceProducer(Partition partition, long producerId, Position floor, Consumer<Result<ProducerTrace>> then);
 

@@ -25,10 +25,22 @@ public record ProducerTrace(Position end, OptionalInt lastSequence, boolean reme
         private OptionalInt lastSequence = OptionalInt.empty();
         private long deletedOffsets;
 
-        /** A floor in an earlier topic of the same name says nothing about this one, which is scanned from its beginning. */
-        public Scan(Position floor, Position end) {
+        /**
+         * @param logStart the partition's first offset
+         * @param floorEpochEnd where the first leader epoch after the floor's begins. A broker answers with the log's start if that
+         *     place has been deleted, and with -1 if it does not know
+         */
+        public Scan(Position floor, Position end, long logStart, long floorEpochEnd) {
             this.end = end;
-            this.nextOffset = floor.topicId().contradicts(end.topicId()) ? 0 : floor.offset();
+            if (floor.topicId().contradicts(end.topicId())) {
+                this.nextOffset = 0;
+            } else if (floor.leaderEpoch() == end.leaderEpoch()) {
+                this.nextOffset = floor.offset();
+            } else {
+                // A later leader may have begun below the floor. If that part of the log is gone, it may have begun
+                // anywhere.
+                this.nextOffset = floorEpochEnd > logStart ? Math.min(floor.offset(), floorEpochEnd) : 0;
+            }
         }
 
         public long nextOffset() {

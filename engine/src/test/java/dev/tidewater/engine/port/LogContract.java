@@ -177,7 +177,7 @@ public abstract class LogContract extends BasicLogContract {
         String topic = partitions.getFirst().topic();
 
         assertThat(valueOf(this.<List<Position>>settle(then -> log().estimateEnds(topic, 2, then))))
-                .containsExactly(new Position(end.topicId(), 0), end);
+                .containsExactly(end.plus(-1), end);
         assertThat(faultOf(this.<List<Position>>settle(then -> log().estimateEnds(topic, 3, then))))
                 .isEqualTo(REFUSED);
     }
@@ -202,12 +202,12 @@ public abstract class LogContract extends BasicLogContract {
         Position before = valueOf(publish(partition, other, 0, "x", "y"));
         Position after = valueOf(publishFirst(logWithClockOffBy(Duration.ofDays(-2)), partition, forgotten));
         IntStream.range(2, 8).forEach(n -> valueOf(publish(partition, other, n, noise(1 << 20))));
-        Position end = new Position(before.topicId(), 9);
+        Position end = before.plus(7);
         ProducerTrace found = new ProducerTrace(end, OptionalInt.of(0), false, 0);
 
         assertThat(trace(partition, forgotten, before)).isEqualTo(found);
         assertThat(trace(partition, forgotten, after)).isEqualTo(new ProducerTrace(end, OptionalInt.empty(), false, 0));
-        assertThat(trace(partition, forgotten, new Position(new TopicId(7, 7), 5)))
+        assertThat(trace(partition, forgotten, new Position(new TopicId(7, 7), 5, 0)))
                 .as("from a floor in another topic")
                 .isEqualTo(found);
 

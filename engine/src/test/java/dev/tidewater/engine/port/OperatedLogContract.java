@@ -57,7 +57,7 @@ public abstract class OperatedLogContract extends LogCalls {
         assertThat(trace.end().topicId()).isNotEqualTo(inOld.topicId());
         assertThat(trace).isEqualTo(new ProducerTrace(trace.end(), OptionalInt.empty(), false, 0));
         assertThat(valueOf(publish(partition, producer, 2, "c")))
-                .isEqualTo(new Position(trace.end().topicId(), 1));
+                .isEqualTo(trace.end().plus(1));
     }
 
     @Test
@@ -178,17 +178,43 @@ public abstract class OperatedLogContract extends LogCalls {
         long deleted = newProducerId();
         long kept = newProducerId();
         valueOf(publish(partition, deleted, 0, "a"));
-        Position end = valueOf(publish(partition, kept, 0, "b"));
+        Position written = valueOf(publish(partition, kept, 0, "b"));
         operator().deleteRecords(partition, 1);
 
         operator().reassign(partition);
 
+        Position end = new Position(
+                written.topicId(), 2, trace(partition, kept, written).end().leaderEpoch());
         assertThat(trace(partition, kept, Position.BEGINNING)).isEqualTo(ProducerTrace.remembered(end, 0));
         assertThat(trace(partition, deleted, Position.BEGINNING))
                 .isEqualTo(new ProducerTrace(end, OptionalInt.empty(), false, 1));
         assertThat(valueOf(publish(partition, deleted, 0, "a")).offset())
                 .as("the end of a second copy")
                 .isEqualTo(3);
+    }
+
+    /** The floor is what a leader would have reported whose last two records the next one never had. */
+    @Test
+    void aSearchStartsWhereALaterLeaderBeganIfThatIsBelowItsFloor() {
+        Partition partition = newPartition();
+        long forgotten = newProducerId();
+        Position kept = valueOf(publish(partition, newProducerId(), 0, "a"));
+        Position floor = kept.plus(2);
+        operator().reassign(partition);
+        assertThat(trace(partition, forgotten, kept).end().leaderEpoch()).isGreaterThan(floor.leaderEpoch());
+        valueOf(publishFirst(logWithClockOffBy(Duration.ofDays(-2)), partition, forgotten));
+        for (int asked = 0; asked < 10_000 && isRemembered(partition, forgotten); asked++) {
+            // A broker looks for expired producers only now and then.
+        }
+        valueOf(publish(partition, newProducerId(), 0, "b"));
+        Position end = valueOf(publish(partition, newProducerId(), 0, "c"));
+
+        assertThat(trace(partition, forgotten, floor)).isEqualTo(new ProducerTrace(end, OptionalInt.of(0), false, 0));
+
+        operator().deleteRecords(partition, floor.offset());
+        assertThat(trace(partition, forgotten, floor))
+                .as("once the place where that leader began is deleted")
+                .isEqualTo(new ProducerTrace(end, OptionalInt.empty(), false, 3));
     }
 
     @Test

@@ -114,9 +114,7 @@ final class LedgerSimulation extends Simulation {
                 world.coverage().reached(Situation.DEAD_LETTER_TRUNCATED);
             }
             if (exactlyOnce.check(result)) {
-                if (!resumptions.wasSkipped(partition, offset)) {
-                    order.check(partition, result);
-                }
+                order.check(partition, result);
                 reads.check(result);
             }
         });

@@ -55,8 +55,9 @@ class SequenceWrapTest {
         world.weather().raise(Mishap.ANSWER_LOST, 0.1);
 
         Ports zombiePorts = ports(world, kafka);
-        Publisher zombie = Publisher.ofOwnTerm(zombiePorts, JOURNAL, 1, new OutputWatch(zombiePorts), () -> {});
-        Publisher finisher = Publisher.ofFencedTerm(ports(world, kafka), JOURNAL, 1);
+        Publisher zombie =
+                Publisher.ofOwnTerm(zombiePorts, JOURNAL, 1, new OutputWatch(zombiePorts), Runnable::run, () -> {});
+        Publisher finisher = Publisher.ofFencedTerm(ports(world, kafka), JOURNAL, 1, Runnable::run);
         List<Commit> commits = new ArrayList<>();
         for (int number = 0; number < COMMITS; number++) {
             commits.add(commit(number));

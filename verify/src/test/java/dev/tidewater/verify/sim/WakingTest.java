@@ -60,10 +60,10 @@ class WakingTest {
             SimLog log = new SimLog(world, kafka, loop, SECONDS);
             log.append(JOURNAL, new byte[1], _ -> {});
             world.timeline().runFor(SECONDS);
-            Position floor = new Position(kafka.idOf(OUTPUT.topic()), 0);
+            Position floor = new Position(kafka.idOf(OUTPUT.topic()), 0, 0);
             Ports ports =
                     new Ports(loop, log, null, null, null, null, world.dice().generator(), _ -> {});
-            Publisher.ofFencedTerm(ports, JOURNAL, 1).add(commitOfOneOutput(floor));
+            Publisher.ofFencedTerm(ports, JOURNAL, 1, Runnable::run).add(commitOfOneOutput(floor));
 
             world.timeline().runFor(pauseAfterMicros * 1_000);
             Runnable wake = loop.pause();
@@ -97,7 +97,7 @@ class WakingTest {
 
         world.weather().raise(Mishap.ANSWER_LOST, 0.2);
         Ports ports = new Ports(loop, log, null, null, null, null, world.dice().generator(), _ -> {});
-        Publisher.ofFencedTerm(ports, JOURNAL, 1).add(commit);
+        Publisher.ofFencedTerm(ports, JOURNAL, 1, Runnable::run).add(commit);
         world.timeline().runFor(30 * SECONDS);
         return (int) written.stream().filter(OUTPUT::equals).count();
     }

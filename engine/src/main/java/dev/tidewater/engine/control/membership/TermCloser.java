@@ -54,7 +54,8 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
         this.fence = new JournalRecord.Fence(admission.term());
         this.sequel = sequel;
         this.commits = new CommitSequence(admission.term(), from.commit(), ports.witness());
-        this.publisher = Publisher.ofFencedTerm(ports, journal, admission.producerId());
+        this.publisher =
+                Publisher.ofFencedTerm(ports, journal, admission.producerId(), context.decisions()::whenConfirmed);
         this.fencing = new Backoff(ports.loop());
     }
 

@@ -134,6 +134,9 @@ final class OutputResumer {
         if (!restarted.isEmpty()) {
             text.append("The ranges of ").append(restarted).append(" fail over, as after a restart. ");
         }
+        if (blocked.stream().anyMatch(it -> remedy.skip() || it.doubt().needsNewProducerId())) {
+            text.append("Publishing goes on within 30 s, when no earlier request can still arrive. ");
+        }
         return text.append("All state is kept.").toString();
     }
 

@@ -98,7 +98,8 @@ public final class Committer {
                 draft.writtenTopics(),
                 settings.failureTimeout().multipliedBy(TIMEOUTS_PER_OUTPUT_SURVEY),
                 wake);
-        this.publisher = Publisher.ofOwnTerm(facilities.ports(), partition, admission.producerId(), outputs, wake);
+        this.publisher = Publisher.ofOwnTerm(
+                facilities.ports(), partition, admission.producerId(), outputs, this::checkFence, wake);
         this.recoveryPoint = new RecoveryPoint(1, admission.startOffset());
         this.cadence = new Cadence(settings.commitInterval(), loop.nanos());
         this.restatedNanos = loop.nanos();
@@ -156,6 +157,11 @@ public final class Committer {
     public void afterNextCommit(Runnable action) {
         waiters.add(action);
         wanted = true;
+    }
+
+    private void checkFence(Runnable onPassed) {
+        afterNextCommit(onPassed);
+        wake.run();
     }
 
     /** Runs an action once the outputs of all commits that count by now are in their topics. */

@@ -9,8 +9,6 @@ import dev.tidewater.verify.sim.ports.SimKafka;
 import dev.tidewater.verify.sim.world.Coverage;
 import dev.tidewater.verify.sim.world.Situation;
 import dev.tidewater.verify.sim.world.Violation;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -24,8 +22,6 @@ public final class ResumptionChecker {
     private final Coverage coverage;
     private final SimKafka kafka;
     private final ExactlyOnceChecker exactlyOnce;
-    private final Map<Resumption, Long> skips = new HashMap<>();
-    private long lastSkipped;
 
     public ResumptionChecker(Coverage coverage, SimKafka kafka, ExactlyOnceChecker exactlyOnce) {
         this.coverage = coverage;
@@ -39,20 +35,7 @@ public final class ResumptionChecker {
             allow(remedy, applied.consequence());
         } else if (event instanceof ControlEvent.OutputResumed resumed) {
             requireNeeded(resumed.resumption());
-            skips.put(resumed.resumption(), lastSkipped);
         }
-    }
-
-    /** Such a record may still come, out of order, from a fenced node that wakes. The guarantees say so. */
-    public boolean wasSkipped(Partition partition, long offset) {
-        return skips.entrySet().stream()
-                .filter(skip -> skip.getKey().partition().equals(partition))
-                .anyMatch(skip -> kafka.partitions(partition.topic())
-                        .get(partition.index())
-                        .sequenceAt(offset, skip.getKey().producerId())
-                        .filter(sequence ->
-                                ((skip.getKey().nextSequence() - 1 - sequence) & Integer.MAX_VALUE) < skip.getValue())
-                        .isPresent());
     }
 
     private void allow(Remedy.ResumeOutput remedy, String consequence) {
@@ -61,7 +44,6 @@ public final class ResumptionChecker {
             throw new Violation("P1", "the operator was not told the price of " + remedy + ": " + consequence);
         }
         long records = Long.parseLong(price.group(2));
-        lastSkipped = remedy.skip() ? records : 0;
         if (price.group(1).equals("lose")) {
             coverage.reached(Situation.OUTPUT_SKIPPED);
             exactlyOnce.allowLosses(remedy.topic(), records);

@@ -22,15 +22,11 @@ public final class OutputOperator {
     private final Operator operator;
     private final Runnable raiseLimits;
 
-    /** It never does both, since a record that is skipped just as its topic takes it can double the next ones. */
-    private final boolean skipsRefusedRecords;
-
     public OutputOperator(World world, Operator operator, Runnable raiseLimits) {
         this.world = world;
         this.dice = world.dice().fork();
         this.operator = operator;
         this.raiseLimits = raiseLimits;
-        this.skipsRefusedRecords = dice.chance(0.6);
     }
 
     public void start() {
@@ -43,12 +39,14 @@ public final class OutputOperator {
     }
 
     private void follow(String topic, boolean recordIsRefused) {
-        if (recordIsRefused && !skipsRefusedRecords) {
+        if (recordIsRefused && dice.chance(0.3)) {
             LOG.info("raising the size limits");
             raiseLimits.run();
-            return;
+            if (dice.chance(0.5)) {
+                return;
+            }
         }
-        boolean skip = skipsRefusedRecords && (recordIsRefused || dice.chance(0.6));
+        boolean skip = recordIsRefused || dice.chance(0.4);
         Remedy remedy = new Remedy.ResumeOutput(topic, Optional.empty(), skip, Optional.empty());
         operator.client().remedy(remedy, dice.chance(0.8), answer -> LOG.info("{}: {}", remedy, answer));
     }

@@ -177,6 +177,7 @@ public final class SimLog implements Log {
         };
         BiConsumer<SimPartition, Consumer<Result<Position>>> write = (leader, answer) -> {
             TopicId id = kafka.idOf(partition.topic());
+            int epoch = leader.leaderEpoch();
             // About what Kafka adds to a batch and to each record.
             if (61 + records.length + 4L * count > kafka.maxMessageBytes(partition.topic())) {
                 answer.accept(Result.failed(Result.Fault.BATCH_REFUSED, "the batch is too large for " + partition));
@@ -186,7 +187,7 @@ public final class SimLog implements Log {
                         firstSequence,
                         entries,
                         millis,
-                        result -> answer.accept(result.map(first -> new Position(id, first + count))));
+                        result -> answer.accept(result.map(first -> new Position(id, first + count, epoch))));
             }
         };
         pace.whenAllowed(() -> {
@@ -217,11 +218,8 @@ public final class SimLog implements Log {
                 kafka.route(
                         partition,
                         part,
-                        current -> part.accept(Result.ok(new Position(
-                                kafka.idOf(topic),
-                                kafka.reachedBy(this, partition, current)
-                                        .extent()
-                                        .end()))));
+                        current -> part.accept(Result.ok(
+                                kafka.reachedBy(this, partition, current).end(kafka.idOf(topic)))));
             }
         });
     }

@@ -19,7 +19,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -71,12 +70,14 @@ public final class SimPartition {
     /** The base offsets of the batches that compaction has removed, headers and all. */
     private final Set<Long> compacted = new HashSet<>();
 
+    /** For each earlier leader epoch, where the first later one begins in this log. */
+    private final List<Long> epochEnds = new ArrayList<>();
+
     private OptionalLong ownClockLagMillis = OptionalLong.empty();
     private List<Waiter> writers = new ArrayList<>();
     private List<Runnable> readers = new ArrayList<>();
     private int replicatedBatches;
     private long start;
-    private int leadership;
     private boolean stalled;
     private boolean requiresKeys;
     private boolean frozen;
@@ -104,6 +105,22 @@ public final class SimPartition {
 
     public Log.Extent extent() {
         return new Log.Extent(start, endOf(replicatedBatches));
+    }
+
+    int leaderEpoch() {
+        return epochEnds.size();
+    }
+
+    Position end(TopicId topicId) {
+        return new Position(topicId, extent().end(), leaderEpoch());
+    }
+
+    /** As {@code OffsetsForLeaderEpoch} answers. */
+    private long endOfEpoch(int epoch) {
+        if (epoch > leaderEpoch()) {
+            return -1;
+        }
+        return epoch == leaderEpoch() ? writtenEnd() : Math.max(start, epochEnds.get(epoch));
     }
 
     private long endOf(int count) {
@@ -168,14 +185,6 @@ public final class SimPartition {
         return world.timeline().wallMillis() - ownClockLagMillis.orElse(0);
     }
 
-    /** The sequence of the record at an offset, if this producer wrote it. Compaction must not have reached it. */
-    public Optional<Integer> sequenceAt(long offset, long producerId) {
-        return batches.stream()
-                .filter(batch -> batch.producerId == producerId && batch.base <= offset && offset < batch.end)
-                .findFirst()
-                .map(batch -> (batch.firstSequence + (int) (offset - batch.base)) & Integer.MAX_VALUE);
-    }
-
     /** Newest first. A broker looks for expired producers now and then; this one has always just done so. */
     private List<Batch> rememberedBatchesOf(long producerId) {
         List<Batch> found = new ArrayList<>();
@@ -208,11 +217,11 @@ public final class SimPartition {
 
     private void replicateSoon() {
         int count = batches.size();
-        int leader = leadership;
+        int leader = leaderEpoch();
         boolean slow = world.weather().strikes(Mishap.REPLICATION_SLOW);
         long lagNanos = world.weather().slowness().followerLagNanos();
         world.timeline().after(lagNanos + (slow ? world.longDelayNanos() / 2 : 3 * world.hopNanos()), () -> {
-            if (leader == leadership && !stalled) {
+            if (leader == leaderEpoch() && !stalled) {
                 replicate(count);
             }
         });
@@ -259,6 +268,7 @@ public final class SimPartition {
         SimPartition copy = new SimPartition(world, name, (_, _, _) -> {});
         copy.batches.addAll(batches);
         copy.forgottenBefore.putAll(forgottenBefore);
+        copy.epochEnds.addAll(epochEnds);
         copy.compacted.addAll(compacted);
         hidden.copyTo(copy.hidden);
         copy.ownClockLagMillis = ownClockLagMillis;
@@ -281,7 +291,8 @@ public final class SimPartition {
             world.coverage().reached(Situation.UNREPLICATED_TAIL_LOST);
             batches.subList(kept, batches.size()).clear();
         }
-        leadership++;
+        epochEnds.replaceAll(end -> Math.min(end, writtenEnd()));
+        epochEnds.add(writtenEnd());
         writers.clear();
         replicateSoon();
     }
@@ -356,6 +367,7 @@ public final class SimPartition {
             }
             forgottenBefore.merge(id, deletedBefore, Math::max);
         }
+        changeLeader();
     }
 
     private List<Long> producers() {
@@ -448,7 +460,7 @@ public final class SimPartition {
 
     /** What it remembers may be unreplicated, so then the answer waits, and is lost with the tail. */
     void trace(long producerId, Position floor, TopicId topicId, Consumer<Result<ProducerTrace>> then) {
-        Position end = new Position(topicId, extent().end());
+        Position end = end(topicId);
         List<Batch> known = rememberedBatchesOf(producerId);
         if (!known.isEmpty()) {
             Batch last = known.getFirst();
@@ -458,7 +470,7 @@ public final class SimPartition {
             acknowledge(last, _ -> then.accept(Result.ok(ProducerTrace.remembered(end, last.lastSequence()))));
             return;
         }
-        ProducerTrace.Scan scan = new ProducerTrace.Scan(floor, end);
+        ProducerTrace.Scan scan = new ProducerTrace.Scan(floor, end, start, endOfEpoch(floor.leaderEpoch()));
         for (int i = firstEndingAfter(Math.max(start, scan.nextOffset())); i < replicatedBatches; i++) {
             Batch batch = batches.get(i);
             if (!compacted.contains(batch.base)) {

@@ -1,0 +1,47 @@
+package dev.tidewater.engine.commit;
+
+import dev.tidewater.engine.port.Loop;
+import dev.tidewater.engine.port.Moment;
+import java.time.Duration;
+
+/**
+ * How long a publisher may act on evidence that a partition lacks a batch. If every search outlasted its evidence, nothing
+ * would ever be sent, so then the evidence keeps longer. One slow search does not show that, since a pause of this process
+ * looks the same, and what was found before a pause is truly old.
+ */
+final class EvidenceLifetime {
+    static final long USUAL_NANOS = Duration.ofSeconds(10).toNanos();
+
+    private final Loop loop;
+    private long keepsNanos = USUAL_NANOS;
+    private boolean lastSearchWasSlow;
+
+    EvidenceLifetime(Loop loop) {
+        this.loop = loop;
+    }
+
+    /** A suspension shows only as a jump between the clocks, and after any jump the age is unknown. */
+    boolean isOver(Moment evidence) {
+        return Moment.now(loop).mayBeLaterThan(evidence, keepsNanos);
+    }
+
+    /** Goes back to the usual lifetime, if that has been enough for this evidence. */
+    void onUsed(Moment evidence) {
+        if (loop.nanos() - evidence.nanos() <= USUAL_NANOS) {
+            keepsNanos = USUAL_NANOS;
+            lastSearchWasSlow = false;
+        }
+    }
+
+    /** A search ends when its fence check has passed. */
+    void onSearchEnded(Moment began) {
+        long tookNanos = loop.nanos() - began.nanos();
+        boolean slow = tookNanos > USUAL_NANOS;
+        if (!slow) {
+            keepsNanos = USUAL_NANOS;
+        } else if (lastSearchWasSlow && tookNanos > keepsNanos) {
+            keepsNanos *= 2;
+        }
+        lastSearchWasSlow = slow;
+    }
+}

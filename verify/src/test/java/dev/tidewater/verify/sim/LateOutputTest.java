@@ -1,0 +1,160 @@
+package dev.tidewater.verify.sim;
+
+import static dev.tidewater.verify.sim.world.Timeline.MILLIS;
+import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.Codecs;
+import dev.tidewater.engine.commit.FenceCheck;
+import dev.tidewater.engine.commit.JournalRecord.Commit;
+import dev.tidewater.engine.commit.JournalRecord.OutputBatch;
+import dev.tidewater.engine.commit.OutputWatch;
+import dev.tidewater.engine.commit.Publisher;
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.Moment;
+import dev.tidewater.engine.port.OutputRecords;
+import dev.tidewater.engine.port.OutputRecords.Entry;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Position;
+import dev.tidewater.engine.protocol.OutputDoubt;
+import dev.tidewater.engine.protocol.Resumption;
+import dev.tidewater.engine.wire.ByteWriter;
+import dev.tidewater.verify.sim.faults.LongAbsence;
+import dev.tidewater.verify.sim.ports.SimKafka;
+import dev.tidewater.verify.sim.ports.SimLog;
+import dev.tidewater.verify.sim.ports.SimLoop;
+import dev.tidewater.verify.sim.ports.SimPartition;
+import dev.tidewater.verify.sim.world.Dice;
+import dev.tidewater.verify.sim.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A term's one output, and a successor's after it, must come in that order and at most once, however late a publisher acts. */
+class LateOutputTest {
+    private static final Partition OUTPUT = new Partition("output", 0);
+    private static final Partition JOURNAL = new Partition("journal", 0);
+    private static final long PRODUCER = 1;
+    private static final FenceCheck FENCED = _ -> {};
+    private static final FenceCheck UNFENCED = Runnable::run;
+
+    private final World world = World.create(new Dice(1));
+    private final SimKafka kafka = new SimKafka(world, 0);
+    private final List<String> written = new ArrayList<>();
+
+    @BeforeEach
+    void createTopics() {
+        kafka.grow(OUTPUT.topic(), 1);
+        kafka.grow(JOURNAL.topic(), 1);
+        kafka.observe((partition, _, entry) -> {
+            if (partition.equals(OUTPUT)) {
+                written.add(Codecs.STRING.decode(entry.value(), 0, entry.value().length));
+            }
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 9, 11, 29, 31, 60})
+    void aWorkerThatWakesNeverWritesASkippedRecordAfterItsSuccessors(int pauseSeconds) {
+        SimLoop zombieLoop = new SimLoop(world, "zombie");
+        Ports zombiePorts = ports(zombieLoop);
+        Ports finisherPorts = ports(new SimLoop(world, "finisher"));
+        Commit commit = commitAt(end());
+        Moment counted = Moment.now(zombieLoop);
+        Runnable wake = zombieLoop.pause();
+        zombieLoop.schedule(0, () -> ownPublisher(zombiePorts, counted, FENCED).add(commit));
+        world.timeline().after(pauseSeconds * SECONDS, wake);
+
+        // The finisher cannot tell whose record has been deleted. The zombie knows that it has sent nothing.
+        produce("foreign");
+        partition().trim(1);
+        Publisher finisher = Publisher.ofFencedTerm(finisherPorts, JOURNAL, PRODUCER, UNFENCED);
+        finisher.add(commit);
+        finisher.whenPublished(() -> produce("successor's"));
+        world.timeline().runFor(100 * MILLIS);
+        OutputDoubt doubt = finisher.doubts().getFirst();
+        finisher.resume(new Resumption(OUTPUT, PRODUCER, doubt.firstSequence() + doubt.records(), doubt.end()));
+        world.timeline().runFor(90 * SECONDS);
+
+        assertThat(written).endsWith("successor's").doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aSearchAloneIsNoReasonToSend() {
+        List<Runnable> checks = new ArrayList<>();
+        Publisher.ofFencedTerm(ports(new SimLoop(world, "finisher")), JOURNAL, PRODUCER, checks::add)
+                .add(commitAt(end()));
+        world.timeline().runFor(SECONDS);
+        assertThat(written).isEmpty();
+
+        checks.getFirst().run();
+        world.timeline().runFor(SECONDS);
+        assertThat(written).containsExactly("term's");
+    }
+
+    @Test
+    void outputsAreStillPublishedWhileEveryFenceCheckOutlastsItsEvidence() {
+        FenceCheck slow = action -> world.timeline().after(15 * SECONDS, action);
+        Publisher.ofFencedTerm(ports(new SimLoop(world, "finisher")), JOURNAL, PRODUCER, slow)
+                .add(commitAt(end()));
+        world.timeline().runFor(35 * SECONDS);
+
+        assertThat(written).containsExactly("term's");
+    }
+
+    @Test
+    void aBatchIsFoundThoughAnUncleanElectionPutItBelowItsFloor() {
+        Ports ports = ports(new SimLoop(world, "worker"));
+        List.of("kept", "lost").forEach(this::produce);
+        Commit commit = commitAt(end());
+        partition().electUncleanly(1, (_, _) -> {});
+        ownPublisher(ports, Moment.now(ports.loop()), UNFENCED).add(commit);
+        world.timeline().runFor(LongAbsence.DURATION_NANOS);
+
+        Publisher finisher = Publisher.ofFencedTerm(ports(new SimLoop(world, "finisher")), JOURNAL, PRODUCER, UNFENCED);
+        finisher.add(commit);
+        world.timeline().runFor(SECONDS);
+
+        assertThat(finisher.backlogBytes()).isZero();
+        assertThat(written).containsExactly("kept", "lost", "term's");
+    }
+
+    private static Publisher ownPublisher(Ports ports, Moment counted, FenceCheck check) {
+        Publisher publisher = Publisher.ofOwnTerm(ports, JOURNAL, PRODUCER, new OutputWatch(ports), check, () -> {});
+        publisher.wasUnfencedAt(counted);
+        return publisher;
+    }
+
+    /** Its log has learnt the brokers' time. */
+    private Ports ports(SimLoop loop) {
+        SimLog log = new SimLog(world, kafka, loop, SECONDS);
+        log.append(JOURNAL, new byte[1], _ -> {});
+        world.timeline().runFor(100 * MILLIS);
+        return new Ports(loop, log, null, null, null, null, world.dice().generator(), _ -> {});
+    }
+
+    private SimPartition partition() {
+        return kafka.partitions(OUTPUT.topic()).getFirst();
+    }
+
+    private Position end() {
+        return new Position(kafka.idOf(OUTPUT.topic()), partition().extent().end(), 0);
+    }
+
+    private void produce(String value) {
+        Entry entry = new Entry(new byte[0], Codecs.STRING.encode(value), List.of());
+        partition().produce(List.of(entry), world.timeline().wallMillis(), 0);
+    }
+
+    private static Commit commitAt(Position floor) {
+        ByteWriter records = new ByteWriter(64);
+        OutputRecords.write(records, new byte[0], Codecs.STRING.encode("term's"));
+        OutputBatch batch = new OutputBatch(OUTPUT, 0, 1, records.toArray(), floor);
+        return new Commit(new Term(1), 1, 0, Optional.empty(), List.of(), List.of(batch));
+    }
+}
