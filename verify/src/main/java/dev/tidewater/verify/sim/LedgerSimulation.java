@@ -40,6 +40,7 @@ import org.slf4j.LoggerFactory;
 final class LedgerSimulation extends Simulation {
     private static final Logger LOG = LoggerFactory.getLogger(LedgerSimulation.class);
 
+    private final boolean onlyOutputs;
     private final Cluster cluster;
     private final LedgerOracle oracle = new LedgerOracle();
     private final LedgerSenders senders;
@@ -59,7 +60,17 @@ final class LedgerSimulation extends Simulation {
     private final RequestChecker requests = new RequestChecker(world.coverage());
 
     LedgerSimulation(long seed) {
+        this(seed, false);
+    }
+
+    /** Goes straight to the {@link OutputTrial}, which few seeds of the whole story reach. */
+    static LedgerSimulation ofOutputs(long seed) {
+        return new LedgerSimulation(seed, true);
+    }
+
+    private LedgerSimulation(long seed, boolean onlyOutputs) {
         super(seed);
+        this.onlyOutputs = onlyOutputs;
         cluster = new Cluster(world, scenario);
         senders = new LedgerSenders(world, scenario, cluster.kafka(), oracle);
         nemesis = new Nemesis(world, scenario, cluster);
@@ -79,12 +90,11 @@ final class LedgerSimulation extends Simulation {
 
     @Override
     void play() {
-        LOG.info("seed {}: {}", seed, scenario);
-        cluster.tap(requests::watch);
-        twins.listen(new WorkingSetChecker(cluster.store(), oracle)::check);
-        cluster.kafka().observe(fences);
-        cluster.kafka().observe(this::checkOutput);
-        storm();
+        if (onlyOutputs) {
+            playOnlyOutputs();
+            return;
+        }
+        storm(scenario.stormNanos());
         calm();
         blackout();
         if (world.dice().chance(0.15)) {
@@ -100,6 +110,16 @@ final class LedgerSimulation extends Simulation {
         if (world.dice().chance(0.05)) {
             growInput();
         }
+    }
+
+    private void playOnlyOutputs() {
+        storm(Timeline.SECONDS);
+        operator.stop();
+        nemesis.stop();
+        senders.stop();
+        health.expectTrouble();
+        settleAndAudit();
+        harmOutputs();
     }
 
     private void onMove(Move move) {
@@ -120,7 +140,12 @@ final class LedgerSimulation extends Simulation {
         });
     }
 
-    private void storm() {
+    private void storm(long nanos) {
+        LOG.info("seed {}: {}", seed, scenario);
+        cluster.tap(requests::watch);
+        twins.listen(new WorkingSetChecker(cluster.store(), oracle)::check);
+        cluster.kafka().observe(fences);
+        cluster.kafka().observe(this::checkOutput);
         cluster.start();
         senders.start();
         operator.start();
@@ -128,7 +153,7 @@ final class LedgerSimulation extends Simulation {
         nemesis.start();
         twins.start();
         health.start(scenario.faults().isEmpty());
-        timeline().runFor(scenario.stormNanos());
+        timeline().runFor(nanos);
     }
 
     private void calm() {
@@ -241,6 +266,9 @@ final class LedgerSimulation extends Simulation {
         fences.listen(resumptions::onDecision);
         OutputTrial trial = new OutputTrial(world, scenario, cluster, senders, operator, exactlyOnce);
         for (int rounds = world.dice().between(1, 2); rounds > 0; rounds--) {
+            if (world.dice().chance(0.25)) {
+                trial.cutBackUnderNewTerms(this::settleAndAudit);
+            }
             trial.playRound();
             settleAndAudit();
         }

@@ -8,6 +8,7 @@ import dev.tidewater.verify.sim.clients.LedgerSenders;
 import dev.tidewater.verify.sim.clients.Operator;
 import dev.tidewater.verify.sim.clients.OutputOperator;
 import dev.tidewater.verify.sim.cluster.Cluster;
+import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.cluster.Scenario;
 import dev.tidewater.verify.sim.faults.LongAbsence;
 import dev.tidewater.verify.sim.faults.Nemesis;
@@ -24,6 +25,7 @@ final class OutputTrial {
     private final LedgerSenders senders;
     private final OutputTroubles troubles;
     private boolean sending;
+    private boolean startsAtOnce;
 
     OutputTrial(
             World world,
@@ -41,6 +43,18 @@ final class OutputTrial {
         new OutputOperator(world, operator, troubles::raiseSizeLimits).start();
     }
 
+    /** New terms have learnt where the outputs end and have written nothing, so no producer state shows them the loss. */
+    void cutBackUnderNewTerms(Runnable settle) {
+        for (Machine worker : cluster.workers()) {
+            worker.losePower();
+            cluster.boot(worker);
+        }
+        world.timeline().runFor(2 * scenario.settings().failureTimeout().toNanos());
+        settle.run();
+        troubles.cutBack();
+        startsAtOnce = true;
+    }
+
     /** Returns when the faults are over, with more events on their way. */
     void playRound() {
         Nemesis nemesis = new Nemesis(world, scenario, cluster);
@@ -51,7 +65,8 @@ final class OutputTrial {
             troubles.lowerSizeLimits();
             senders.sendLargeRubbish();
         }
-        world.timeline().runFor(dice.uniform(0, 2 * SECONDS));
+        world.timeline().runFor(startsAtOnce ? 0 : dice.uniform(0, 2 * SECONDS));
+        startsAtOnce = false;
         nemesis.stop();
         LongAbsence absence = new LongAbsence(world, cluster);
         if (dice.chance(0.3)) {

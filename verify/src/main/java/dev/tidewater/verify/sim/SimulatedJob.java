@@ -7,6 +7,8 @@ import java.util.function.LongFunction;
 enum SimulatedJob {
     /** One stage, with every kind of state, and reads. */
     LEDGER(LedgerSimulation::new),
+    /** The ledger's outputs are purged, compacted and cut back while nodes are away, and an operator resumes them. */
+    OUTPUTS(LedgerSimulation::ofOutputs),
     /** Four stages, with timers, windows and re-keying. */
     ALARMS(AlarmSimulation::new),
     /** Records and timers that always throw are skipped, and the status must own up to a long stall. */

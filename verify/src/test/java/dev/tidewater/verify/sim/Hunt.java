@@ -9,27 +9,18 @@ import dev.tidewater.verify.sim.world.Trace;
 final class Hunt {
     private Hunt() {}
 
-    /** Takes the checker, the number of seeds and the number of threads. */
+    /** Takes the checker, the job, the first seed, the number of seeds and the number of threads. */
     static void main(String[] arguments) {
         Trace.silence();
-        Campaign.run(jobFor(arguments[0]), 1, Long.parseLong(arguments[1]), Integer.parseInt(arguments[2]), failed -> {
+        SimulatedJob job = SimulatedJob.valueOf(arguments[1]);
+        long firstSeed = Long.parseLong(arguments[2]);
+        Campaign.run(job, firstSeed, Long.parseLong(arguments[3]), Integer.parseInt(arguments[4]), failed -> {
             String reason = String.valueOf(failed.failure()).lines().findFirst().orElse("");
             System.out.println(failed.seed() + " " + catcherOf(failed) + " " + reason);
             if (catcherOf(failed).equals(arguments[0])) {
                 System.exit(0);
             }
         });
-    }
-
-    static SimulatedJob jobFor(String checker) {
-        return switch (checker) {
-            case "TallyChecker", "InputSimulation" -> SimulatedJob.INPUTS;
-            case "AlarmChecker", "MarkChecker", "RequestChecker" -> SimulatedJob.ALARMS;
-            case "SkipChecker", "Skipper", "HealthChecker" -> SimulatedJob.POISON;
-            case "SavedAlarmsSimulation" -> SimulatedJob.SAVED_ALARMS;
-            case "SavepointChecker", "Upgrader", "StateReaders", "Patience" -> SimulatedJob.SAVED_LEDGER;
-            default -> SimulatedJob.LEDGER;
-        };
     }
 
     /** The class that threw: a checker, or one of the engine's own that asserts an invariant. */

@@ -17,9 +17,9 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** One entry of {@code planted-bugs.txt}: edits to one class of the engine, and the checker that must notice them. */
-record PlantedBug(String name, String className, String checker, List<Edit> edits) {
+record PlantedBug(String name, String className, String checker, SimulatedJob job, List<Edit> edits) {
     private static final String CATALOGUE = "planted-bugs.txt";
-    private static final Pattern HEADING = Pattern.compile("([a-z-]+) in (\\w+), caught by (\\w+)");
+    private static final Pattern HEADING = Pattern.compile("([a-z-]+) in (\\w+), caught by (\\w+)(?: in (\\w+))?");
     private static final Pattern TOKEN = Pattern.compile("\\w+|\\S");
 
     record Edit(String before, String after) {
@@ -59,7 +59,20 @@ record PlantedBug(String name, String className, String checker, List<Edit> edit
         if (!heading.matches() || edits.isEmpty() || lines.size() != 1 + 2 * edits.size()) {
             throw new IllegalArgumentException(lines + " is not in the form that the top of " + CATALOGUE + " gives");
         }
-        return new PlantedBug(heading.group(1), heading.group(2), heading.group(3), edits);
+        String checker = heading.group(3);
+        SimulatedJob job = heading.group(4) == null ? usualJobOf(checker) : SimulatedJob.valueOf(heading.group(4));
+        return new PlantedBug(heading.group(1), heading.group(2), checker, job, edits);
+    }
+
+    private static SimulatedJob usualJobOf(String checker) {
+        return switch (checker) {
+            case "TallyChecker", "InputSimulation" -> SimulatedJob.INPUTS;
+            case "AlarmChecker", "MarkChecker", "RequestChecker" -> SimulatedJob.ALARMS;
+            case "SkipChecker", "Skipper", "HealthChecker" -> SimulatedJob.POISON;
+            case "SavedAlarmsSimulation" -> SimulatedJob.SAVED_ALARMS;
+            case "SavepointChecker", "Upgrader", "StateReaders", "Patience" -> SimulatedJob.SAVED_LEDGER;
+            default -> SimulatedJob.LEDGER;
+        };
     }
 
     /** Leaves the edited source and its classes in a directory, which can then go first on a class path. */

@@ -64,7 +64,7 @@ class PlantedBugsIT {
                         + " seeds. Aim the simulator's faults better; do not drop the bug. Other failures: "
                         + failures.stream().limit(5).toList()));
         long seed = Long.parseLong(caught.split(" ", 2)[0]);
-        assertThat(Hunt.jobFor(bug.checker()).withSeed(seed).run().failure())
+        assertThat(bug.job().withSeed(seed).run().failure())
                 .as("seed %d without %s", seed, bug.name())
                 .isNull();
         System.out.printf("%-42s %-20s seed %d%n", bug.name(), bug.checker(), seed);
@@ -88,6 +88,8 @@ class PlantedBugsIT {
                 directory + File.pathSeparator + System.getProperty("java.class.path"),
                 Hunt.class.getName(),
                 bug.checker(),
+                bug.job().name(),
+                "1",
                 String.valueOf(MOST_SEEDS),
                 String.valueOf(THREADS_PER_HUNT)));
         Process process = new ProcessBuilder(command)

@@ -37,6 +37,15 @@ class SimulationTest {
     }
 
     @Test
+    void outputsThatAreHarmedRepeatOrLoseOnlyWhatAnOperatorAgreedTo() {
+        Campaign campaign = Campaign.run(SimulatedJob.OUTPUTS, 1, 400, CORES, _ -> {});
+
+        assertThat(campaign.failures())
+                .extracting(failed -> "seed " + failed.seed() + ": " + failed.failure())
+                .isEmpty();
+    }
+
+    @Test
     void timersWindowsAndStagesGiveWhatOnePassOverTheLogGives() {
         Campaign campaign = Campaign.run(SimulatedJob.ALARMS, 1, 600, CORES, _ -> {});
 

@@ -61,6 +61,11 @@ public final class OutputTroubles {
         topics.forEach(topic -> kafka.setMaxMessageBytes(topic, SimPartition.DEFAULT_MAX_MESSAGE_BYTES));
     }
 
+    /** Every partition loses its tail, and whoever had learnt its end now has too high a floor. */
+    public void cutBack() {
+        topics.forEach(topic -> kafka.partitions(topic).forEach(partition -> electUncleanly(topic, partition)));
+    }
+
     /** Lets an absence of this length pass, which began just now and after which nothing more is sent. */
     public void during(long absenceNanos) {
         world.timeline().runFor(dice.uniform(0, 100 * MILLIS));
@@ -79,7 +84,7 @@ public final class OutputTroubles {
         switch (dice.below(8)) {
             case 0, 1 -> purge(topic);
             case 2 -> compact(topic);
-            case 3 -> electUncleanly(topic);
+            case 3 -> electUncleanly(topic, dice.pick(kafka.partitions(topic)));
             case 4 -> {
                 // The unreplicated ones too, which the old topic's readers may yet see.
                 kafka.partitions(topic).forEach(partition -> partition.showRecords(onUndetectableLoss));
@@ -119,8 +124,8 @@ public final class OutputTroubles {
         kafka.partitions(topic).forEach(SimPartition::compact);
     }
 
-    private void electUncleanly(String topic) {
-        long lost = dice.pick(kafka.partitions(topic)).electUncleanly(dice.between(1, 6), onUndetectableLoss);
+    private void electUncleanly(String topic, SimPartition partition) {
+        long lost = partition.electUncleanly(dice.between(1, 6), onUndetectableLoss);
         LOG.info("a partition of {} loses {} records in an unclean election", topic, lost);
         world.coverage().reached(Situation.OUTPUT_LOST_ITS_TAIL);
     }
