@@ -266,10 +266,7 @@ final class LedgerSimulation extends Simulation {
         fences.listen(resumptions::onDecision);
         OutputTrial trial = new OutputTrial(world, scenario, cluster, senders, operator, exactlyOnce);
         for (int rounds = world.dice().between(1, 2); rounds > 0; rounds--) {
-            if (world.dice().chance(0.25)) {
-                trial.cutBackUnderNewTerms(this::settleAndAudit);
-            }
-            trial.playRound();
+            trial.playRound(this::settleAndAudit);
             settleAndAudit();
         }
     }

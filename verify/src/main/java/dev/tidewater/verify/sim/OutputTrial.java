@@ -25,7 +25,6 @@ final class OutputTrial {
     private final LedgerSenders senders;
     private final OutputTroubles troubles;
     private boolean sending;
-    private boolean startsAtOnce;
 
     OutputTrial(
             World world,
@@ -43,8 +42,24 @@ final class OutputTrial {
         new OutputOperator(world, operator, troubles::raiseSizeLimits).start();
     }
 
+    /**
+     * Returns when the faults are over, with more events on their way.
+     *
+     * @param settle waits for the job to catch up
+     */
+    void playRound(Runnable settle) {
+        switch (dice.below(5)) {
+            case 0 -> outliveASleeper();
+            case 1 -> {
+                cutBackUnderNewTerms(settle);
+                harmAmidFaults(0);
+            }
+            default -> harmAmidFaults(dice.uniform(0, 2 * SECONDS));
+        }
+    }
+
     /** New terms have learnt where the outputs end and have written nothing, so no producer state shows them the loss. */
-    void cutBackUnderNewTerms(Runnable settle) {
+    private void cutBackUnderNewTerms(Runnable settle) {
         for (Machine worker : cluster.workers()) {
             worker.losePower();
             cluster.boot(worker);
@@ -52,11 +67,9 @@ final class OutputTrial {
         world.timeline().runFor(2 * scenario.settings().failureTimeout().toNanos());
         settle.run();
         troubles.cutBack();
-        startsAtOnce = true;
     }
 
-    /** Returns when the faults are over, with more events on their way. */
-    void playRound() {
+    private void harmAmidFaults(long afterNanos) {
         Nemesis nemesis = new Nemesis(world, scenario, cluster);
         nemesis.start();
         sending = true;
@@ -65,8 +78,7 @@ final class OutputTrial {
             troubles.lowerSizeLimits();
             senders.sendLargeRubbish();
         }
-        world.timeline().runFor(startsAtOnce ? 0 : dice.uniform(0, 2 * SECONDS));
-        startsAtOnce = false;
+        world.timeline().runFor(afterNanos);
         nemesis.stop();
         LongAbsence absence = new LongAbsence(world, cluster);
         if (dice.chance(0.3)) {
@@ -79,6 +91,29 @@ final class OutputTrial {
         absence.end();
         senders.sendLargeRubbish();
         senders.touchEveryKey();
+    }
+
+    /** An operator decides about a sleeping worker's last outputs, its successor publishes newer ones, and then it wakes. */
+    private void outliveASleeper() {
+        senders.touchEveryKey();
+        world.timeline().runFor(SECONDS);
+        for (int commits = 0; commits < 5; commits++) {
+            senders.sendMany(30);
+            world.timeline().runFor(200 * MILLIS);
+        }
+        senders.touchEveryKey();
+        LongAbsence absence = new LongAbsence(world, cluster);
+        absence.beginAmidACommit();
+        boolean wakesWithGoodEvidence = dice.chance(0.5);
+        if (wakesWithGoodEvidence) {
+            troubles.recreateAll();
+        } else {
+            troubles.cutBack();
+        }
+        senders.touchEveryKey();
+        world.timeline()
+                .runFor(wakesWithGoodEvidence ? dice.uniform(3 * SECONDS, 12 * SECONDS) : LongAbsence.DURATION_NANOS);
+        absence.end();
     }
 
     private void sendMore() {

@@ -34,6 +34,7 @@ public final class LongAbsence implements SimPartition.Observer {
     private final Dice dice;
     private final Cluster cluster;
     private boolean mustSetClocksBack;
+    private boolean strikesAtCommit;
     private boolean lyingInWait;
     private Function<Partition, List<Runnable>> blow = _ -> List.of();
     private List<Runnable> remedies = List.of();
@@ -54,9 +55,15 @@ public final class LongAbsence implements SimPartition.Observer {
         begin(partition -> List.of(cluster.kafka().takeOffline(partition.topic())));
     }
 
+    /** Instead it pauses workers as a commit is replicated, so that one of them has outputs which it has yet to send. */
+    public void beginAmidACommit() {
+        strikesAtCommit = true;
+        begin(_ -> someWorkers().stream().map(LongAbsence::pause).toList());
+    }
+
     private void begin(Function<Partition, List<Runnable>> how) {
         blow = how;
-        mustSetClocksBack = dice.chance(0.5);
+        mustSetClocksBack = !strikesAtCommit && dice.chance(0.5);
         lyingInWait = true;
         cluster.kafka().observe(this);
         world.timeline().runUntil(() -> !lyingInWait, AMBUSH_NANOS);
@@ -80,21 +87,28 @@ public final class LongAbsence implements SimPartition.Observer {
         if (!lyingInWait) {
             return;
         }
-        if (mustSetClocksBack && partition.topic().equals(Cluster.TOPICS.journal())) {
+        boolean isCommit = partition.topic().equals(Cluster.TOPICS.journal());
+        boolean isTarget = strikesAtCommit
+                ? isCommit
+                : LedgerResult.decode(partition, entry).isPresent();
+        if (mustSetClocksBack && isCommit) {
             // Between the sealing of a commit and the sending of its outputs.
             mustSetClocksBack = false;
             long skewMillis = -dice.spread(100, 3_000);
             cluster.workers().forEach(worker -> worker.loop().setWallSkewMillis(skewMillis));
-        } else if (!mustSetClocksBack && LedgerResult.decode(partition, entry).isPresent()) {
+        } else if (!mustSetClocksBack && isTarget) {
             lyingInWait = false;
             world.coverage().reached(Situation.LONG_ABSENCE);
             remedies = blow.apply(partition);
         }
     }
 
+    private List<Machine> someWorkers() {
+        return cluster.workers().stream().filter(_ -> dice.chance(0.6)).toList();
+    }
+
     private List<Runnable> strike() {
-        List<Machine> victims =
-                cluster.workers().stream().filter(_ -> dice.chance(0.6)).toList();
+        List<Machine> victims = someWorkers();
         if (dice.chance(0.4)) {
             return cluster.machines().stream().map(this::switchOff).toList();
         }

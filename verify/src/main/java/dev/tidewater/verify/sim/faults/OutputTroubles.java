@@ -66,6 +66,10 @@ public final class OutputTroubles {
         topics.forEach(topic -> kafka.partitions(topic).forEach(partition -> electUncleanly(topic, partition)));
     }
 
+    public void recreateAll() {
+        topics.forEach(this::recreateInUse);
+    }
+
     /** Lets an absence of this length pass, which began just now and after which nothing more is sent. */
     public void during(long absenceNanos) {
         world.timeline().runFor(dice.uniform(0, 100 * MILLIS));
@@ -85,11 +89,7 @@ public final class OutputTroubles {
             case 0, 1 -> purge(topic);
             case 2 -> compact(topic);
             case 3 -> electUncleanly(topic, dice.pick(kafka.partitions(topic)));
-            case 4 -> {
-                // The unreplicated ones too, which the old topic's readers may yet see.
-                kafka.partitions(topic).forEach(partition -> partition.showRecords(onUndetectableLoss));
-                recreate(topic);
-            }
+            case 4 -> recreateInUse(topic);
             default -> {}
         }
     }
@@ -128,6 +128,12 @@ public final class OutputTroubles {
         long lost = partition.electUncleanly(dice.between(1, 6), onUndetectableLoss);
         LOG.info("a partition of {} loses {} records in an unclean election", topic, lost);
         world.coverage().reached(Situation.OUTPUT_LOST_ITS_TAIL);
+    }
+
+    private void recreateInUse(String topic) {
+        // The unreplicated ones too, which the old topic's readers may yet see.
+        kafka.partitions(topic).forEach(partition -> partition.showRecords(onUndetectableLoss));
+        recreate(topic);
     }
 
     private void recreate(String topic) {
