@@ -81,15 +81,15 @@ abstract class Nexmark extends QueryScenario {
 
     @Command(name = "nexmark-q5", description = "The same for its hottest auctions in sliding windows.")
     static final class Q5 extends Nexmark {
-        @Option(names = "--size", defaultValue = "60s", description = "Of the query's windows.")
+        @Option(names = "--size", defaultValue = "10s", description = "Of the query's windows.")
         Duration size;
 
-        @Option(names = "--slide", defaultValue = "10s", description = "Between them.")
+        @Option(names = "--slide", defaultValue = "2s", description = "Between them.")
         Duration slide;
 
         @Override
         Map<String, String> defaults() {
-            return Map.of("--rate", "40000", "--population", "50000", "--backfill", "75s", "--cache", "4MiB");
+            return Map.of("--rate", "20000", "--population", "30000", "--backfill", "15s", "--cache", "2MiB");
         }
 
         @Override
@@ -112,12 +112,12 @@ abstract class Nexmark extends QueryScenario {
 
     @Command(name = "nexmark-q8", description = "The same for its new sellers in tumbling windows.")
     static final class Q8 extends Nexmark {
-        @Option(names = "--size", defaultValue = "20s", description = "Of the query's windows.")
+        @Option(names = "--size", defaultValue = "10s", description = "Of the query's windows.")
         Duration size;
 
         @Override
         Map<String, String> defaults() {
-            return Map.of("--rate", "40000", "--population", "1000000", "--backfill", "105s", "--cache", "4MiB");
+            return Map.of("--rate", "20000", "--population", "100000", "--backfill", "25s", "--cache", "2MiB");
         }
 
         @Override
