@@ -37,10 +37,25 @@ public final class Memory {
         return (double) usedBytes / budgetBytes;
     }
 
+    /** Whether writes that await a snapshot are crowding out what is only read. This is known only once the budget is full. */
+    public boolean isCrowdedByWrites() {
+        long unflushedBytes = 0;
+        for (RangeCache cache : caches) {
+            unflushedBytes += cache.unflushedBytes();
+        }
+        return unflushedBytes > budgetBytes / 2;
+    }
+
     /** Evicts a little, if over budget. Must not run during a job's call. */
     public void sweep() {
-        for (int swept = 0; swept < STEPS_PER_SWEEP && usedBytes > budgetBytes; swept += STEPS_PER_VISIT) {
-            if (caches.getFirst().sweep(STEPS_PER_VISIT)) {
+        int passedOver = 0;
+        int swept = 0;
+        while (swept < STEPS_PER_SWEEP && usedBytes > budgetBytes && passedOver < caches.size()) {
+            // At twice the budget, processing waits for memory, so even a little is worth the time.
+            boolean isWorthIt = pressure() > 2 || caches.getFirst().isWorthSweeping();
+            passedOver = isWorthIt ? 0 : passedOver + 1;
+            swept += isWorthIt ? STEPS_PER_VISIT : 0;
+            if (!isWorthIt || caches.getFirst().sweep(STEPS_PER_VISIT)) {
                 caches.addLast(caches.removeFirst());
             }
         }

@@ -44,6 +44,12 @@ public final class RangeCache {
     private int hand;
 
     private byte[] handName = CellNames.FIRST;
+
+    /** What the hand found to be waiting for a snapshot in its last whole round, and so far in this one. */
+    private long unflushedBytes;
+
+    private long unflushedBytesPassed;
+    private boolean isHandKeyUnflushed;
     private boolean closed;
 
     public RangeCache(Memory memory, PageSource source) {
@@ -146,6 +152,8 @@ public final class RangeCache {
     /** Says that loads will find the writes of all commits up to this one. */
     public void snapshotHolds(long commit) {
         snapshotThrough = commit;
+        unflushedBytes = 0;
+        unflushedBytesPassed = 0;
     }
 
     /** Whether the cache, or a load that has just ended, can answer the start of a query. */
@@ -195,6 +203,15 @@ public final class RangeCache {
         memory.unregister(this);
     }
 
+    long unflushedBytes() {
+        return unflushedBytes;
+    }
+
+    /** Not while nearly all of it must stay: the hand would go round and round, on time that events need. */
+    boolean isWorthSweeping() {
+        return usedBytes - unflushedBytes > unflushedBytes / 4;
+    }
+
     /** Moves the clock's hand over some slots and pages, and returns whether it has gone all the way round. */
     boolean sweep(int steps) {
         for (int left = steps; left > 0; left--) {
@@ -202,6 +219,10 @@ public final class RangeCache {
             CachedPage page = key == null ? null : key.ceiling(handName);
             if (key != null && page != null) {
                 handName = page.until;
+                if (page.writtenIn > snapshotThrough) {
+                    unflushedBytesPassed += page.footprint() + (isHandKeyUnflushed ? 0 : key.footprint());
+                    isHandKeyUnflushed = true;
+                }
                 account(evicts(key, page) ? -key.remove(page) : 0);
                 continue;
             }
@@ -210,8 +231,11 @@ public final class RangeCache {
                 table.removeAt(hand);
             }
             handName = CellNames.FIRST;
+            isHandKeyUnflushed = false;
             hand = (hand + 1) % table.capacity();
             if (hand == 0) {
+                unflushedBytes = unflushedBytesPassed;
+                unflushedBytesPassed = 0;
                 return true;
             }
         }

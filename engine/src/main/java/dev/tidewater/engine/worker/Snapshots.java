@@ -39,12 +39,13 @@ final class Snapshots {
                 .mapToInt(List::size)
                 .max()
                 .orElse(0);
-        facilities.shelf().uploadPace().tick(mostLayers, pressure() > 1.5);
+        boolean urgent = pressure() > 1.5 || facilities.memory().isCrowdedByWrites();
+        facilities.shelf().uploadPace().tick(mostLayers, urgent);
         long running =
                 open.stream().filter(state -> state.upkeep().isSnapshotting()).count();
         for (RangeState state : open) {
-            boolean early = pressure() > 1.5 || (running == 0 && turnIsDue(open));
-            if (running < MOST_AT_ONCE && state.upkeep().snapshotIfDue(countedCommit, early, pressure() > 1.5)) {
+            boolean early = urgent || (running == 0 && turnIsDue(open));
+            if (running < MOST_AT_ONCE && state.upkeep().snapshotIfDue(countedCommit, early, urgent)) {
                 running++;
                 journalBytesAtLastStart = facilities.tally().journalBytes;
             }

@@ -77,6 +77,24 @@ class RangeCacheTest {
     }
 
     @Test
+    void theSweepRestsWhileWritesFillTheBudgetAndAsksForASnapshot() {
+        for (int key = 0; key < KEYS; key++) {
+            call(key, state -> set(state, "x".repeat(400)));
+        }
+        memory.sweep();
+
+        assertThat(memory.pressure()).isBetween(1.0, 1.5);
+        assertThat(cache.isWorthSweeping()).isFalse();
+        assertThat(memory.isCrowdedByWrites()).isTrue();
+
+        takeSnapshot();
+        memory.sweep();
+
+        assertThat(memory.pressure()).isLessThanOrEqualTo(1);
+        assertThat(memory.isCrowdedByWrites()).isFalse();
+    }
+
+    @Test
     void anInheritedPageNeverReplacesAWriteOrADeletion() {
         call(0, state -> set(state, "old"));
         KeyPages old = cache.answer(
