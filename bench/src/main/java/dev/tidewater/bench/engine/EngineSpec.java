@@ -14,7 +14,6 @@ import java.util.Optional;
  * @param url a job that is already running, to use instead of starting one
  * @param settings the engine's own, each {@code name=value}
  * @param secure whether every connection, Kafka's too, is to use TLS
- * @param importArguments those of the generator, each {@code name=value}, if the job is to start with its history imported
  */
 public record EngineSpec(
         Path launcher,
@@ -27,5 +26,4 @@ public record EngineSpec(
         List<String> settings,
         Optional<String> workerHeap,
         List<String> workerJvmOptions,
-        boolean secure,
-        Optional<List<String>> importArguments) {}
+        boolean secure) {}

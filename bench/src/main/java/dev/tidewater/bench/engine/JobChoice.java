@@ -1,6 +1,7 @@
 package dev.tidewater.bench.engine;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -8,9 +9,13 @@ import java.util.stream.Stream;
  *
  * @param parameters the job's own, each {@code name=value}
  * @param settings the engine's, likewise
+ * @param history what to import before the job starts, if anything
  */
-public record JobChoice(String name, List<String> parameters, List<String> settings) {
-    public static final JobChoice METERING = new JobChoice("metering", List.of(), List.of());
+public record JobChoice(String name, List<String> parameters, List<String> settings, Optional<Import> history) {
+    public static final String METERING = "metering";
+
+    /** The class of a state generator, and its arguments as {@code name=value}. */
+    public record Import(String generator, List<String> arguments) {}
 
     /** For {@code up}, a controller or a worker. */
     public List<String> options() {

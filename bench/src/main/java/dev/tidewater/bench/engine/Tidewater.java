@@ -25,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Drives Tidewater as an operator would: the launcher to start and stop it, and HTTP for the rest. */
 final class Tidewater implements Engine {
-    private static final String HISTORY_GENERATOR = "dev.tidewater.examples.metering.MadeUpHistory";
     private static final int RESCALE_ATTEMPTS = 4;
     private static final List<Map.Entry<String, String>> COUNTER_LABELS = List.of(
             Map.entry("moved_bytes", "moved bytes"),
@@ -243,8 +242,8 @@ final class Tidewater implements Engine {
         up.add("--partitions=" + spec.partitions());
         up.add("--unflushed");
         spec.bootstrap().ifPresent(bootstrap -> up.add("--bootstrap=" + bootstrap));
-        if (spec.importArguments().isPresent()) {
-            up.addAll(importHistory(spec.importArguments().get()));
+        if (spec.job().history().isPresent()) {
+            up.addAll(importHistory(spec.job().history().get()));
         } else {
             spec.store().ifPresent(store -> up.add("--store=" + store));
         }
@@ -261,16 +260,16 @@ final class Tidewater implements Engine {
     }
 
     /** Returns the options that start a job from it. */
-    private List<String> importHistory(List<String> arguments) throws IOException, InterruptedException {
+    private List<String> importHistory(JobChoice.Import history) throws IOException, InterruptedException {
         String store = "--store="
                 + spec.store().orElse(spec.directory().resolve("store").toString());
         List<String> command = new ArrayList<>(List.of(spec.launcher().toString(), "savepoint", "import", store));
-        command.addAll(List.of("--job=metering", "--generator=" + HISTORY_GENERATOR, "--start=earliest"));
+        command.addAll(List.of("--job=" + spec.job().name(), "--generator=" + history.generator(), "--start=earliest"));
         command.add("--partitions=" + spec.partitions());
         command.add("--scratch=" + Files.createDirectories(spec.directory()));
         String id = "history-" + UUID.randomUUID();
         command.add("--id=" + id);
-        arguments.forEach(argument -> command.add("--arg=" + argument));
+        history.arguments().forEach(argument -> command.add("--arg=" + argument));
         Processes.run(command);
         return List.of(store, "--from-savepoint=" + id);
     }

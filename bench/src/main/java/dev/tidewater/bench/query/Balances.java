@@ -1,13 +1,15 @@
 package dev.tidewater.bench.query;
 
 import dev.tidewater.bench.oracle.Mix;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 
 /**
- * Deposits into accounts, which the job keeps in one map for each bank. The history opens every account, and live events
- * go to accounts drawn at random. Amounts are positive and differ, so a lost or doubled one shows in the next balance.
+ * Deposits into accounts, which the job keeps in one map for each bank. Each account starts with its number as its
+ * balance, and deposits go to accounts drawn at random.
+ * A lost or doubled one shows in the next balance.
  */
 public final class Balances implements Query {
     private static final String DEPOSITS = "deposits";
@@ -23,6 +25,7 @@ public final class Balances implements Query {
     public Balances(long seed, int accounts, LongUnaryOperator bankOfAccount) {
         this.seed = seed;
         this.balances = new long[accounts];
+        Arrays.setAll(balances, account -> account);
         this.bankOfAccount = bankOfAccount;
     }
 
@@ -43,13 +46,13 @@ public final class Balances implements Query {
 
     @Override
     public long historyEvents() {
-        return balances.length;
+        return 0;
     }
 
     @Override
     public Row event(long number) {
         long luck = Mix.mix(seed, number);
-        long account = number < balances.length ? number : Math.floorMod(luck, balances.length);
+        long account = Math.floorMod(luck, balances.length);
         return new Row(DEPOSITS, bankOfAccount.applyAsLong(account), new Deposit(account, 1 + (luck >>> 44)));
     }
 

@@ -9,7 +9,7 @@ import dev.tidewater.bench.report.Recording;
 import java.nio.file.Path;
 
 /** Terse, for those who measure. It ends with every figure, which scripts pick out. */
-record BenchNarrator(Options options, JobChoice job) implements Narrator {
+record BenchNarrator(Options options, String job) implements Narrator {
     @Override
     public void introduce(String title) {
         System.out.println(title);

@@ -6,8 +6,11 @@ import dev.tidewater.bench.engine.JobChoice;
 import dev.tidewater.bench.load.QueryLoad;
 import dev.tidewater.bench.query.Balances;
 import dev.tidewater.bench.query.Query;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import picocli.CommandLine.Command;
@@ -31,7 +34,12 @@ final class LargeKey extends QueryScenario {
 
     @Override
     JobChoice job() {
-        return new JobChoice("balances", List.of(), List.of());
+        List<String> arguments = new ArrayList<>(List.of("accounts=" + accounts()));
+        if (!spread) {
+            arguments.add("banks=" + largeKeys().stream().map(String::valueOf).collect(Collectors.joining(",")));
+        }
+        var history = new JobChoice.Import("dev.tidewater.examples.balances.OpenAccounts", arguments);
+        return new JobChoice("balances", List.of(), List.of(), Optional.of(history));
     }
 
     @Override
@@ -40,16 +48,29 @@ final class LargeKey extends QueryScenario {
     }
 
     @Override
+    void validate() {
+        super.validate();
+        Options.require(
+                options.url == null, "this scenario imports its state, so it must start the job; leave out --url");
+    }
+
+    @Override
     Query query(int partitions) {
-        long[] keys = IntStream.range(0, partitions)
-                .mapToLong(partition -> LongStream.iterate(0, key -> key + 1)
-                        .filter(key -> QueryLoad.partitionOf(key, partitions) == partition)
+        List<Long> keys = largeKeys();
+        return new Balances(
+                options.seed, accounts(), account -> spread ? account : keys.get((int) (account % keys.size())));
+    }
+
+    private int accounts() {
+        return Math.multiplyExact(entries, options.partitions);
+    }
+
+    private List<Long> largeKeys() {
+        return IntStream.range(0, options.partitions)
+                .mapToObj(partition -> LongStream.iterate(0, key -> key + 1)
+                        .filter(key -> QueryLoad.partitionOf(key, options.partitions) == partition)
                         .findFirst()
                         .orElseThrow())
-                .toArray();
-        return new Balances(
-                options.seed,
-                Math.multiplyExact(entries, partitions),
-                account -> spread ? account : keys[(int) (account % partitions)]);
+                .toList();
     }
 }

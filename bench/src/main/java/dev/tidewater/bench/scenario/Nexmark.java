@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -36,7 +37,7 @@ abstract class Nexmark extends QueryScenario {
     JobChoice job() {
         List<String> parameters = new ArrayList<>(timing());
         parameters.add(parameter("lateness", AuctionSite.LATENESS));
-        return new JobChoice(command.name(), parameters, List.of("cache-bytes=" + cache));
+        return new JobChoice(command.name(), parameters, List.of("cache-bytes=" + cache), Optional.empty());
     }
 
     @Override

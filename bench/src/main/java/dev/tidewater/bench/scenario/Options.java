@@ -234,8 +234,7 @@ final class Options {
                 settings,
                 Optional.ofNullable(workerHeap),
                 workerJvmOptions,
-                secure,
-                importHistory ? Optional.of(load().generatorArguments()) : Optional.empty());
+                secure);
     }
 
     static void require(boolean condition, String otherwise) {

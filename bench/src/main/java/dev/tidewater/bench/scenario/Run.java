@@ -83,8 +83,8 @@ final class Run {
         notes.add(line);
     }
 
-    void loadHistory() throws InterruptedException {
-        if (options.importHistory) {
+    void loadHistory(boolean imported) throws InterruptedException {
+        if (imported) {
             note("history: imported as a savepoint");
             announce("Waiting for the workers to copy the imported history");
             observer.await(

@@ -11,6 +11,7 @@ import dev.tidewater.bench.report.Words;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -33,7 +34,7 @@ abstract class Scenario implements Callable<Integer> {
     }
 
     Narrator narrator() {
-        return new BenchNarrator(options, job());
+        return new BenchNarrator(options, job().name());
     }
 
     /** The names of those in {@link Options} that this scenario does not take. */
@@ -47,7 +48,10 @@ abstract class Scenario implements Callable<Integer> {
     }
 
     JobChoice job() {
-        return JobChoice.METERING;
+        var history = new JobChoice.Import(
+                "dev.tidewater.examples.metering.MadeUpHistory", options.load().generatorArguments());
+        return new JobChoice(
+                JobChoice.METERING, List.of(), List.of(), Optional.of(history).filter(_ -> options.importHistory));
     }
 
     /** For the title. */
@@ -104,7 +108,7 @@ abstract class Scenario implements Callable<Integer> {
     /** A run that breaks off is still reported, since what it saw until then is the best clue. */
     private boolean perform(Run run) throws InterruptedException {
         try {
-            run.loadHistory();
+            run.loadHistory(job().history().isPresent());
             if (options.shard.leads()) {
                 run.lead();
                 play(run);

@@ -15,7 +15,7 @@ public final class Balances implements JobProvider {
 
     public record Balance(long account, long balance) {}
 
-    private static final MapSpec<Long, Long> ACCOUNTS = new MapSpec<>("accounts", Codecs.LONG, Codecs.LONG);
+    static final MapSpec<Long, Long> ACCOUNTS = new MapSpec<>("accounts", Codecs.LONG, Codecs.LONG);
     private static final Output<String, Balance> BALANCES =
             Output.appends("balances", Codecs.STRING, JsonCodec.of(Balance.class));
 
