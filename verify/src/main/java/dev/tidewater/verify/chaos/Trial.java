@@ -58,6 +58,7 @@ final class Trial implements AutoCloseable {
     private final Workload.Setting setting;
     private final Administrator administrator;
     private final Optional<Operations> operations;
+    private final Optional<Operator> operator;
 
     private Trial(Options options, Kafka kafka, JobApi api, Optional<Cluster> cluster, Recorder recorder) {
         Status first = api.latest().orElseThrow();
@@ -88,6 +89,8 @@ final class Trial implements AutoCloseable {
                         options.operations(),
                         new SplittableRandom(-options.seed),
                         recorder));
+        operator = operations.map(
+                own -> new Operator(setting, workload, cluster.orElseThrow(), administrator, own, this::recover));
     }
 
     static void run(Options options, Kafka kafka, JobApi api, Optional<Cluster> cluster, Recorder recorder)
@@ -123,15 +126,10 @@ final class Trial implements AutoCloseable {
         return api.status().map(Status::unrest).orElse(Optional.of("no node gives a status"));
     }
 
-    private Optional<Operator> operator() {
-        return operations.map(
-                own -> new Operator(setting, workload, cluster.orElseThrow(), administrator, own, this::recover));
-    }
-
     /** Says whether the job runs again after each block. */
     private boolean blockAndFree() throws IOException {
         try (var _ = Routine.every(250, "watcher", this::watch)) {
-            return operator().isEmpty() || new Blocks(operator().get()).run();
+            return operator.isEmpty() || new Blocks(operator.get()).run();
         }
     }
 
@@ -158,8 +156,7 @@ final class Trial implements AutoCloseable {
                         options.isShop() && nemesis.isPresent() && storm == storms,
                         operations);
                 String when = "after storm " + storm;
-                if (!operator()
-                        .map(own -> new Blocks(own).recoverFromStorm(() -> recover(when)))
+                if (!operator.map(own -> new Blocks(own).recoverFromStorm(() -> recover(when)))
                         .orElseGet(() -> recover(when))) {
                     return;
                 }
@@ -170,7 +167,7 @@ final class Trial implements AutoCloseable {
                     renewSecrets(cluster.orElseThrow());
                 }
             }
-            if (operator().isPresent() && !new Drills(operator().get()).run()) {
+            if (operator.isPresent() && !new Drills(operator.get()).run()) {
                 return;
             }
             if (workload instanceof ShopWorkload shop && nemesis.isPresent()) {
@@ -304,7 +301,7 @@ final class Trial implements AutoCloseable {
             disturbHeir();
         }
         if (converged && options.operations().contains(Operation.DOUBLED_PARTITIONS)) {
-            new Doubling(operator().orElseThrow()).run();
+            new Doubling(operator.orElseThrow()).run();
         }
     }
 
