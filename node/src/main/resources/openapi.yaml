@@ -193,6 +193,20 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Remedy"}
         "409": {$ref: "#/components/responses/Refused"}
+  /v1/retry-record:
+    post:
+      operationId: retryRecord
+      summary: Runs the job's code again on a record or timer on which it has hung.
+      description: Name it as the status does. If it hangs again, that costs another worker a restart.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/RetryRecord"}
+            example: {stage: metering, topic: events, partition: 3, offset: 1041, confirm: true}
+      responses:
+        "200": {$ref: "#/components/responses/Remedy"}
+        "409": {$ref: "#/components/responses/Refused"}
   /v1/accept-store:
     post:
       operationId: acceptStore

@@ -11,12 +11,14 @@ import java.io.InputStream;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -26,7 +28,7 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A real job that meets records which throw, are too large and hang: what an operator is told, and the ways out. */
+/** A real job that meets records which throw, are too large, are slow and hang: what an operator is told, and the ways out. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class BlockedJobIT {
     private static final String KEY = "the-key";
@@ -44,7 +46,13 @@ class BlockedJobIT {
     static void up() throws IOException {
         cluster = new TestCluster(directory.resolve("cluster"));
         Path jar = JobJar.write(directory.resolve("fragile.jar"), Fragile.class);
-        cluster.upCold("--jar=" + jar, "--workers=2", "--partitions=2", "--unflushed", "--worker-heap=256m")
+        cluster.upCold(
+                        "--jar=" + jar,
+                        "--workers=2",
+                        "--partitions=2",
+                        "--unflushed",
+                        "--worker-heap=256m",
+                        "--set=call-timeout=8s")
                 .succeeds();
         Status status = cluster.status();
         controller = status.http();
@@ -101,35 +109,53 @@ class BlockedJobIT {
 
     @Test
     @Order(3)
-    void aRecordThatHangsEveryWorkerIsNamedWhileTheLagGrows() throws Exception {
-        long offset = send("hang");
-        Status stuck = cluster.awaitStatus(status -> status.problems().stream()
-                        .filter(problem -> problem.contains("is stuck in the job's code"))
-                        .count()
-                == 2);
-        assertThat(stuck.problems()).noneMatch(problem -> problem.contains("start more"));
-        assertThat(logs()).contains("in the job's code on the record at offset " + offset, "LockSupport.park");
+    void aSlowCallGetsNobodyFenced() throws Exception {
+        long plan = cluster.status().plan().number();
 
-        sendSound(100);
-        await().atMost(Run.PATIENCE).untilAsserted(() -> {
-            assertThat(metric("job_lag_records")).isEqualTo(101);
-            assertThat(metric("job_behind_seconds")).isGreaterThan(5);
-            assertThat(metric("job_stalled_ranges{waits_for=\"call\"}")).isEqualTo(2);
-        });
-        assertThat(metric("job_healthy")).isZero();
-        assertThat(cluster.status().stages().getFirst().eventsPerSecond()).isZero();
+        send("slow");
+        soundEvents++;
 
-        run(awaitAdvice("is stuck in the job's code"), "--yes").succeeds();
+        awaitEverySoundEventOnce();
+        assertThat(cluster.status().plan().number()).isEqualTo(plan);
     }
 
     @Test
     @Order(4)
+    void aRecordThatHangsCostsOneWorkerAndThenBlocksOnlyItsRange() throws Exception {
+        long offset = send("hang");
+
+        assertThat(awaitAdvice("is stuck in the job's code")).endsWith("--offset", Long.toString(offset));
+        sendSound(100);
+
+        assertThat(awaitAdvice("blocked at offset " + offset + ": the job's code hung"))
+                .endsWith(Long.toString(offset));
+        await().atMost(Run.PATIENCE).until(() -> runningWorkers().size() == 1);
+        assertThat(logs()).contains("the job's code on the record at offset " + offset, "LockSupport.park");
+        await().atMost(Run.PATIENCE).untilAsserted(() -> {
+            assertThat(metric("job_lag_records")).isEqualTo(101);
+            assertThat(metric("job_behind_seconds")).isGreaterThan(5);
+            assertThat(metric("job_blocked_ranges")).isOne();
+            assertThat(metric("job_stalled_ranges{waits_for=\"call\"}")).isOne();
+        });
+        assertThat(metric("job_healthy")).isZero();
+        assertThat(cluster.status().stages().getFirst().eventsPerSecond()).isZero();
+
+        // It has no key, so the range that gets it shows that it is at work by rejecting it.
+        int other = 1 - Utils.toPositive(Utils.murmur2(KEY.getBytes(UTF_8))) % 2;
+        producer.send(new ProducerRecord<>("events", other, null, "elsewhere".getBytes(UTF_8)))
+                .get();
+        await().atMost(Run.PATIENCE).until(() -> values("rejects").contains("elsewhere"));
+    }
+
+    @Test
+    @Order(5)
     void theConsoleAgreesWithTheStatus() throws IOException {
         try (Browser browser = new Browser()) {
             browser.open(controller + "/");
+
             browser.awaitText("#health", "Not healthy");
-            browser.awaitText("#problems", "is stuck in the job's code", "has been skipped, so restart w1");
-            browser.awaitText("#blocked", "stalled, waiting for the job's code", "101");
+            browser.awaitText("#problems", "the job's code hung", "Fragile.java", "retry-record", "skip-record");
+            browser.awaitText("#blocked", "101");
             browser.awaitText("#lag", "101");
             browser.takeScreenshot("a-stalled-job");
             assertThat(browser.complaints()).isEmpty();
@@ -137,14 +163,38 @@ class BlockedJobIT {
     }
 
     @Test
-    @Order(5)
-    void theSkipOutlastsEveryNode() throws IOException {
-        for (String node : List.of("c1", "w1", "w2")) {
-            cluster.kill(node);
-        }
+    @Order(6)
+    void aRetryThatHangsTheOnlyWorkerIsNamedAndItsRangeStaysBlockedWhenEveryNodeRestarts() throws IOException {
+        List<String> retry = new ArrayList<>(awaitAdvice("the job's code hung"));
+        retry.set(0, "retry-record");
+        assertThat(run(retry).exitCode()).isEqualTo(7);
+
+        run(retry, "--yes").succeeds();
+
+        await().atMost(Run.PATIENCE).until(() -> runningWorkers().isEmpty());
+        awaitAdvice("the job's code hung");
+        cluster.kill("c1");
+        cluster.upCold().succeeds();
+        awaitAdvice("blocked at offset");
+        assertThat(runningWorkers()).hasSize(2);
+    }
+
+    @Test
+    @Order(7)
+    void aSkipOutlastsEveryNode() throws IOException {
+        List<String> command = awaitAdvice("the job's code hung");
+        cluster.kill("w1");
+        cluster.kill("w2");
+        run(command, "--yes").succeeds();
+        cluster.kill("c1");
+
         cluster.upCold().succeeds();
 
         awaitEverySoundEventOnce();
+    }
+
+    private static List<String> runningWorkers() throws IOException {
+        return cluster.running().stream().filter(id -> id.startsWith("w")).toList();
     }
 
     /** The arguments of the command that the status advises for the problem with these words. */

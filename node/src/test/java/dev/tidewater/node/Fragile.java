@@ -31,6 +31,9 @@ public final class Fragile implements JobProvider {
                 .process((key, value, context) -> {
                     long count = context.state(COUNT).orElse(0L) + 1;
                     context.state(COUNT).set(count);
+                    if (value.equals("slow")) {
+                        Thread.sleep(5000);
+                    }
                     while (value.equals("hang")) {
                         LockSupport.park();
                     }

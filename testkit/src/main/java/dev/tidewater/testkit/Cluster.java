@@ -49,7 +49,8 @@ final class Cluster {
             1L << 30,
             Settings.DEFAULTS.moveDeadline(),
             Settings.DEFAULTS.failureTimeout(),
-            Settings.DEFAULTS.collectionInterval());
+            Settings.DEFAULTS.collectionInterval(),
+            Settings.DEFAULTS.callTimeout());
 
     /** No port takes any time, so after this long without progress there is none to come, and the status is up to date. */
     private static final long QUIET_NANOS =

@@ -163,7 +163,8 @@ class BacklogTest {
                 Settings.DEFAULTS.transferBytesPerSecond(),
                 Settings.DEFAULTS.moveDeadline(),
                 Duration.ofSeconds(30),
-                Settings.DEFAULTS.collectionInterval());
+                Settings.DEFAULTS.collectionInterval(),
+                Settings.DEFAULTS.callTimeout());
     }
 
     private void start(Job job, int events, int eventBytes, Settings settings) {

@@ -16,10 +16,13 @@ final class Inbox {
 
     private final Executor loop;
     private final Consumer<byte[]> listener;
+    private final Consumer<byte[]> onArrival;
     private final Set<Channel> paused = new LinkedHashSet<>();
     private long waitingBytes;
 
-    Inbox(Executor loop, Consumer<byte[]> listener) {
+    /** @param onArrival sees each message first, on the thread that received it */
+    Inbox(Executor loop, Consumer<byte[]> onArrival, Consumer<byte[]> listener) {
+        this.onArrival = onArrival;
         this.loop = loop;
         this.listener = listener;
     }
@@ -40,6 +43,7 @@ final class Inbox {
     }
 
     private void post(byte[] message) {
+        onArrival.accept(message);
         waitingBytes += Frames.weight(message);
         loop.execute(() -> {
             taken(message);

@@ -32,8 +32,8 @@ public final class TcpNetwork implements Network, AutoCloseable {
             throws IOException {
         this.sockets = sockets;
         this.loop = loop;
-        this.urgent = new Inbox(loop, this::deliver);
-        this.bulk = new Inbox(loop, this::deliver);
+        this.urgent = new Inbox(loop, this::announce, this::deliver);
+        this.bulk = new Inbox(loop, _ -> {}, this::deliver);
         int port = sockets.listen(listen, () -> new FrameReader(this::inbox, sockets.refusals()));
         this.address = new Address(NetUtil.toSocketAddressString(advertisedHost, port));
         var _ = sockets.thread()
@@ -113,6 +113,13 @@ public final class TcpNetwork implements Network, AutoCloseable {
 
     private void closeUnusedLinks() {
         links.values().removeIf(Link::closeIfUnused);
+    }
+
+    private void announce(byte[] message) {
+        Listener current = listener;
+        if (current != null) {
+            current.onArrival(message);
+        }
     }
 
     private void deliver(byte[] message) {

@@ -49,8 +49,8 @@ class FramesFuzzIT extends FuzzTarget {
 
     private static Received receive(byte[] input, int pieceBytes) {
         List<String> messages = new ArrayList<>();
-        Inbox inbox =
-                new Inbox(Runnable::run, message -> messages.add(HexFormat.of().formatHex(message)));
+        Inbox inbox = new Inbox(
+                Runnable::run, _ -> {}, message -> messages.add(HexFormat.of().formatHex(message)));
         EmbeddedChannel channel = new EmbeddedChannel(new FrameReader(_ -> inbox, new Refusals()));
         for (int at = 0; at < input.length && channel.isOpen(); at += pieceBytes) {
             channel.writeInbound(Unpooled.wrappedBuffer(input, at, Math.min(pieceBytes, input.length - at)));

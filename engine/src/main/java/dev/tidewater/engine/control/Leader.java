@@ -15,6 +15,7 @@ import dev.tidewater.engine.control.membership.FailureDetector;
 import dev.tidewater.engine.control.membership.Roster;
 import dev.tidewater.engine.control.membership.StuckWorkers;
 import dev.tidewater.engine.control.planning.Planning;
+import dev.tidewater.engine.control.remedies.HungCalls;
 import dev.tidewater.engine.control.remedies.JournalReplacer;
 import dev.tidewater.engine.control.remedies.Remedies;
 import dev.tidewater.engine.control.remedies.StoreAcceptor;
@@ -56,6 +57,7 @@ final class Leader implements Exchange.Handler {
     private final FailureDetector detector;
     private final ClosingTerms closingTerms;
     private final StuckWorkers stuck;
+    private final HungCalls hungCalls;
     private final Planning planning;
     private final Collector collector;
     private final Markers markers;
@@ -82,15 +84,24 @@ final class Leader implements Exchange.Handler {
         this.detector = new FailureDetector(context, roster, admissions, this::fence);
         this.closingTerms = new ClosingTerms(context);
         this.stuck = new StuckWorkers(context);
+        this.hungCalls = new HungCalls(context, roster, stuck);
         this.planning = new Planning(context, roster, admissions, scaling, this::fence);
         this.journal = new JournalWatch(context, roster);
         this.journalReplacer = new JournalReplacer(context, journal, savepoints, this::endWithoutFence);
         this.remedies = new Remedies(
-                context, roster, planning, closingTerms, stuck, new StoreAcceptor(guard, markers), journalReplacer);
+                context,
+                roster,
+                planning,
+                closingTerms,
+                stuck,
+                hungCalls,
+                new StoreAcceptor(guard, markers),
+                journalReplacer);
         this.overview = new Overview(context, roster, admissions, closingTerms, stuck, planning);
         this.replies = new DurableReplies(context, overview);
         overview.alsoReport(journalReplacer::problems);
         overview.alsoReport(audit::problems);
+        overview.alsoReport(hungCalls::problems);
     }
 
     static Leader start(LeaderContext context, Scaling scaling, Site site, long generation) {
@@ -124,6 +135,8 @@ final class Leader implements Exchange.Handler {
             case Message.Join join -> admissions.consider(join).ifPresent(assignments::resend);
             case Message.Heartbeat heartbeat -> onHeartbeat(heartbeat);
             case Message.Stuck report -> stuck.onReport(report);
+            case Message.Busy(Term term, long nonce) -> memberOf(term, nonce).ifPresent(roster::onBusy);
+            case Message.TimedOut report -> onTimedOut(report);
             case Message.Assignment _,
                     Message.Unchanged _,
                     Message.Evicted _,
@@ -167,12 +180,10 @@ final class Leader implements Exchange.Handler {
 
     private void onHeartbeat(Message.Heartbeat heartbeat) {
         Term term = heartbeat.term();
-        Optional<Member> member =
-                state.findMember(term).filter(it -> it.admission().nonce() == heartbeat.nonce());
+        Optional<Member> member = memberOf(term, heartbeat.nonce());
         if (member.isEmpty()) {
             // A term that this leader has never heard of is either another job's or a later leader's.
-            decisions.whenConfirmed(
-                    () -> context.exchange().send(heartbeat.address(), new Message.Evicted(heartbeat.nonce())));
+            evict(heartbeat.address(), heartbeat.nonce());
         } else if (heartbeat.version() <= state.version() && roster.accept(member.get(), heartbeat)) {
             Report report = heartbeat.report();
             for (Checkpoint checkpoint : report.restatement().checkpoints()) {
@@ -186,6 +197,28 @@ final class Leader implements Exchange.Handler {
             report.vitals().ifPresent(vitals -> overview.onVitals(term, vitals));
             assignments.acknowledge(member.get(), heartbeat.version());
         }
+    }
+
+    /** The worker exits when it is evicted, and by then what it has reported must be durable. */
+    private void onTimedOut(Message.TimedOut report) {
+        memberOf(report.term(), report.nonce())
+                .filter(member -> roster.isAlive(member.term()))
+                .ifPresent(member -> {
+                    hungCalls.onTimedOut(member, report);
+                    fence(member, "its engine's thread has not come back within call-timeout");
+                });
+        // With no journal it is not fenced, since its memory may be the only copy of its state.
+        if (hasJournal()) {
+            evict(report.address(), report.nonce());
+        }
+    }
+
+    private Optional<Member> memberOf(Term term, long nonce) {
+        return state.findMember(term).filter(member -> member.admission().nonce() == nonce);
+    }
+
+    private void evict(Address worker, long nonce) {
+        decisions.whenConfirmed(() -> context.exchange().send(worker, new Message.Evicted(nonce)));
     }
 
     private boolean hasJournal() {

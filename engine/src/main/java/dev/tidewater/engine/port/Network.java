@@ -12,6 +12,9 @@ public interface Network {
     interface Listener {
         void onMessage(byte[] message);
 
+        /** Sees an urgent message before {@link #onMessage} does, on any thread, and even if the loop is stuck. It must be quick. */
+        default void onArrival(byte[] message) {}
+
         /** A hint, not a fact: a connection to this peer was closed by it, or refused. */
         void onDisconnect(Address peer);
     }

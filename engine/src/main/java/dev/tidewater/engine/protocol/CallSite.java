@@ -35,7 +35,16 @@ public record CallSite(
 
     /** The command that skips it, short of the options that name the job. */
     public String skipCommand() {
-        return "tidewater skip-record --stage %s --topic %s --partition %s %s"
+        return "tidewater skip-record " + options();
+    }
+
+    /** The same for the command that runs it again after it has hung. */
+    public String retryCommand() {
+        return "tidewater retry-record " + options();
+    }
+
+    private String options() {
+        return "--stage %s --topic %s --partition %s %s"
                 .formatted(
                         stage.matches("[\\w.-]+") ? stage : "'" + stage + "'",
                         partition.topic(),

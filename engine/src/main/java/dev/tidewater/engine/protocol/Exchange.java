@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,6 +50,7 @@ public final class Exchange implements Network.Listener {
     private final Map<Address, Long> lastReplyNanos = new HashMap<>();
     private Handler handler = new Handler() {};
     private long nextId;
+    private volatile @Nullable Consumer<Message> eavesdropper;
 
     public Exchange(Loop loop, Network network, RandomGenerator random) {
         this.loop = loop;
@@ -66,6 +68,12 @@ public final class Exchange implements Network.Listener {
         handler = newHandler;
     }
 
+    /** For when the loop is stuck: from now on, urgent messages are also shown to this as they arrive, on any thread. */
+    public void eavesdrop(@Nullable Consumer<Message> listener) {
+        eavesdropper = listener;
+    }
+
+    /** May be called on any thread. */
     public void send(Address peer, Message.Notice notice) {
         network.send(peer, Lane.URGENT, Message.FORMAT.encode(notice));
     }
@@ -128,6 +136,18 @@ public final class Exchange implements Network.Listener {
                     lastReplyNanos.put(call.peer(), loop.nanos());
                     call.then().accept(Result.ok(reply.response()));
                 }
+            }
+        }
+    }
+
+    @Override
+    public void onArrival(byte[] bytes) {
+        Consumer<Message> listener = eavesdropper;
+        if (listener != null) {
+            try {
+                listener.accept(Message.FORMAT.decode(bytes));
+            } catch (MalformedException e) {
+                LOG.warn("Dropped a message: {}", e.getMessage());
             }
         }
     }

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
  * @param problems what an operator should know, one line each
  * @param history the last plans that are over, oldest first
  * @param unowned the ranges that no worker has now
+ * @param skipped the latest records and timers that operators have skipped
  */
 public record JobStatus(
         @Field(1) String job,
@@ -29,7 +30,8 @@ public record JobStatus(
         @Field(8) List<Worker> workers,
         @Field(9) List<String> problems,
         @Field(10) List<PastPlan> history,
-        @Field(11) List<RangeStatus> unowned) {
+        @Field(11) List<RangeStatus> unowned,
+        @Field(12) List<CallSite> skipped) {
 
     /** All of the job's, with or without an owner. */
     public List<RangeStatus> ranges() {
@@ -58,7 +60,8 @@ public record JobStatus(
                 changed,
                 problems,
                 history,
-                unowned.stream().map(change).toList());
+                unowned.stream().map(change).toList(),
+                skipped);
     }
 
     /** Of all stages together. */

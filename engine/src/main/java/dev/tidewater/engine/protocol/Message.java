@@ -104,6 +104,25 @@ public sealed interface Message {
             @Field(5) Optional<Epoch> newestEpoch)
             implements Notice {}
 
+    /** Worker to every controller, from another thread, in place of a heartbeat that its engine's thread is too busy to send. */
+    @Case(18)
+    record Busy(@Field(1) Term term, @Field(2) long nonce) implements Notice {}
+
+    /**
+     * Worker to every controller, from another thread, until it is evicted: its engine's thread is taken to be lost.
+     *
+     * @param call empty if the thread is not in a call for a record or a timer
+     * @param newestEpoch as in {@link Stuck}
+     */
+    @Case(19)
+    record TimedOut(
+            @Field(1) Term term,
+            @Field(2) long nonce,
+            @Field(3) Address address,
+            @Field(4) Optional<HungCall> call,
+            @Field(5) Optional<Epoch> newestEpoch)
+            implements Notice {}
+
     /** Controller to worker: all that it is to hold. A higher version replaces a lower. */
     @Case(7)
     record Assignment(
@@ -114,7 +133,8 @@ public sealed interface Message {
             @Field(5) List<Grant> grants,
             @Field(6) boolean dismissed,
             @Field(7) List<AppliedRemedy> remedies,
-            @Field(8) List<Resumption> resumptions)
+            @Field(8) List<Resumption> resumptions,
+            @Field(9) List<HungCall> hungCalls)
             implements Notice {}
 
     /** Controller to worker: its assignment is up to date. */

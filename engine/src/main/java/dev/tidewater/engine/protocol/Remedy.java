@@ -23,6 +23,10 @@ public sealed interface Remedy {
             @Field(2) boolean deadLetter,
             @Field(3) boolean force) implements Remedy {}
 
+    /** Lets the code that {@linkplain HungCall hung} on a record or timer be run on it again. */
+    @Case(21)
+    record RetryRecord(@Field(1) CallSite site) implements Remedy {}
+
     /** Makes the leading controller's store the job's, although it has no marker or an old one. */
     @Case(10)
     record AcceptStore() implements Remedy {}

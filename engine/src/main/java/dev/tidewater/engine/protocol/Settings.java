@@ -17,6 +17,7 @@ import java.time.Duration;
  * @param moveDeadline background transfer never slows below the rate that ends a move in this time
  * @param failureTimeout the silence after which a worker is fenced; other waits are derived from it
  * @param collectionInterval how often the controller collects garbage
+ * @param callTimeout how long one call of the job's code may keep the engine's thread, before it counts as hung
  */
 public record Settings(
         Duration commitInterval,
@@ -29,7 +30,8 @@ public record Settings(
         long transferBytesPerSecond,
         Duration moveDeadline,
         Duration failureTimeout,
-        Duration collectionInterval) {
+        Duration collectionInterval,
+        Duration callTimeout) {
 
     /** What one event may write and emit, with its key. The event that fills a commit can add this much to it. */
     public static final int MOST_EVENT_BYTES = 8 << 20;
@@ -55,7 +57,8 @@ public record Settings(
             0,
             Duration.ofSeconds(150),
             Duration.ofMillis(1500),
-            Duration.ofSeconds(5));
+            Duration.ofSeconds(5),
+            Duration.ofSeconds(30));
 
     /** How often a node looks for background work that has fallen due. */
     public Duration tickInterval() {

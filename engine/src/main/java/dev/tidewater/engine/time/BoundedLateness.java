@@ -5,9 +5,15 @@ import dev.tidewater.api.EventTime;
 import dev.tidewater.engine.port.Records;
 import java.time.Duration;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 
 /** The watermark of a topic that others write. Other ranges' records count too, so it does not depend on the cuts. */
 public final class BoundedLateness<V> implements WatermarkRule {
+    /** Gives a record's event time, or {@link #NONE}. */
+    public interface Timestamps {
+        long of(Records records, int index);
+    }
+
     /** An idle partition's watermark moves in steps, since each may cost a commit. */
     private static final long IDLE_STEP_MILLIS = 100;
 
@@ -15,20 +21,24 @@ public final class BoundedLateness<V> implements WatermarkRule {
     private final Codec<V> codec;
     private final boolean takesTombstones;
     private final long latenessMillis;
+    private final Timestamps timestamps;
     private boolean quiet;
     private long quietSinceNanos;
 
-    public BoundedLateness(EventTime<V> time, Codec<V> codec, boolean takesTombstones) {
+    /** @param guard is put around {@link #timeOf} if that runs the job's code */
+    public BoundedLateness(
+            EventTime<V> time, Codec<V> codec, boolean takesTombstones, UnaryOperator<Timestamps> guard) {
         this.takesTombstones = takesTombstones;
         this.time = time;
         this.codec = codec;
         this.latenessMillis = time.lateness().toMillis();
+        this.timestamps = time.timestamp() == null ? this::timeOf : guard.apply(this::timeOf);
     }
 
     @Override
     public long after(Records records, int index) {
         quiet = false;
-        return behind(timeOf(records, index));
+        return behind(timestamps.of(records, index));
     }
 
     /** A record's event time, or {@link #NONE} if it is a bad record. */

@@ -8,6 +8,7 @@ import dev.tidewater.engine.protocol.Exchange;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Report;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /** A term's heartbeats, sent to the leader while it answers and to every controller when it does not. */
@@ -19,7 +20,7 @@ final class ControllerLink {
     private List<Address> leader = List.of();
     private long heardNanos;
     private long version = -1;
-    private long serial;
+    private final AtomicLong serial = new AtomicLong();
     private boolean reportScheduled;
 
     ControllerLink(Facilities facilities, List<Address> controllers, Supplier<Report> report) {
@@ -49,6 +50,11 @@ final class ControllerLink {
         heardNanos = loop.nanos();
     }
 
+    /** How many it has sent. May be called on any thread. */
+    long heartbeats() {
+        return serial.get();
+    }
+
     long heardNanos() {
         return heardNanos;
     }
@@ -65,9 +71,14 @@ final class ControllerLink {
         Admission admission = facilities.admission();
         Exchange exchange = facilities.exchange();
         Message.Heartbeat heartbeat = new Message.Heartbeat(
-                admission.term(), admission.nonce(), exchange.address(), ++serial, version, report.get());
+                admission.term(),
+                admission.nonce(),
+                exchange.address(),
+                serial.incrementAndGet(),
+                version,
+                report.get());
         // A deposed leader may go on answering, so now and then all are told.
-        boolean isSure = serial % 3 != 0
+        boolean isSure = heartbeat.serial() % 3 != 0
                 && loop.nanos() - heardNanos
                         < 2 * facilities.settings().heartbeatInterval().toNanos();
         (isSure ? leader : controllers).forEach(controller -> exchange.send(controller, heartbeat));

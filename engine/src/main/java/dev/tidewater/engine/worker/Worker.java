@@ -21,12 +21,14 @@ import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.protocol.WorkerInfo;
 import dev.tidewater.engine.schema.Code;
 import dev.tidewater.engine.store.StoreGuard;
+import dev.tidewater.engine.worker.call.RunningCall;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -107,12 +109,22 @@ public final class Worker {
 
     /** The record or timer that the job's code is running for. Any thread may ask; see {@link RunningCall}. */
     public Optional<CallSite> runningCall() {
-        return Optional.ofNullable(current).flatMap(term -> term.runningCall().site());
+        return glimpse().flatMap(CallWatch.Glimpse::call).map(RunningCall.Place::site);
+    }
+
+    /**
+     * Makes what keeps this worker from being fenced while it is busy, and gives up on a call that hangs. Call it after {@link #introduce}.
+     *
+     * @param stack of the engine's thread
+     * @param exit must end the process, and is called on any thread
+     */
+    public CallWatch watchCalls(Supplier<List<StackTraceElement>> stack, Runnable exit) {
+        return new CallWatch(settings, exchange, controllers, code.build(), this::glimpse, stack, exit);
     }
 
     /** Tells the controllers that the loop does not come back. It runs on another thread, so the network must allow that. */
     public void reportStuck(Optional<CallSite> site, String frame) {
-        Optional<Epoch> newest = Optional.ofNullable(current).flatMap(WorkerTerm::newestEpoch);
+        Optional<Epoch> newest = glimpse().flatMap(CallWatch.Glimpse::newestEpoch);
         Message.Stuck report = new Message.Stuck(topics.job(), info.id(), site, frame, newest);
         controllers.forEach(controller -> exchange.send(controller, report));
     }
@@ -145,6 +157,10 @@ public final class Worker {
         if (current != null) {
             current.exercise();
         }
+    }
+
+    private Optional<CallWatch.Glimpse> glimpse() {
+        return Optional.ofNullable(current).map(WorkerTerm::glimpse);
     }
 
     private Stance stance() {

@@ -14,7 +14,6 @@ import dev.tidewater.engine.protocol.Exchange;
 import dev.tidewater.engine.protocol.Grant;
 import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.Message;
-import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
@@ -23,8 +22,6 @@ import dev.tidewater.engine.protocol.Stance;
 import dev.tidewater.engine.protocol.StoreMarker;
 import dev.tidewater.engine.protocol.TermFigures;
 import dev.tidewater.engine.protocol.Topics;
-import dev.tidewater.engine.protocol.Vitals;
-import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.run.Run;
 import dev.tidewater.engine.store.StoreGuard;
 import dev.tidewater.engine.worker.call.RunningCall;
@@ -37,8 +34,6 @@ import dev.tidewater.engine.worker.processing.HeldRange;
 import dev.tidewater.engine.worker.processing.Skips;
 import dev.tidewater.engine.worker.processing.Workshop;
 import dev.tidewater.engine.worker.vitals.Pulse;
-import dev.tidewater.engine.worker.vitals.Sampler;
-import dev.tidewater.engine.worker.vitals.TroubleLog;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -66,7 +61,7 @@ final class WorkerTerm implements Exchange.Handler {
     private final Lifetime lifetime;
     private final Ports ports;
     private final Facilities facilities;
-    private final Supplier<Stance> stance;
+
     private final Runnable onGranted;
     private final Consumer<Ending> onEnded;
     private final TreeMap<Epoch, HeldRange> ranges = new TreeMap<>();
@@ -83,7 +78,7 @@ final class WorkerTerm implements Exchange.Handler {
     private final Repairs repairs;
     private final JournalWaiver waiver;
     private final ControllerLink link;
-    private final TroubleLog troubleLog = new TroubleLog();
+    private final Reports reports;
 
     /** A handover can outrun the assignment that asks for it, but never begins an epoch by itself. */
     private final LinkedHashMap<Epoch, Checkpoint> handovers = new LinkedHashMap<>();
@@ -107,7 +102,7 @@ final class WorkerTerm implements Exchange.Handler {
         this.guard = guard;
         this.lifetime = new Lifetime(guard.ports());
         this.ports = lifetime.ports();
-        this.stance = stance;
+
         this.onGranted = onGranted;
         this.onEnded = onEnded;
         Layout layout = first.layout();
@@ -150,6 +145,7 @@ final class WorkerTerm implements Exchange.Handler {
         this.repairs = new Repairs(facilities, leftovers, committer::restatement);
         this.marks = new Marks(workshop, job, layout, ranges.values(), cuts);
         this.reads = new Reads(workshop, ranges.values());
+        this.reports = new Reports(workshop, ranges.values(), snapshots, cuts, guard, stance);
     }
 
     /** @param leftovers the runs that earlier terms left on the disk */
@@ -212,6 +208,8 @@ final class WorkerTerm implements Exchange.Handler {
                     Message.Join _,
                     Message.Heartbeat _,
                     Message.Stuck _,
+                    Message.Busy _,
+                    Message.TimedOut _,
                     Message.Trial _,
                     Message.Unfit _ -> {}
         }
@@ -231,22 +229,13 @@ final class WorkerTerm implements Exchange.Handler {
     }
 
     TermFigures figures() {
-        Sampler sampler = workshop.pulse().sampler();
-        return new TermFigures(
-                facilities.admission().term(),
-                report(Optional.empty()),
-                behindMillis(),
-                sampler.latency(),
-                sampler.commitLatency());
-    }
-
-    RunningCall runningCall() {
-        return workshop.running();
+        return reports.figures();
     }
 
     /** May be called on any thread. */
-    Optional<Epoch> newestEpoch() {
-        return newestEpoch;
+    CallWatch.Glimpse glimpse() {
+        return new CallWatch.Glimpse(
+                facilities.admission(), link.heartbeats(), workshop.running().place(), newestEpoch);
     }
 
     boolean holdsRanges() {
@@ -270,7 +259,7 @@ final class WorkerTerm implements Exchange.Handler {
             end(Ending.DISMISSED);
             return;
         }
-        workshop.skips().update(assignment.remedies());
+        workshop.skips().update(assignment.remedies(), assignment.hungCalls());
         waiver.update(assignment);
         workshop.inputs().update(assignment.layout());
         Set<Epoch> granted = assignment.grants().stream().map(Grant::epoch).collect(Collectors.toSet());
@@ -311,7 +300,7 @@ final class WorkerTerm implements Exchange.Handler {
         boolean more = false;
         for (HeldRange range : inTurn) {
             if (workshop.committer().hasRoom() && snapshots.hasRoomFor(range) && !cuts.isPaused(range)) {
-                more |= range.process(deadlineNanos);
+                more |= range.process(startNanos, deadlineNanos);
             }
         }
         cuts.takeDue();
@@ -347,50 +336,8 @@ final class WorkerTerm implements Exchange.Handler {
         });
     }
 
-    private long behindMillis() {
-        long now = ports.loop().wallMillis();
-        return ranges.values().stream()
-                .mapToLong(range -> range.behindMillis(now))
-                .max()
-                .orElse(0);
-    }
-
     private Report heartbeatReport() {
-        Report report = report(workshop.pulse().sampler().takeVitals(behindMillis()));
-        report.vitals().ifPresent(vitals -> troubleLog.onReport(report, vitals));
-        return report;
-    }
-
-    private Report report(Optional<Vitals> vitals) {
-        Committer committer = workshop.committer();
-        return new Report(
-                stance.get(),
-                committer.restatement(),
-                committer.recoveryPoint(),
-                ranges.values().stream()
-                        .flatMap(range -> range.unloggedClosing().stream())
-                        .toList(),
-                ranges.values().stream()
-                        .flatMap(range -> range.status().map(status -> withWait(range, status)).stream())
-                        .toList(),
-                Duration.ofNanos(committer.stalledNanos()).toMillis(),
-                facilities.tally().toCounters(facilities.memory().usedBytes()),
-                committer.problems(),
-                vitals,
-                workshop.skips().skippedTimers(),
-                guard.check(),
-                committer.isThrottled(),
-                committer.timeoutMillis(),
-                committer.doubts());
-    }
-
-    /** What keeps a range from its turn in {@link #step} says more than what it would do next. */
-    private RangeStatus withWait(HeldRange range, RangeStatus status) {
-        return status.waitingFor(status.waitsFor()
-                .map(own -> workshop.committer()
-                        .waitsFor()
-                        .or(() -> snapshots.waitOf(range))
-                        .orElse(cuts.isPaused(range) ? Wait.SAVEPOINT : own)));
+        return reports.forHeartbeat();
     }
 
     private void end(Ending ending) {

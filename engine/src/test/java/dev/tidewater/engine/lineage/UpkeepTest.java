@@ -49,7 +49,8 @@ class UpkeepTest implements Loop, Tasks, Upkeep.Listener {
             0,
             Duration.ofSeconds(1),
             Duration.ofSeconds(1),
-            Duration.ofSeconds(1));
+            Duration.ofSeconds(1),
+            Settings.DEFAULTS.callTimeout());
 
     private final Deque<Runnable> ready = new ArrayDeque<>();
     private final List<Runnable> longMerges = new ArrayList<>();

@@ -49,6 +49,7 @@ public final class Commands {
             "rescale",
             "repartition",
             "skip-record",
+            "retry-record",
             "accept-store",
             "replace-journal",
             "resume-output",
@@ -131,6 +132,7 @@ public final class Commands {
             case "rescale" -> new RescaleCommand();
             case "repartition" -> new RepartitionCommand();
             case "skip-record" -> new SkipRecordCommand();
+            case "retry-record" -> new RetryRecordCommand();
             case "accept-store" -> new AcceptStoreCommand();
             case "replace-journal" -> new ReplaceJournalCommand();
             case "resume-output" -> new ResumeOutputCommand();

@@ -3,7 +3,6 @@ package dev.tidewater.node.cli;
 import dev.tidewater.node.document.SkipRecord;
 import java.util.Optional;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -16,20 +15,8 @@ import picocli.CommandLine.Option;
             "'status' gives the options that name it."
         })
 final class SkipRecordCommand implements Callable<Integer> {
-    @Option(names = "--stage", required = true, paramLabel = "STAGE", description = "The stage that is blocked.")
-    private String stage;
-
-    @Option(names = "--topic", required = true, paramLabel = "TOPIC", description = "The topic that it reads.")
-    private String topic;
-
-    @Option(names = "--partition", required = true, paramLabel = "N", description = "The topic's partition.")
-    private int partition;
-
-    @Option(names = "--offset", paramLabel = "N", description = "The record's offset.")
-    private @Nullable Long offset;
-
-    @Option(names = "--timer", paramLabel = "ID", description = "A timer, in place of an offset.")
-    private @Nullable String timer;
+    @Mixin
+    private SiteOptions site;
 
     @Option(
             names = "--dead-letter",
@@ -48,11 +35,11 @@ final class SkipRecordCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         SkipRecord request = new SkipRecord(
-                stage,
-                topic,
-                partition,
-                Optional.ofNullable(offset),
-                Optional.ofNullable(timer),
+                site.stage,
+                site.topic,
+                site.partition,
+                Optional.ofNullable(site.offset),
+                Optional.ofNullable(site.timer),
                 Optional.of(deadLetter),
                 Optional.of(force),
                 confirmation.given());

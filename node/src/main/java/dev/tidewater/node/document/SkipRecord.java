@@ -24,6 +24,11 @@ public record SkipRecord(
 
     @Override
     public Remedy toRemedy() {
+        CallSite site = siteOf(stage, new Partition(topic, partition), offset, timer);
+        return new Remedy.SkipRecord(site, deadLetter.orElse(false), force.orElse(false));
+    }
+
+    static CallSite siteOf(String stage, Partition partition, Optional<Long> offset, Optional<String> timer) {
         if (offset.isPresent() == timer.isPresent()) {
             throw new IllegalArgumentException("name either an offset or a timer");
         }
@@ -33,7 +38,6 @@ public record SkipRecord(
         if (timer.isPresent() && !timer.get().matches("[0-9a-f]{16}")) {
             throw new IllegalArgumentException("name the timer by its 16 hexadecimal digits, as the status does");
         }
-        CallSite site = new CallSite(stage, new Partition(topic, partition), offset.orElse(-1L), timer.orElse(""));
-        return new Remedy.SkipRecord(site, deadLetter.orElse(false), force.orElse(false));
+        return new CallSite(stage, partition, offset.orElse(-1L), timer.orElse(""));
     }
 }

@@ -69,7 +69,8 @@ public final class Drill {
             0,
             Duration.ofMillis(100),
             Duration.ofMillis(900),
-            Duration.ofMillis(500));
+            Duration.ofMillis(500),
+            Settings.DEFAULTS.callTimeout());
 
     private record Host(TcpNetwork network, Lifetime lifetime) {}
 

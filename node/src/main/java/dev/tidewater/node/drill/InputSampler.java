@@ -4,6 +4,7 @@ import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.RangeStatus;
 import java.time.Duration;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -23,8 +25,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the newest input that the job has <em>committed</em>. A record that hangs or kills a worker is never committed, so it
- * cannot do the same to the spares, just when they are needed. This blocks, and so must not run on the engine's loop.
+ * Reads the newest input that the job has <em>committed</em>. A record that hangs or kills a worker is committed only by
+ * a skip, and is then left out, so it cannot do the same to the spares, just when they are needed. This blocks, and so must not run on the engine's loop.
  */
 public final class InputSampler implements Supplier<InputSample> {
     private static final int PARTITIONS_PER_TOPIC = 4;
@@ -70,7 +72,12 @@ public final class InputSampler implements Supplier<InputSample> {
             Collections.shuffle(indexes);
             List<InputSample.Entry> entries = new ArrayList<>();
             for (int index : indexes.subList(0, Math.min(indexes.size(), PARTITIONS_PER_TOPIC))) {
-                read(new Partition(stage.topic(), index), committed.getOrDefault(index, 0L), entries);
+                Partition partition = new Partition(stage.topic(), index);
+                Set<Long> skipped = status.skipped().stream()
+                        .filter(site -> site.partition().equals(partition))
+                        .map(CallSite::offset)
+                        .collect(Collectors.toSet());
+                read(partition, committed.getOrDefault(index, 0L), skipped, entries);
             }
             if (!entries.isEmpty()) {
                 topics.put(stage.topic(), entries);
@@ -79,7 +86,7 @@ public final class InputSampler implements Supplier<InputSample> {
         return new InputSample(topics, position);
     }
 
-    private void read(Partition partition, long until, List<InputSample.Entry> into) {
+    private void read(Partition partition, long until, Set<Long> skipped, List<InputSample.Entry> into) {
         long offset = this.<Log.Extent>ask(then -> log.estimateExtent(partition, then))
                 .map(extent -> Math.max(extent.start(), until - RECORDS_PER_PARTITION))
                 .orElse(until);
@@ -96,7 +103,7 @@ public final class InputSampler implements Supplier<InputSample> {
                         copy(records, records.keyStarts()[i], records.keyLengths()[i]),
                         copy(records, records.valueStarts()[i], records.valueLengths()[i]));
                 bytes += entry.bytes();
-                if (entry.bytes() <= MAX_RECORD_BYTES) {
+                if (entry.bytes() <= MAX_RECORD_BYTES && !skipped.contains(records.offsets()[i])) {
                     into.add(entry);
                 }
             }

@@ -17,6 +17,7 @@ import dev.tidewater.engine.protocol.WorkerInfo;
 import dev.tidewater.engine.savepoint.SavepointId;
 import dev.tidewater.engine.scaling.Scaling;
 import dev.tidewater.engine.wire.UnsupportedFormatException;
+import dev.tidewater.engine.worker.CallWatch;
 import dev.tidewater.engine.worker.Worker;
 import dev.tidewater.node.console.Console;
 import dev.tidewater.node.drill.InputSampler;
@@ -130,6 +131,8 @@ public final class Node {
             worker.introduce(config.loaded().code(), why -> refuse("the job has refused this code: " + why));
             monitor.watchWorker(config.stagesWithLateTopics(), worker::figures);
             new Watchdog(Thread.currentThread(), monitor::stall, worker::runningCall, worker::reportStuck).start();
+            CallWatch calls = CallWatchThread.start(worker, config.settings().heartbeatInterval());
+            monitor.excuseStalls(calls::hasMovedLately);
             worker.warmWhen(warm);
             shutdown.drainFirst(loop, worker, drainTimeout);
             worker.whenGranted(() -> granted.complete(true));

@@ -13,8 +13,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Notices when a node's engine thread does not come back, and says where it is. Java cannot stop a thread, so the rest is up to
- * the operator. It counts its own looks rather than time, so a pause of the whole process is not mistaken for this.
+ * Notices when a node's engine thread does not come back, and says where it is. It only tells the operator: a worker's
+ * {@code CallWatch} acts on it. It counts its own looks rather than time, so a pause of the whole process is not mistaken for this.
  */
 final class Watchdog {
     private static final Logger LOG = LoggerFactory.getLogger(Watchdog.class);
@@ -93,7 +93,7 @@ final class Watchdog {
                 .orElse("an unknown place");
         Throwable where = new Throwable("it is here");
         where.setStackTrace(stack.toArray(StackTraceElement[]::new));
-        LOG.error(
+        LOG.warn(
                 "The engine's thread has been stuck for {} s{}",
                 stalled.toSeconds(),
                 site.map(it -> " in the job's code on " + it).orElse(""),

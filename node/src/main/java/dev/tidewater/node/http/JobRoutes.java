@@ -26,6 +26,7 @@ import dev.tidewater.node.document.ReplaceJournal;
 import dev.tidewater.node.document.Rescale;
 import dev.tidewater.node.document.ResetInput;
 import dev.tidewater.node.document.ResumeOutput;
+import dev.tidewater.node.document.RetryRecord;
 import dev.tidewater.node.document.SkipRecord;
 import dev.tidewater.node.document.Status;
 import java.util.List;
@@ -50,6 +51,7 @@ final class JobRoutes {
                 Route.get("/v1/capacity", READ, _ -> unlessFailed(job.status(), it -> Response.ok(Capacity.of(it)))),
                 Route.get("/v1/ready", OPEN, _ -> readiness()),
                 Route.post(SkipRecord.PATH, OPERATE, request -> remedy(request.bodyAs(SkipRecord.class))),
+                Route.post(RetryRecord.PATH, OPERATE, request -> remedy(request.bodyAs(RetryRecord.class))),
                 Route.post(AcceptStore.PATH, OPERATE, request -> remedy(request.bodyAs(AcceptStore.class))),
                 Route.post(ReplaceJournal.PATH, OPERATE, request -> remedy(request.bodyAs(ReplaceJournal.class))),
                 Route.post(ResumeOutput.PATH, OPERATE, request -> remedy(request.bodyAs(ResumeOutput.class))),

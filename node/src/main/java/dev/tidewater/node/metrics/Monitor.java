@@ -22,6 +22,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** One node's {@code /metrics} and {@code /v1/health}. Both answer from the start, and while the engine is stuck. */
@@ -33,6 +34,7 @@ public final class Monitor {
 
     private final LoopWatch watch;
     private volatile Consumer<Sheet> role = _ -> {};
+    private volatile Predicate<Duration> isExcused = _ -> false;
     private volatile Supplier<Optional<TermFigures>> worker = Optional::empty;
 
     /** Made by the first scrape, so that the classes behind it do not slow a node's start. */
@@ -62,6 +64,11 @@ public final class Monitor {
         role = sheet -> WorkerMetrics.write(watch.ask(figures), stagesWithLateTopics, sheet);
     }
 
+    /** @param excuse is given the longest healthy stall, and says whether slow calls of the job's code account for the rest */
+    public void excuseStalls(Predicate<Duration> excuse) {
+        isExcused = excuse;
+    }
+
     /** How long the engine has left a probe unanswered. If it has not, this sends another. */
     public Duration stall() {
         return watch.stall();
@@ -80,7 +87,7 @@ public final class Monitor {
     /** A restart mends nothing but a stuck loop, so trouble with Kafka, the store or the job is not ill health. */
     private Response health() {
         Duration stall = watch.stall();
-        return stall.compareTo(LONGEST_HEALTHY_STALL) <= 0
+        return stall.compareTo(LONGEST_HEALTHY_STALL) <= 0 || isExcused.test(LONGEST_HEALTHY_STALL)
                 ? Response.ok("application/json", "{}".getBytes(UTF_8))
                 : Response.error(
                         HTTP_UNAVAILABLE,

@@ -13,6 +13,7 @@ import dev.tidewater.node.document.ReplaceJournal;
 import dev.tidewater.node.document.Rescale;
 import dev.tidewater.node.document.ResetInput;
 import dev.tidewater.node.document.ResumeOutput;
+import dev.tidewater.node.document.RetryRecord;
 import dev.tidewater.node.document.SavepointInfo;
 import dev.tidewater.node.document.SkipRecord;
 import dev.tidewater.node.document.Status;
@@ -48,6 +49,7 @@ public final class OpenApi {
             Scene.class,
             Scene.Trends.class,
             SkipRecord.class,
+            RetryRecord.class,
             ResetInput.class,
             Status.class);
 

@@ -116,6 +116,7 @@ record ImaginedJob(int workers, int rangesEach, double landed, Optional<String> 
                 all,
                 trouble.stream().toList(),
                 List.of(),
+                List.of(),
                 List.of());
     }
 

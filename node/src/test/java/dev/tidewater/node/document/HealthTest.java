@@ -63,6 +63,7 @@ class HealthTest {
                 List.of(worker),
                 List.of(problems),
                 List.of(),
+                List.of(),
                 List.of()));
     }
 }

@@ -85,6 +85,7 @@ class StageProgressTest {
                                 List.of(worker),
                                 List.of(),
                                 List.of(),
+                                List.of(),
                                 List.of()),
                         NOW)
                 .getLast();

@@ -9,6 +9,7 @@ import dev.tidewater.engine.memory.MemoryLog;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Wait;
@@ -18,7 +19,7 @@ import org.junit.jupiter.api.Test;
 
 class InputSamplerTest {
     @Test
-    void aRecordThatTheJobHasNotGotPastIsNeverSampled() {
+    void aRecordThatTheJobHasSkippedOrNotGotPastIsNeverSampled() {
         try (EventLoop loop = new EventLoop("sampler-test", _ -> {})) {
             MemoryLog log = new MemoryLog(loop, 1, _ -> true);
             Partition clicks = new Partition("clicks", 0);
@@ -33,7 +34,7 @@ class InputSamplerTest {
 
             assertThat(sample.topics().get("clicks"))
                     .map(InputSample.Entry::value)
-                    .containsExactly(new byte[] {2}, new byte[] {3}, new byte[] {4});
+                    .containsExactly(new byte[] {2}, new byte[] {4});
         }
     }
 
@@ -49,6 +50,7 @@ class InputSamplerTest {
                 List.of(),
                 List.of(),
                 List.of(),
-                List.of(RangeStatus.waiting(Range.whole(0), new Epoch(1)).atRest(offset, 4, Wait.SAVEPOINT, 0)));
+                List.of(RangeStatus.waiting(Range.whole(0), new Epoch(1)).atRest(offset, 4, Wait.SAVEPOINT, 0)),
+                List.of(CallSite.ofRecord("clicks", new Partition("clicks", 0), 3)));
     }
 }

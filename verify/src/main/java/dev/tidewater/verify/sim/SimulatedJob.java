@@ -13,6 +13,8 @@ enum SimulatedJob {
     ALARMS(AlarmSimulation::new),
     /** Records and timers that always throw are skipped, and the status must own up to a long stall. */
     POISON(PoisonSimulation::new),
+    /** Calls are slow or never return, and a worker that gives up on one is started again. */
+    HANGS(HangSimulation::new),
     /** The ledger is saved, upgraded and read by name, and a second job starts from a savepoint. */
     SAVED_LEDGER(SavedLedgerSimulation::new),
     /** The four stages are saved, and a second job starts from a savepoint. */

@@ -69,6 +69,7 @@ record PlantedBug(String name, String className, String checker, SimulatedJob jo
             case "TallyChecker", "InputSimulation" -> SimulatedJob.INPUTS;
             case "AlarmChecker", "MarkChecker", "RequestChecker" -> SimulatedJob.ALARMS;
             case "SkipChecker", "Skipper", "HealthChecker" -> SimulatedJob.POISON;
+            case "HangChecker" -> SimulatedJob.HANGS;
             case "SavedAlarmsSimulation" -> SimulatedJob.SAVED_ALARMS;
             case "SavepointChecker", "Upgrader", "StateReaders", "Patience" -> SimulatedJob.SAVED_LEDGER;
             default -> SimulatedJob.LEDGER;

@@ -75,6 +75,15 @@ class SimulationTest {
     }
 
     @Test
+    void aSlowCallFencesNobodyAndOneThatHangsCostsOneRestart() {
+        Campaign campaign = Campaign.run(SimulatedJob.HANGS, 1, 40, CORES, _ -> {});
+
+        assertThat(campaign.failures())
+                .extracting(failed -> "seed " + failed.seed() + ": " + failed.failure())
+                .isEmpty();
+    }
+
+    @Test
     void savepointsHoldExactlyTheirInputAndOutliveTheirJobs() {
         for (SimulatedJob job : List.of(SimulatedJob.SAVED_LEDGER, SimulatedJob.SAVED_ALARMS)) {
             Campaign campaign = Campaign.run(job, 1, 16, CORES, _ -> {});

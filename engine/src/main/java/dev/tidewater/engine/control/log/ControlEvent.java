@@ -8,6 +8,8 @@ import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.protocol.Admission;
 import dev.tidewater.engine.protocol.AppliedRemedy;
+import dev.tidewater.engine.protocol.CallSite;
+import dev.tidewater.engine.protocol.HungCall;
 import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.PastPlan;
@@ -86,6 +88,14 @@ public sealed interface ControlEvent {
     @Case(18)
     record RemedySpent(@Field(1) long nonce) implements ControlEvent {}
 
+    /** A worker has given up on a call, which is not to be made again. */
+    @Case(31)
+    record CallHung(@Field(1) HungCall call) implements ControlEvent {}
+
+    /** The calls that hung here are forgotten, because the job is past them or an operator wants them tried again. */
+    @Case(32)
+    record HangCleared(@Field(1) CallSite site) implements ControlEvent {}
+
     /** The job's store is the one that has this marker, or a later one. */
     @Case(25)
     record StoreMarked(@Field(1) StoreMarker marker) implements ControlEvent {}
@@ -132,7 +142,8 @@ public sealed interface ControlEvent {
             @Field(11) List<LoggedSavepoint> savings,
             @Field(12) LoggedRemedies remedies,
             @Field(15) Optional<StoreMarker> storeMarker,
-            @Field(16) TopicId journalId)
+            @Field(16) TopicId journalId,
+            @Field(17) List<HungCall> hungCalls)
             implements ControlEvent {}
 
     /**

@@ -8,6 +8,8 @@ import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.protocol.Admission;
 import dev.tidewater.engine.protocol.AppliedRemedy;
+import dev.tidewater.engine.protocol.CallSite;
+import dev.tidewater.engine.protocol.HungCall;
 import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.JobStatus.Role;
 import dev.tidewater.engine.protocol.Layout;
@@ -43,6 +45,7 @@ public final class ControlState {
     private final List<Long> journalEnds = new ArrayList<>();
     private final List<PastPlan> history = new ArrayList<>();
     private final List<LoggedSavepoint> savings = new ArrayList<>();
+    private final List<HungCall> hungCalls = new ArrayList<>();
     private Provenance provenance = Provenance.NONE;
     private LoggedRemedies remedies = LoggedRemedies.NONE;
     private long version;
@@ -105,6 +108,9 @@ public final class ControlState {
             }
             case ControlEvent.RemedyApplied(AppliedRemedy applied) -> remedies = remedies.with(applied);
             case ControlEvent.RemedySpent(long nonce) -> remedies = remedies.withSpent(nonce);
+            case ControlEvent.CallHung(HungCall call) -> hungCalls.add(call);
+            case ControlEvent.HangCleared(CallSite site) ->
+                hungCalls.removeIf(call -> call.site().equals(site));
             case ControlEvent.Restated restated -> restore(restated);
         }
     }
@@ -124,7 +130,8 @@ public final class ControlState {
                 List.copyOf(savings),
                 remedies,
                 storeMarker,
-                journalId);
+                journalId,
+                List.copyOf(hungCalls));
     }
 
     /** Counts events, across all leaders. */
@@ -161,6 +168,11 @@ public final class ControlState {
 
     public LoggedRemedies remedies() {
         return remedies;
+    }
+
+    /** Oldest first. */
+    public List<HungCall> hungCalls() {
+        return hungCalls;
     }
 
     public Provenance provenance() {
@@ -365,5 +377,7 @@ public final class ControlState {
         remedies = restated.remedies();
         savings.clear();
         savings.addAll(restated.savings());
+        hungCalls.clear();
+        hungCalls.addAll(restated.hungCalls());
     }
 }

@@ -25,8 +25,22 @@ public record LoggedRemedies(
     }
 
     public boolean hasSkipped(CallSite site) {
-        return all().anyMatch(applied -> applied.remedy() instanceof Remedy.SkipRecord skip
-                && skip.site().equals(site));
+        return all().anyMatch(applied -> skips(applied, site));
+    }
+
+    public List<CallSite> skipped() {
+        return all().map(AppliedRemedy::remedy)
+                .flatMap(remedy -> remedy instanceof Remedy.SkipRecord skip ? Stream.of(skip.site()) : Stream.empty())
+                .toList();
+    }
+
+    /** Whether a skip has been confirmed and has yet to take effect. */
+    public boolean isSkipping(CallSite site) {
+        return standing.stream().anyMatch(applied -> skips(applied, site));
+    }
+
+    private static boolean skips(AppliedRemedy applied, CallSite site) {
+        return applied.remedy() instanceof Remedy.SkipRecord skip && skip.site().equals(site);
     }
 
     private Stream<AppliedRemedy> all() {

@@ -11,6 +11,7 @@ import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.protocol.Grant;
+import dev.tidewater.engine.protocol.HungCall;
 import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.RangeStatus;
@@ -58,7 +59,10 @@ public final class Assignments {
                     changed(resumed.term());
                 }
             }
-            case ControlEvent.RemedyApplied _, ControlEvent.RemedySpent _ ->
+            case ControlEvent.RemedyApplied _,
+                    ControlEvent.RemedySpent _,
+                    ControlEvent.CallHung _,
+                    ControlEvent.HangCleared _ ->
                 state.members().stream()
                         .map(Member::term)
                         .filter(roster::isAlive)
@@ -129,7 +133,8 @@ public final class Assignments {
                         grants,
                         state.isDismissed(member),
                         state.remedies().standing(),
-                        member.resumptions());
+                        member.resumptions(),
+                        hungCallsFor(member, grants));
                 Roster.Presence presence = roster.of(term);
                 context.decisions().whenDurable(() -> {
                     presence.untold = false;
@@ -140,6 +145,17 @@ public final class Assignments {
             });
         }
         toSend.clear();
+    }
+
+    /** Other code gets its own try, which is how an upgrade frees a range. */
+    private List<HungCall> hungCallsFor(Member member, List<Grant> grants) {
+        return state.hungCalls().stream()
+                .filter(call -> call.build().equals(member.code().build()))
+                .filter(call -> grants.stream()
+                        .anyMatch(grant -> state.layout()
+                                .locate(grant.range().partition())
+                                .equals(call.site().partition())))
+                .toList();
     }
 
     private Grant grantOf(Tenure tenure) {

@@ -43,6 +43,9 @@ public final class Roster {
         long probeNanos;
 
         private long serial;
+        /** When it would have been silent for too long, had it not said that it is busy. */
+        private long reportDeadlineNanos = Long.MAX_VALUE;
+
         private long reportedVersion;
         private Optional<Report> report = Optional.empty();
 
@@ -81,8 +84,22 @@ public final class Roster {
         presence.reportedVersion = heartbeat.version();
         presence.report = Optional.of(heartbeat.report());
         presence.deadlineNanos = context.nanos() + context.failureTimeoutNanos();
+        presence.reportDeadlineNanos = Long.MAX_VALUE;
         presence.disconnects = 0;
         return true;
+    }
+
+    /**
+     * Puts off every reason to fence a term whose engine is busy: meanwhile it can neither report, nor take an assignment, nor hear
+     * that a commit counts. Its last report gets no younger, so it may still become {@linkplain #isOverdue overdue}.
+     */
+    public void onBusy(Member member) {
+        Presence presence = of(member.term());
+        presence.reportDeadlineNanos = Math.min(presence.reportDeadlineNanos, presence.deadlineNanos);
+        presence.deadlineNanos = Math.max(presence.deadlineNanos, context.nanos() + context.failureTimeoutNanos());
+        presence.disconnects = 0;
+        presence.behindSinceNanos = Long.MAX_VALUE;
+        presence.wellSinceNanos = Long.MAX_VALUE;
     }
 
     /** Stops listening to a term, and returns where to start closing it. */
@@ -112,6 +129,11 @@ public final class Roster {
 
     /** Whether its next heartbeat should have come by now. */
     public boolean isOverdue(Term term) {
+        return Math.min(of(term).deadlineNanos, of(term).reportDeadlineNanos) <= context.nanos();
+    }
+
+    /** Whether nothing has been heard from it for too long, not even that it is busy. */
+    public boolean isSilent(Term term) {
         return of(term).deadlineNanos <= context.nanos();
     }
 

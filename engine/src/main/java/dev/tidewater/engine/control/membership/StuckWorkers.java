@@ -7,6 +7,7 @@ import dev.tidewater.engine.protocol.Message;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -62,21 +63,24 @@ public final class StuckWorkers {
                     + " from before that was reset. Restart " + id;
         }
         String wayOut = context.state().remedies().hasSkipped(site)
-                ? "That has been skipped, so restart " + id
-                : "Any worker that takes the range over will get stuck too. Mend the job, or skip it and then restart "
-                        + id + ": " + site.skipCommand();
+                ? "That has been skipped, so restart " + id + ", or wait until it exits after call-timeout"
+                : "If the call outlasts call-timeout, " + id
+                        + " exits and only that range is blocked. To go on without it: " + site.skipCommand();
         return id + " is stuck in the job's code on " + site + ", at " + report.frame() + ". " + wayOut;
     }
 
-    /** Whether its offset may by now be that of another record, which must not be skipped on its word. */
     private boolean isOutOfDate(Message.Stuck report) {
-        if (report.site().isEmpty()
-                || report.site().get().isTimer()
-                || report.newestEpoch().isEmpty()) {
+        return report.site()
+                .filter(site -> isOutOfDate(site, report.newestEpoch()))
+                .isPresent();
+    }
+
+    /** Whether its offset may by now be that of another record, which must be neither skipped nor blocked on that worker's word. */
+    public boolean isOutOfDate(CallSite site, Optional<Epoch> newestEpoch) {
+        if (site.isTimer() || newestEpoch.isEmpty()) {
             return false;
         }
-        CallSite site = report.site().get();
-        Epoch newest = report.newestEpoch().get();
+        Epoch newest = newestEpoch.get();
         return context.state().layout().inputs().stream()
                 .filter(input -> input.stage().equals(site.stage()))
                 .anyMatch(input ->

@@ -8,6 +8,8 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.protocol.AppliedRemedy;
+import dev.tidewater.engine.protocol.CallSite;
+import dev.tidewater.engine.protocol.HungCall;
 import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.RangeStatus;
@@ -21,6 +23,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Handles {@link Remedy.ResetInput}. It touches only partitions that cannot be read on from where the job is. */
 final class InputResetter {
@@ -173,7 +176,7 @@ final class InputResetter {
         }
         text.add("All state is kept, and so are watermarks, so events that are older than those are late.");
         return new Assessment.Possible(text.toString(), () -> {
-            dropSkips(input, moves);
+            dropSkipsAndHangs(input, moves);
             resets.decide(stage, topicId, moves, false, "reset input " + input.topic());
         });
     }
@@ -204,20 +207,25 @@ final class InputResetter {
     }
 
     /**
-     * An order to skip an offset that is to be read anew would hit another record. That can be any offset of a partition that
+     * A skip or a hung call at an offset that is to be read anew would hit another record. That can be any offset of a partition that
      * has lost its tail, since nobody knows for sure where the loss began.
      */
-    private void dropSkips(Layout.Input input, List<InputState.Reset> moves) {
+    private void dropSkipsAndHangs(Layout.Input input, List<InputState.Reset> moves) {
         Map<Integer, Long> dropBelow = new HashMap<>();
         moves.forEach(move -> dropBelow.put(move.partition(), move.until()));
+        Predicate<CallSite> isReadAnew = site -> site.stage().equals(input.stage())
+                && !site.isTimer()
+                && site.offset() < dropBelow.getOrDefault(site.partition().index(), 0L);
         for (AppliedRemedy applied : state.remedies().standing()) {
-            if (applied.remedy() instanceof Remedy.SkipRecord skip
-                    && skip.site().stage().equals(input.stage())
-                    && !skip.site().isTimer()
-                    && skip.site().offset()
-                            < dropBelow.getOrDefault(skip.site().partition().index(), 0L)) {
+            if (applied.remedy() instanceof Remedy.SkipRecord skip && isReadAnew.test(skip.site())) {
                 context.decisions().decide(new ControlEvent.RemedySpent(applied.nonce()));
             }
+        }
+        for (CallSite site : state.hungCalls().stream()
+                .map(HungCall::site)
+                .filter(isReadAnew)
+                .toList()) {
+            context.decisions().decide(new ControlEvent.HangCleared(site));
         }
     }
 

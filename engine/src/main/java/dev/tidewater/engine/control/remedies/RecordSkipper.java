@@ -1,21 +1,14 @@
 package dev.tidewater.engine.control.remedies;
 
 import dev.tidewater.api.Stage;
-import dev.tidewater.engine.control.log.ControlState;
 import dev.tidewater.engine.control.log.LeaderContext;
-import dev.tidewater.engine.control.log.Tenure;
 import dev.tidewater.engine.control.membership.Roster;
 import dev.tidewater.engine.control.membership.StuckWorkers;
-import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.protocol.CallSite;
-import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Remedy;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalInt;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Handles {@link Remedy.SkipRecord}. The skip stands, and so reaches every later owner together with its range, until a commit
@@ -23,13 +16,13 @@ import java.util.stream.Stream;
  */
 final class RecordSkipper {
     private final LeaderContext context;
-    private final ControlState state;
+    private final Sites sites;
     private final Roster roster;
     private final StuckWorkers stuck;
 
     RecordSkipper(LeaderContext context, Roster roster, StuckWorkers stuck) {
         this.context = context;
-        this.state = context.state();
+        this.sites = new Sites(context.state(), roster);
         this.roster = roster;
         this.stuck = stuck;
     }
@@ -42,28 +35,30 @@ final class RecordSkipper {
 
     boolean isSpent(long nonce, Remedy.SkipRecord skip) {
         return skip.site().isTimer()
-                ? tenuresAt(skip.site())
+                ? sites.tenuresAt(skip.site())
                         .flatMap(tenure -> roster.reportOf(tenure.owner()).stream())
                         .anyMatch(report -> report.skippedTimers().contains(nonce))
-                : isPassed(skip.site());
+                : sites.isPassed(skip.site());
     }
 
     private Optional<String> refusal(Remedy.SkipRecord skip) {
         CallSite site = skip.site();
-        if (partitionOf(site).isEmpty()) {
+        if (sites.partitionOf(site).isEmpty()) {
             return Optional.of("the job has no stage " + site.stage() + " that reads " + site.partition());
         }
         if (skip.deadLetter() && deadLetterTopic(site).isEmpty()) {
             return Optional.of(
                     "stage " + site.stage() + " has no dead-letter topic, so the record can only be dropped");
         }
-        if (!site.isTimer() && isPassed(site)) {
+        if (!site.isTimer() && sites.isPassed(site)) {
             return Optional.of("the job has already gone past " + site);
         }
-        List<CallSite> blockers = tenuresAt(site)
+        List<CallSite> blockers = sites.tenuresAt(site)
                 .flatMap(tenure -> roster.statusOf(tenure).flatMap(RangeStatus::blockedOn).stream())
                 .toList();
-        if (skip.force() || blockers.contains(site) || stuck.sites().anyMatch(site::equals)) {
+        boolean hasHung = context.state().hungCalls().stream()
+                .anyMatch(call -> call.site().equals(site));
+        if (skip.force() || hasHung || blockers.contains(site) || stuck.sites().anyMatch(site::equals)) {
             return Optional.empty();
         }
         return Optional.of("no range is blocked on " + site
@@ -78,34 +73,6 @@ final class RecordSkipper {
                         ? "It goes to topic " + deadLetterTopic(site).orElseThrow() + "."
                         : "It is dropped, and no copy is kept.")
                 + " All state is kept.";
-    }
-
-    /** Offsets in reports are those of commits that count, so no later owner can come to the record again. */
-    private boolean isPassed(CallSite site) {
-        return tenuresAt(site)
-                .allMatch(tenure -> roster.statusOf(tenure)
-                        .filter(status -> status.offset() > site.offset())
-                        .isPresent());
-    }
-
-    private Stream<Tenure> tenuresAt(CallSite site) {
-        return partitionOf(site).stream().boxed().flatMap(partition -> state.currentIn(Range.whole(partition)));
-    }
-
-    /** As the job numbers them. */
-    private OptionalInt partitionOf(CallSite site) {
-        Layout layout = state.layout();
-        int index = site.partition().index();
-        return IntStream.range(0, layout.inputs().size())
-                .filter(stage -> {
-                    Layout.Input input = layout.inputs().get(stage);
-                    return input.stage().equals(site.stage())
-                            && input.topic().equals(site.partition().topic())
-                            && index >= 0
-                            && index < input.partitions();
-                })
-                .map(stage -> layout.firstPartitionOf(stage) + index)
-                .findFirst();
     }
 
     private Optional<String> deadLetterTopic(CallSite site) {

@@ -26,6 +26,7 @@ public final class Remedies {
     private final LeaderContext context;
     private final ControlState state;
     private final RecordSkipper skipper;
+    private final HungCalls hungCalls;
     private final OutputResumer resumer;
     private final InputResetter resetter;
     private final InputWatch inputWatch;
@@ -38,10 +39,12 @@ public final class Remedies {
             Planning planning,
             ClosingTerms closingTerms,
             StuckWorkers stuck,
+            HungCalls hungCalls,
             StoreAcceptor storeAcceptor,
             JournalReplacer journalReplacer) {
         this.journalReplacer = journalReplacer;
         this.storeAcceptor = storeAcceptor;
+        this.hungCalls = hungCalls;
         this.context = context;
         this.state = context.state();
         this.skipper = new RecordSkipper(context, roster, stuck);
@@ -66,9 +69,13 @@ public final class Remedies {
 
     public void tick() {
         inputWatch.tick();
+        hungCalls.tick();
         for (AppliedRemedy applied : state.remedies().standing()) {
             if (isSpent(applied)) {
                 context.decisions().decide(new ControlEvent.RemedySpent(applied.nonce()));
+                if (applied.remedy() instanceof Remedy.SkipRecord skip) {
+                    hungCalls.clear(skip.site());
+                }
             }
         }
     }
@@ -77,6 +84,7 @@ public final class Remedies {
     private void assess(Request.ApplyRemedy request, Consumer<Assessment> then) {
         switch (request.remedy()) {
             case Remedy.SkipRecord skip -> then.accept(skipper.assess(skip));
+            case Remedy.RetryRecord retry -> then.accept(hungCalls.assess(retry));
             case Remedy.AcceptStore _ -> storeAcceptor.assess(request.confirmed(), then);
             case Remedy.ReplaceJournal _ -> then.accept(journalReplacer.assess());
             case Remedy.ResumeOutput resume -> resumer.assess(resume, then);
@@ -88,6 +96,7 @@ public final class Remedies {
     private boolean isSpent(AppliedRemedy applied) {
         return switch (applied.remedy()) {
             case Remedy.SkipRecord skip -> skipper.isSpent(applied.nonce(), skip);
+            case Remedy.RetryRecord _ -> true;
             case Remedy.AcceptStore _ -> true;
             case Remedy.ReplaceJournal _ -> journalReplacer.completeIfReady();
             case Remedy.ResumeOutput _ -> true;

@@ -16,6 +16,7 @@ import dev.tidewater.engine.time.BoundedLateness;
 import dev.tidewater.engine.time.WatermarkRule;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,7 +63,8 @@ final class UnreadCheck {
 
     private static <V> Optional<BoundedLateness<?>> clockOf(Stage<?, V> stage) {
         return Optional.ofNullable(stage.eventTime())
-                .map(time -> new BoundedLateness<>(time, stage.valueCodec(), stage.takesTombstones()));
+                .map(time -> new BoundedLateness<>(
+                        time, stage.valueCodec(), stage.takesTombstones(), UnaryOperator.identity()));
     }
 
     private void scanFrom(int firstPartition) {

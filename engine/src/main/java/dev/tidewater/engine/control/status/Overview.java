@@ -170,7 +170,8 @@ public final class Overview {
                 workers,
                 problems(workers, unowned),
                 List.copyOf(state.history()),
-                unowned);
+                unowned,
+                state.remedies().skipped());
     }
 
     private JobStatus.Stage stageOf(int number) {
@@ -288,7 +289,7 @@ public final class Overview {
         if (roster.isResponsive(term) && admissions.waitingIds().contains(id)) {
             problems.add("a worker called " + id + " cannot join while another has that id");
         }
-        if (worker.role() != Role.LEAVING && roster.isAlive(term) && roster.isOverdue(term) && !stuck.isStuck(id)) {
+        if (worker.role() != Role.LEAVING && roster.isAlive(term) && roster.isSilent(term) && !stuck.isStuck(id)) {
             problems.add(id + " has gone silent");
         }
         roster.reportOf(term)

@@ -1,6 +1,8 @@
 package dev.tidewater.engine.worker.call;
 
+import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.protocol.CallSite;
+import dev.tidewater.engine.time.BoundedLateness;
 import dev.tidewater.engine.time.KeyedTimer;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
@@ -12,12 +14,16 @@ import org.jspecify.annotations.Nullable;
  * seen stay the same for a while.
  */
 public final class RunningCall {
+    /** @param inTimestamp whether the code was only asked for the record's event time */
+    public record Place(CallSite site, boolean inTimestamp) {}
+
     private static final long NONE = -1;
     private static final long TIMER = -2;
 
     private final AtomicLong offset = new AtomicLong(NONE);
     private final Stages stages;
     private int partition;
+    private boolean inTimestamp;
     private @Nullable KeyedTimer timer;
 
     public RunningCall(Stages stages) {
@@ -37,12 +43,30 @@ public final class RunningCall {
 
     /** Passes the call's outcome on. */
     public Outcome leave(Outcome outcome) {
-        offset.setRelease(NONE);
+        leave();
         return outcome;
     }
 
+    public void leave() {
+        offset.setRelease(NONE);
+    }
+
+    /** Reads a record's event time, which runs the job's codec and its timestamp function. */
+    public long timeOf(BoundedLateness.Timestamps timestamps, int jobPartition, Records records, int index) {
+        inTimestamp = true;
+        enter(jobPartition, records.offsets()[index]);
+        long millis = timestamps.of(records, index);
+        leave();
+        inTimestamp = false;
+        return millis;
+    }
+
     /** May be called on any thread. */
-    public Optional<CallSite> site() {
+    public Optional<Place> place() {
+        return site().map(site -> new Place(site, inTimestamp));
+    }
+
+    private Optional<CallSite> site() {
         long at = offset.getAcquire();
         if (at == TIMER) {
             return Optional.ofNullable(timer).map(due -> stages.siteOf(partition, due));

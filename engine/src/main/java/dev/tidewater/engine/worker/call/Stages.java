@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** The job's stages as one term runs them. */
@@ -91,10 +92,10 @@ public final class Stages {
     }
 
     /** Empty for a stage that reads a Kafka topic without event time. */
-    public Optional<WatermarkRule> newWatermarkRule(int partition) {
+    public Optional<WatermarkRule> newWatermarkRule(int partition, UnaryOperator<BoundedLateness.Timestamps> guard) {
         Stage<?, ?> stage = of(partition).stage();
         if (!stage.isInternal()) {
-            return boundedLateness(stage);
+            return boundedLateness(stage, guard);
         }
         return Optional.of(new Frontier(sendersTo(stage).boxed().toList()));
     }
@@ -105,8 +106,9 @@ public final class Stages {
                 .flatMapToInt(sender -> layout.partitionsOf(job.stages().indexOf(sender)));
     }
 
-    private static <V> Optional<WatermarkRule> boundedLateness(Stage<?, V> stage) {
+    private static <V> Optional<WatermarkRule> boundedLateness(
+            Stage<?, V> stage, UnaryOperator<BoundedLateness.Timestamps> guard) {
         return Optional.ofNullable(stage.eventTime())
-                .map(time -> new BoundedLateness<>(time, stage.valueCodec(), stage.takesTombstones()));
+                .map(time -> new BoundedLateness<>(time, stage.valueCodec(), stage.takesTombstones(), guard));
     }
 }

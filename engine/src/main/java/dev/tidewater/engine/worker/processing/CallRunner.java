@@ -52,11 +52,22 @@ final class CallRunner {
         }
         JobCall<?, ?> call = pending.call == null ? stages.borrow(partition) : pending.call;
         pending.call = call;
+        enter(pending);
+        onOutcome(pending, workshop.running().leave(call.isParked() ? call.resume() : start(pending, call, hot)));
+    }
+
+    private void enter(PendingCall pending) {
         switch (pending.work) {
             case OfEvent event -> workshop.running().enter(partition, event.offset());
             case OfTimer timer -> workshop.running().enter(partition, timer.timer());
         }
-        onOutcome(pending, workshop.running().leave(call.isParked() ? call.resume() : start(pending, call, hot)));
+    }
+
+    /** Unwinding a parked call runs the job's code too, and one that catches everything in a loop never ends. */
+    private void abandon(PendingCall pending, JobCall<?, ?> call) {
+        enter(pending);
+        call.abandon();
+        workshop.running().leave();
     }
 
     private static Outcome start(PendingCall pending, JobCall<?, ?> call, boolean hot) {
@@ -78,8 +89,8 @@ final class CallRunner {
         onOutcome(pending, outcome);
     }
 
-    /** Whether an operator has said not to run it. It may be one that hangs, so it is not run ahead either. */
-    boolean isSkipped(PendingCall pending) {
+    /** Whether it has hung, or an operator has said not to run it. Then it is not run ahead either. */
+    boolean isForbidden(PendingCall pending) {
         if (workshop.skips().isEmpty()) {
             return false;
         }
@@ -87,13 +98,13 @@ final class CallRunner {
             case OfEvent event -> stages.siteOf(partition, event.offset());
             case OfTimer timer -> stages.siteOf(partition, timer.timer());
         };
-        return workshop.skips().find(site).isPresent();
+        return workshop.skips().forbids(site);
     }
 
     /** Forgets what a call has done, but keeps its pages pinned for its next attempt. */
     void reset(PendingCall pending) {
         if (pending.call != null) {
-            pending.call.abandon();
+            abandon(pending, pending.call);
         }
         pending.phase = Phase.IDLE;
         pending.hasAsked = false;
@@ -102,6 +113,7 @@ final class CallRunner {
 
     void retire(PendingCall pending) {
         if (pending.call != null) {
+            abandon(pending, pending.call);
             stages.giveBack(partition, pending.call);
             pending.call = null;
         }

@@ -39,16 +39,6 @@ final class CallWindow {
     /** A busy key makes its later calls stale all the time. This keeps what they cost linear in what they read. */
     private static final int MAX_ATTEMPTS_AHEAD = 4;
 
-    /** What the window must know of its range's keys. */
-    interface Keys {
-        /** Null for a record that the job's function is not called for. */
-        @Nullable
-        CachedKey keyIfCallable(InputBatch batch, int index);
-
-        /** A merged range can have keys that are ahead of its own watermark. */
-        long leastWatermarkOf(CachedKey key);
-    }
-
     private final Workshop workshop;
     private final int partition;
     private final RunningCall running;
@@ -56,7 +46,7 @@ final class CallWindow {
     private final InputQueue input;
     private final RangeCache cache;
     private final @Nullable RangeTimers timers;
-    private final Keys keys;
+    private final RangeKeys keys;
     private final PendingCalls calls;
     private final CallRunner runner;
 
@@ -71,7 +61,7 @@ final class CallWindow {
     private long headWaitsSinceNanos;
     private int timerTurnsUntilSearch;
 
-    CallWindow(Workshop workshop, InputQueue input, RangeCache cache, @Nullable RangeTimers timers, Keys keys) {
+    CallWindow(Workshop workshop, InputQueue input, RangeCache cache, @Nullable RangeTimers timers, RangeKeys keys) {
         this.partition = input.range().partition();
         this.running = workshop.running();
         this.workshop = workshop;
@@ -254,7 +244,7 @@ final class CallWindow {
         }
         queue.removeFirst();
         pending.isQueued &= queue == woken;
-        if (pending == head || pending.phase == Phase.RETIRED || runner.isSkipped(pending)) {
+        if (pending == head || pending.phase == Phase.RETIRED || runner.isForbidden(pending)) {
             return true;
         }
         boolean startsAgain = pending.phase == Phase.IDLE || pending.isStale();

@@ -12,6 +12,8 @@ import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.protocol.Grant;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.RangeStatus;
+import dev.tidewater.engine.time.BoundedLateness;
+import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.committing.Participant;
 import java.util.List;
 import java.util.Map;
@@ -32,8 +34,6 @@ import org.jspecify.annotations.Nullable;
 public final class HeldRange implements Participant {
 
     private static final int LAG_OF_A_BACKLOG = 4096;
-    private static final long LONGEST_WAIT_NANOS = 500_000_000;
-    private static final int STEPS_PER_BACKLOG_TURN = 3;
 
     private enum Phase {
         WAITING,
@@ -46,16 +46,16 @@ public final class HeldRange implements Participant {
     private final Workshop workshop;
     private final InputQueue input;
     private final EpochLog log;
+    private final Turn turn;
     private Grant grant;
     private Phase phase = Phase.WAITING;
     private @Nullable Processor processor;
     private boolean reportedLanded;
-    private long turnNanos;
 
     public HeldRange(Workshop workshop, Grant grant) {
         this.workshop = workshop;
         this.grant = grant;
-        this.turnNanos = workshop.facilities().ports().loop().nanos();
+        this.turn = new Turn(workshop.facilities().ports().loop().nanos());
         this.log = new EpochLog(workshop.facilities().ports().loop(), grant);
         this.input = workshop.inputs().open(grant.range(), grant.offsetHint());
         Network network = workshop.facilities().ports().network();
@@ -98,34 +98,21 @@ public final class HeldRange implements Participant {
     }
 
     /** Returns whether it could go on at once. */
-    public boolean process(long deadlineNanos) {
-        long nowNanos = workshop.facilities().ports().loop().nanos();
-        if (nowNanos <= deadlineNanos) {
-            turnNanos = nowNanos;
+    public boolean process(long nowNanos, long deadlineNanos) {
+        boolean more = phase == Phase.OPEN && processor().process(deadlineNanos);
+        if (!more || !processor().wasLeftOut()) {
+            turn.onTaken(nowNanos);
         }
-        return phase == Phase.OPEN && processor().process(deadlineNanos);
+        return more;
     }
 
-    /**
-     * Ranges that keep up come first. The others go in the order of their reads, each to the end of its read, so that a
-     * commit holds many events of few keys rather than few of many.
-     *
-     * <p>One read can fill many commits, and so last for minutes while Kafka is slow. A range that has been left out for long
-     * therefore goes before all others.
-     *
-     * <p>That is one turn in half a second, and on a full worker the ranges that keep up would take all the rest. So a backlog
-     * whose records have waited as long goes first in every third step.
-     */
+    /** The lowest goes first; see {@link Turn}. */
     public long placeInBacklog(long nowNanos, int step) {
-        if (nowNanos - turnNanos > LONGEST_WAIT_NANOS) {
-            return turnNanos - nowNanos;
-        }
         if (input.isEmpty() || input.lag() <= LAG_OF_A_BACKLOG) {
-            return 0;
+            return turn.placeWhileKeepingUp(nowNanos);
         }
         InputBatch head = input.headBatch();
-        boolean goesFirst = step % STEPS_PER_BACKLOG_TURN == 0 && nowNanos - head.readNanos() > LONGEST_WAIT_NANOS;
-        return goesFirst ? Long.MIN_VALUE + head.serial() : head.serial();
+        return turn.placeInBacklog(nowNanos, step, head.serial(), head.readNanos());
     }
 
     /** The age of the record that is next in turn. */
@@ -240,7 +227,7 @@ public final class HeldRange implements Participant {
         if (!start.leads().isEmpty()) {
             witness(Rare.JOINED_AT_DIFFERENT_OFFSETS);
         }
-        input.start(start, workshop.stages().newWatermarkRule(start.range().partition()));
+        input.start(start, workshop.stages().newWatermarkRule(start.range().partition(), this::watched));
         RangeState state = new RangeState(workshop.facilities(), start, grant, workshop.committer()::restateSoon);
         processor = new Processor(workshop, start, input, state);
         phase = Phase.OPEN;
@@ -252,6 +239,16 @@ public final class HeldRange implements Participant {
             witness(Rare.EMPTY_EPOCH_RELEASED);
         }
         releaseIfSucceeded();
+    }
+
+    /** A record that hangs as its time is read gives none, or it would stop every range of its partition as they read past it. */
+    private BoundedLateness.Timestamps watched(BoundedLateness.Timestamps timestamps) {
+        int partition = grant.range().partition();
+        Skips skips = workshop.skips();
+        return (records, index) -> !skips.isEmpty()
+                        && skips.hangsInTimestamp(workshop.stages().siteOf(partition, records.offsets()[index]))
+                ? WatermarkRule.NONE
+                : workshop.running().timeOf(timestamps, partition, records, index);
     }
 
     private void releaseIfSucceeded() {

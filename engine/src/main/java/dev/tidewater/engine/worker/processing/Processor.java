@@ -31,54 +31,47 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Applies one epoch's events strictly in order, with the timers that are due before each. The calls themselves may run out of
  * order, which is the {@link CallWindow}'s business. When the next one has to wait, the loop runs other ranges.
  */
 public final class Processor {
-    private static final Logger LOG = LoggerFactory.getLogger(Processor.class);
 
     private static final int EVENTS_PER_TURN = 1024;
     private static final int EVENTS_PER_CLOCK_READING = 16;
-
-    /** Stands for every key of a stage that keeps no state. */
-    private static final byte[] NO_KEY = {};
 
     private final Workshop workshop;
     private final Loop loop;
     private final Tally tally;
     private final Sampler sampler;
-    private final JobCall<?, ?> call;
     private final Rejects rejects;
     private final InputQueue input;
     private final RangeState state;
     private final RangeCache cache;
+    private final RangeKeys keys;
     private final CallWindow window;
     private final LoadMeter load;
+    private final Blockage blockage;
     private final ChangedCells changes;
     private final @Nullable RangeTimers timers;
     private final int[] nextHashes = new int[EVENTS_PER_CLOCK_READING];
     private Checkpoint sealed;
     private Checkpoint counted;
     private boolean stopped;
+    private boolean leftOut;
     private long stopOffset;
     private long stopWatermark;
 
-    private String hold = "";
-    private Optional<CallSite> blockedOn = Optional.empty();
-    private long holdUntilNanos;
-
     Processor(Workshop workshop, Checkpoint start, InputQueue input, RangeState state) {
         this.workshop = workshop;
+        this.sealed = start;
         this.loop = workshop.facilities().ports().loop();
         this.tally = workshop.facilities().tally();
         this.sampler = workshop.pulse().sampler();
         int partition = start.range().partition();
         Layout layout = workshop.stages().layout();
-        this.call = workshop.stages().of(partition);
+        JobCall<?, ?> call = workshop.stages().of(partition);
         this.rejects = new Rejects(call.stage(), layout.locate(partition), workshop.draft(), tally);
         this.input = input;
         this.state = state;
@@ -87,21 +80,11 @@ public final class Processor {
         this.timers = layout.hasTimers(partition)
                 ? new RangeTimers(workshop, start.range().slice(), cache, changes)
                 : null;
-        this.window = new CallWindow(workshop, input, cache, timers, new CallWindow.Keys() {
-            @Override
-            public @Nullable CachedKey keyIfCallable(InputBatch batch, int index) {
-                return Processor.this.keyIfCallable(batch, index);
-            }
-
-            @Override
-            public long leastWatermarkOf(CachedKey key) {
-                return sealed.watermarkOf(key.hash());
-            }
-        });
+        this.keys = new RangeKeys(call, cache, partition, hash -> sealed.watermarkOf(hash));
+        this.window = new CallWindow(workshop, input, cache, timers, keys);
         this.load = new LoadMeter(start.range().slice(), loop.nanos());
-        this.sealed = start;
         this.counted = start;
-        this.holdUntilNanos = loop.nanos();
+        this.blockage = new Blockage(workshop.facilities(), start);
     }
 
     public RangeState state() {
@@ -126,10 +109,15 @@ public final class Processor {
         return window.runAhead(deadlineNanos) || more;
     }
 
+    /** Whether the step's time was up before it could do anything, when it was last asked to process. */
+    boolean wasLeftOut() {
+        return leftOut;
+    }
+
     void tick() {
         state.tick();
         load.tick(loop.nanos());
-        if (!input.isEmpty() && hold.isEmpty()) {
+        if (!input.isEmpty() && !blockage.isBlocked()) {
             workshop.facilities()
                     .pacer()
                     .onQueueing(loop.nanos() - input.headBatch().readNanos(), state.isServed());
@@ -192,15 +180,15 @@ public final class Processor {
                 load.rates(),
                 state.lineage().bytes(),
                 state.bytesLeft(),
-                (hold.isEmpty() ? input.problem() : Optional.of(hold)).or(state::problem),
-                hold.isEmpty() ? Optional.empty() : blockedOn,
+                blockage.problem().or(input::problem).or(state::problem),
+                blockage.site(),
                 waitsFor(),
                 0,
                 input.reading());
     }
 
     private Optional<Wait> waitsFor() {
-        if (!hold.isEmpty()) {
+        if (blockage.isBlocked()) {
             return Optional.of(Wait.CALL);
         }
         if (window.awaited() != null) {
@@ -223,7 +211,8 @@ public final class Processor {
 
     private boolean applyEvents(long deadlineNanos) {
 
-        if (!hold.isEmpty() && loop.nanos() < holdUntilNanos) {
+        leftOut = false;
+        if (blockage.isResting()) {
             return false;
         }
         long wallMillis = timers == null ? 0 : loop.wallMillis();
@@ -233,9 +222,11 @@ public final class Processor {
             if (!timersFirst && input.isEmpty()) {
                 break;
             }
-            boolean turnIsOver = events == EVENTS_PER_TURN
-                    || (events % EVENTS_PER_CLOCK_READING == 0 && loop.nanos() > deadlineNanos);
+            // Also after the first, so that a run of slow calls gives the loop back after each.
+            boolean readsClock = events == 1 || events % EVENTS_PER_CLOCK_READING == 0;
+            boolean turnIsOver = events == EVENTS_PER_TURN || (readsClock && loop.nanos() > deadlineNanos);
             if (turnIsOver || !workshop.committer().hasRoom()) {
+                leftOut = turnIsOver && events == 0;
                 return turnIsOver;
             }
             if (events % EVENTS_PER_CLOCK_READING == 0 && !input.isEmpty()) {
@@ -244,7 +235,7 @@ public final class Processor {
             if (!(timersFirst ? fireNext(nowMillis) : applyNext(nowMillis))) {
                 return false;
             }
-            hold = "";
+            blockage.clear();
         }
         return false;
     }
@@ -265,22 +256,19 @@ public final class Processor {
     /** Returns whether the event is done with. */
     private boolean apply(InputBatch batch, int index, long nowMillis) {
         Records records = batch.records();
-        Optional<Remedy.SkipRecord> skip =
-                workshop.skips().isEmpty() ? Optional.empty() : workshop.skips().find(siteOfHead());
-        if (skip.isPresent()) {
-            window.skipEvent();
-            return !skip.get().deadLetter() || reject(records, index, Skips.REASON);
+        if (!workshop.skips().isEmpty() && workshop.skips().forbids(siteOfHead())) {
+            return skipOrBlock(records, index);
         }
-        CachedKey key = keyIfCallable(batch, index);
+        CachedKey key = keys.keyIfCallable(batch, index);
         if (key == null) {
-            return hasKey(records, index) ? onMisplaced(batch, index) : reject(records, index, "no key");
+            return keys.hasKey(records, index) ? onMisplaced(batch, index) : reject(records, index, "no key");
         }
         boolean done = switch (window.runEvent(key, nowMillis, workshop.draft().mayPutOffEncoding(key))) {
             case Outcome.Done _ -> accept(key);
             case Outcome.Waits _ -> false;
             case Outcome.Late _ -> rejects.addLate(records, index, input.watermark());
             case Outcome.Rejected(String reason) -> reject(records, index, reason);
-            case Outcome.Failed(Throwable error) -> hold(siteOfHead(), "the function threw " + error, error);
+            case Outcome.Failed(Throwable error) -> block(siteOfHead(), "the function threw " + error, error);
         };
         if (done) {
             window.endTurn(key, false);
@@ -288,28 +276,17 @@ public final class Processor {
         return done;
     }
 
-    private @Nullable CachedKey keyIfCallable(InputBatch batch, int index) {
-        Records records = batch.records();
-        if (!call.isKeyed()) {
-            return cache.key(NO_KEY);
+    private boolean skipOrBlock(Records records, int index) {
+        Optional<Remedy.SkipRecord> skip = workshop.skips().find(siteOfHead());
+        if (skip.isEmpty()) {
+            return blockOnHang(siteOfHead());
         }
-        return hasKey(records, index) && !isMisplaced(records, index)
-                ? cache.key(
-                        batch.hashes()[index], records.data(), records.keyStarts()[index], records.keyLengths()[index])
-                : null;
-    }
-
-    private boolean hasKey(Records records, int index) {
-        return records.keyLengths()[index] >= (call.stage().isInternal() ? 0 : 1);
+        window.skipEvent();
+        return !skip.get().deadLetter() || reject(records, index, Skips.REASON);
     }
 
     private boolean onMisplaced(InputBatch batch, int index) {
         return input.partitionCheck().isUnchangedAfter(batch) && reject(batch.records(), index, rejects.misplaced());
-    }
-
-    private boolean isMisplaced(Records records, int index) {
-        return call.partitionOf(records.data(), records.keyStarts()[index], records.keyLengths()[index])
-                != sealed.range().partition();
     }
 
     /** Returns whether to go on. */
@@ -321,16 +298,8 @@ public final class Processor {
         }
         Timer timer = due.get().timer();
         CachedKey key = cache.key(due.get().key());
-        Optional<Remedy.SkipRecord> skip =
-                workshop.skips().isEmpty() ? Optional.empty() : workshop.skips().find(siteOf(due.get()));
-        if (skip.isPresent()) {
-            if (skip.get().deadLetter() && !rejects.add(due.get(), input.position(), Skips.REASON)) {
-                return hold(siteOf(due.get()), "no dead-letter topic can take " + timer, null);
-            }
-            window.skip(due.get());
-            own.onFired(key, timer);
-            workshop.skips().onTimerSkipped(siteOf(due.get()), workshop.committer());
-            return true;
+        if (!workshop.skips().isEmpty() && workshop.skips().forbids(siteOf(due.get()))) {
+            return skipOrBlock(key, due.get());
         }
         switch (window.fire(key, due.get(), nowMillis)) {
             case Outcome.Done _, Outcome.Late _ -> {
@@ -343,7 +312,7 @@ public final class Processor {
             }
             case Outcome.Rejected(String reason) -> {
                 if (!rejects.add(due.get(), input.position(), reason)) {
-                    return hold(
+                    return block(
                             siteOf(due.get()),
                             timer + " failed (" + reason + ") and no dead-letter topic can take it",
                             null);
@@ -351,11 +320,26 @@ public final class Processor {
                 own.onFired(key, timer);
             }
             case Outcome.Failed(Throwable error) -> {
-                return hold(siteOf(due.get()), "for " + timer + " the function threw " + error, error);
+                return block(siteOf(due.get()), "for " + timer + " the function threw " + error, error);
             }
         }
         window.endTurn(key, true);
         load.count(key.hash());
+        return true;
+    }
+
+    private boolean skipOrBlock(CachedKey key, KeyedTimer due) {
+        CallSite site = siteOf(due);
+        Optional<Remedy.SkipRecord> skip = workshop.skips().find(site);
+        if (skip.isEmpty()) {
+            return blockOnHang(site);
+        }
+        if (skip.get().deadLetter() && !rejects.add(due, input.position(), Skips.REASON)) {
+            return block(site, "no dead-letter topic can take " + due.timer(), null);
+        }
+        window.skip(due);
+        Objects.requireNonNull(timers).onFired(key, due.timer());
+        workshop.skips().onTimerSkipped(site, workshop.committer());
         return true;
     }
 
@@ -376,7 +360,7 @@ public final class Processor {
 
     private boolean reject(Records records, int index, String reason) {
         if (!rejects.add(records, index, reason)) {
-            return hold(siteOfHead(), "a bad record (" + reason + ") has no dead-letter topic that can take it", null);
+            return block(siteOfHead(), "a bad record (" + reason + ") has no dead-letter topic that can take it", null);
         }
         sampler.onRejected(sealed.range(), records, index, reason);
         return true;
@@ -391,20 +375,13 @@ public final class Processor {
         return workshop.stages().siteOf(sealed.range().partition(), timer);
     }
 
-    private boolean hold(CallSite site, String why, @Nullable Throwable error) {
-        String message =
-                "blocked at offset " + input.position() + ": " + why + ". To go on without it: " + site.skipCommand();
+    private boolean blockOnHang(CallSite site) {
+        return block(site, workshop.skips().hangAt(site).orElseThrow().explain(), null);
+    }
+
+    private boolean block(CallSite site, String why, @Nullable Throwable error) {
         window.onBlocked();
-        blockedOn = Optional.of(site);
-        if (hold.isEmpty()) {
-            LOG.error("{} {} is {}", sealed.range(), sealed.epoch(), message, error);
-        }
-        if (error != null) {
-            workshop.facilities().ports().witness().sawJobThrow(error);
-        }
-        hold = message;
-        holdUntilNanos =
-                loop.nanos() + workshop.facilities().settings().failureTimeout().toNanos();
+        blockage.block(site, input.position(), why, error);
         return false;
     }
 }

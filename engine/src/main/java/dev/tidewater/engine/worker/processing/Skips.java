@@ -2,6 +2,7 @@ package dev.tidewater.engine.worker.processing;
 
 import dev.tidewater.engine.protocol.AppliedRemedy;
 import dev.tidewater.engine.protocol.CallSite;
+import dev.tidewater.engine.protocol.HungCall;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.worker.committing.Committer;
 import java.util.List;
@@ -11,19 +12,22 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * The records and timers that operators have said to skip, as one term knows them. A skip takes effect in the commit that
- * moves past its record or deletes its timer, so it counts exactly once, as a call would.
+ * The records and timers that the job's code must not be run for, as one term knows them: those that operators have said to skip,
+ * and those that have hung. A skip takes effect in the commit that moves
+ * past its record or deletes its timer, so it counts exactly once, as a call would.
  */
 public final class Skips {
     /** The reason on a dead letter. */
     static final String REASON = "an operator skipped it";
 
     private List<AppliedRemedy> standing = List.of();
+    private List<HungCall> hungCalls = List.of();
 
     /** A job may set the same timer again, and that one is to fire. The value is whether the skip's commit counts. */
     private final Map<Long, Boolean> usedOnTimers = new TreeMap<>();
 
-    public void update(List<AppliedRemedy> remedies) {
+    public void update(List<AppliedRemedy> remedies, List<HungCall> hung) {
+        hungCalls = hung;
         standing = remedies.stream()
                 .filter(applied -> applied.remedy() instanceof Remedy.SkipRecord)
                 .toList();
@@ -37,7 +41,20 @@ public final class Skips {
 
     /** It nearly always is, and then an event costs only this check. */
     boolean isEmpty() {
-        return standing.isEmpty();
+        return standing.isEmpty() && hungCalls.isEmpty();
+    }
+
+    boolean forbids(CallSite site) {
+        return find(site).isPresent() || hangAt(site).isPresent();
+    }
+
+    Optional<HungCall> hangAt(CallSite site) {
+        return hungCalls.stream().filter(call -> call.site().equals(site)).findFirst();
+    }
+
+    boolean hangsInTimestamp(CallSite site) {
+        return hungCalls.stream()
+                .anyMatch(call -> call.inTimestamp() && call.site().equals(site));
     }
 
     /** The latest order counts, since a record that the dead-letter topic cannot take may then be dropped. */

@@ -65,6 +65,7 @@ public final class Cluster {
     private final Map<Long, String> buildsByNonce = new HashMap<>();
     private final List<BiConsumer<Machine, Message>> eavesdroppers = new ArrayList<>(List.of(this::noteRefusals));
     private BiConsumer<Machine, Rare> witness = (_, _) -> {};
+    private BiConsumer<Machine, Worker> onWorkerStart = (_, _) -> {};
     private BiFunction<Machine, Ports, Ports> tap = (_, ports) -> ports;
     private BiConsumer<String, String> onRefusal = (_, why) -> {
         throw new Violation("P11", "the job's only code was refused: " + why);
@@ -192,6 +193,7 @@ public final class Cluster {
             loop.run(machine::retire);
         });
         machine.worker(worker);
+        onWorkerStart.accept(machine, worker);
         worker.warmWhen(() -> world.timeline().now() >= warmNanos);
         return worker.client();
     }
@@ -229,6 +231,11 @@ public final class Cluster {
     /** Sets who is told, from inside the engine's own step, that a machine is on a rare path. */
     public void witness(BiConsumer<Machine, Rare> witness) {
         this.witness = witness;
+    }
+
+    /** Sets who is shown each worker that starts from now on. */
+    public void onWorkerStart(BiConsumer<Machine, Worker> listener) {
+        onWorkerStart = listener;
     }
 
     /** Sets what stands between each process that starts from now on and its ports. */

@@ -133,7 +133,8 @@ public record Scenario(
                 0,
                 Duration.ofMillis(dice.spread(500, 10_000)),
                 Duration.ofMillis(dice.spread(600, 2_000)),
-                Duration.ofMillis(dice.spread(200, 2_000)));
+                Duration.ofMillis(dice.spread(200, 2_000)),
+                Duration.ofSeconds(12));
     }
 
     /** With repeats, which weight them. */

@@ -1,16 +1,23 @@
 package dev.tidewater.verify.sim.jobs;
 
 import dev.tidewater.api.Codecs;
+import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.Partitioner;
+import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.ValueSpec;
+import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Numbers each key's events. Some events and timers throw every time, after writing and emitting, so only a skip gets past them. */
 public final class Poisoned {
     public static final Output<String, String> RESULTS = Output.appends("results", Codecs.STRING, Codecs.STRING);
+
+    /** The event time of every event of the {@link #hanging} job. */
+    public static final long EVENT_MILLIS = 1_000_000;
 
     private static final ValueSpec<Long> COUNT = new ValueSpec<>("count", Codecs.LONG);
 
@@ -28,13 +35,41 @@ public final class Poisoned {
 
     /** @param onLethal is told of every call for a lethal event, even one ahead of its turn */
     public static Job job(Partitioner partitioner, Runnable onLethal) {
-        return Job.reading(Ledger.INPUT, Codecs.STRING, Codecs.STRING)
-                .partitionedBy(partitioner)
-                .keeping(COUNT)
+        return job(
+                Job.reading(Ledger.INPUT, Codecs.STRING, Codecs.STRING).partitionedBy(partitioner), onLethal, _ -> {});
+    }
+
+    /**
+     * The same with event time, and with a way to keep any call from returning.
+     *
+     * @param onCall is given the event, the timer's tag, or {@link #timestampOf} the event
+     */
+    public static Job hanging(Partitioner partitioner, Consumer<String> onCall) {
+        EventTime<String> time = EventTime.of(
+                event -> {
+                    onCall.accept(timestampOf(event));
+                    return EVENT_MILLIS;
+                },
+                Duration.ofSeconds(1));
+        return job(
+                Job.reading(Ledger.INPUT, Codecs.STRING, Codecs.STRING)
+                        .partitionedBy(partitioner)
+                        .eventTime(time),
+                () -> {},
+                onCall);
+    }
+
+    public static String timestampOf(String event) {
+        return "the timestamp of " + event;
+    }
+
+    private static Job job(Stage.Builder<String, String> input, Runnable onLethal, Consumer<String> onCall) {
+        return input.keeping(COUNT)
                 .writing(RESULTS)
                 .deadLetters(Ledger.DEAD_LETTERS)
                 .onTimer((key, timer, context) -> {
                     context.emit(RESULTS, key, timer.tag());
+                    onCall.accept(timer.tag());
                     if (timer.tag().startsWith("bad")) {
                         throw new IllegalStateException(timer.tag() + " went off");
                     }
@@ -48,6 +83,7 @@ public final class Poisoned {
                     long count = context.state(COUNT).orElse(0L) + 1;
                     context.state(COUNT).set(count);
                     context.emit(RESULTS, key, event + " is number " + count);
+                    onCall.accept(event);
                     if (kind == Kind.POISON) {
                         throw new IllegalStateException(event + " is poison");
                     }

@@ -14,6 +14,15 @@ import java.util.Queue;
  * calls to a port: what it sends afterwards is dropped, or held until it wakes.
  */
 public final class SimLoop implements Loop {
+    /** Thrown by a job in place of never returning. The engine catches no such error, so it stays as it was inside the call. */
+    public static final class Hang extends Error {
+        private static final long serialVersionUID = 1L;
+
+        public Hang() {
+            super(null, null, false, false);
+        }
+    }
+
     /** Keeps a process that reschedules itself at once from stopping time. */
     private static final long TURN_NANOS = 20 * Timeline.MICROS;
 
@@ -28,10 +37,13 @@ public final class SimLoop implements Loop {
 
     private final Queue<Runnable> heldTimers = new ArrayDeque<>();
     private final Queue<Runnable> heldTraffic = new ArrayDeque<>();
+    private final Queue<Runnable> heldBeside = new ArrayDeque<>();
     private final double oddsOfPinning;
     private long clockNanos;
     private long wallSkewMillis;
     private int pauses;
+    private int longCalls;
+    private boolean onAnotherThread;
     private int suspensions;
     private long suspendedAtNanos;
     private long suspendedForNanos;
@@ -101,12 +113,36 @@ public final class SimLoop implements Loop {
         if (!alive) {
             return;
         }
-        if (pauses > 0) {
+        if (!canRun()) {
             held.add(action);
             return;
         }
         world.timeline().speaker(host);
-        action.run();
+        try {
+            action.run();
+        } catch (Hang _) {
+            longCalls++;
+        }
+    }
+
+    private boolean canRun() {
+        return pauses == 0 && (longCalls == 0 || onAnotherThread);
+    }
+
+    /** Runs something on another of the process's threads, which a pause stops but a long call does not. */
+    public void runBeside(Runnable action) {
+        onAnotherThread = true;
+        runOrHold(action, heldBeside);
+        onAnotherThread = false;
+    }
+
+    /** Keeps the engine's thread for so long, as the call that it is in would by being slow. */
+    public void occupy(long nanos) {
+        longCalls++;
+        world.timeline().after(nanos, () -> {
+            longCalls--;
+            runHeld();
+        });
     }
 
     /** Returns what wakes the process. */
@@ -130,11 +166,18 @@ public final class SimLoop implements Loop {
         };
     }
 
-    /** The threads of a process wake in no particular order, so overdue timers may or may not see what came meanwhile. */
     private void resume() {
         pauses--;
+        while (pauses == 0 && !heldBeside.isEmpty()) {
+            runBeside(heldBeside.remove());
+        }
+        runHeld();
+    }
+
+    /** The threads of a process wake in no particular order, so overdue timers may or may not see what came meanwhile. */
+    private void runHeld() {
         double timersFirst = world.dice().below(3) / 2.0;
-        while (alive && pauses == 0 && !(heldTimers.isEmpty() && heldTraffic.isEmpty())) {
+        while (alive && canRun() && !(heldTimers.isEmpty() && heldTraffic.isEmpty())) {
             boolean timer = heldTraffic.isEmpty()
                     || (!heldTimers.isEmpty() && world.dice().chance(timersFirst));
             run((timer ? heldTimers : heldTraffic).remove());
@@ -145,6 +188,7 @@ public final class SimLoop implements Loop {
         alive = false;
         heldTimers.clear();
         heldTraffic.clear();
+        heldBeside.clear();
     }
 
     public void setWallSkewMillis(long skew) {

@@ -79,6 +79,7 @@ public final class SimNetwork {
             world.timeline().after(delay, () -> {
                 Endpoint target = reach(peer);
                 if (target != null) {
+                    target.loop.runBeside(() -> target.announce(lane, message));
                     target.loop.run(() -> target.hear(message));
                 }
             });
@@ -95,6 +96,12 @@ public final class SimNetwork {
             }
             target.callers.add(this);
             return target;
+        }
+
+        private void announce(Lane lane, byte[] message) {
+            if (listener != null && lane == Lane.URGENT) {
+                listener.onArrival(message);
+            }
         }
 
         private void hear(byte[] message) {

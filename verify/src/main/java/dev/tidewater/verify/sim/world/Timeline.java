@@ -78,7 +78,7 @@ public final class Timeline {
     }
 
     /** The process whose code is running, or nothing between processes. */
-    String speaker() {
+    public String speaker() {
         return speaker;
     }
 

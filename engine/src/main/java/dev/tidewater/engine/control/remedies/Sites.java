@@ -1,0 +1,50 @@
+package dev.tidewater.engine.control.remedies;
+
+import dev.tidewater.engine.control.log.ControlState;
+import dev.tidewater.engine.control.log.Tenure;
+import dev.tidewater.engine.control.membership.Roster;
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.protocol.CallSite;
+import dev.tidewater.engine.protocol.Layout;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Finds the ranges that a record or a timer may belong to, and how far they have come. */
+final class Sites {
+    private final ControlState state;
+    private final Roster roster;
+
+    Sites(ControlState state, Roster roster) {
+        this.state = state;
+        this.roster = roster;
+    }
+
+    /** Offsets in reports are those of commits that count, so no later owner can come to the record again. */
+    boolean isPassed(CallSite site) {
+        return tenuresAt(site)
+                .allMatch(tenure -> roster.statusOf(tenure)
+                        .filter(status -> status.offset() > site.offset())
+                        .isPresent());
+    }
+
+    Stream<Tenure> tenuresAt(CallSite site) {
+        return partitionOf(site).stream().boxed().flatMap(partition -> state.currentIn(Range.whole(partition)));
+    }
+
+    /** As the job numbers them. */
+    OptionalInt partitionOf(CallSite site) {
+        Layout layout = state.layout();
+        int index = site.partition().index();
+        return IntStream.range(0, layout.inputs().size())
+                .filter(stage -> {
+                    Layout.Input input = layout.inputs().get(stage);
+                    return input.stage().equals(site.stage())
+                            && input.topic().equals(site.partition().topic())
+                            && index >= 0
+                            && index < input.partitions();
+                })
+                .map(stage -> layout.firstPartitionOf(stage) + index)
+                .findFirst();
+    }
+}

@@ -1,0 +1,39 @@
+package dev.tidewater.engine.protocol;
+
+import dev.tidewater.engine.wire.Field;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/**
+ * A call of the job's code that had not returned after {@link Settings#callTimeout}. Once it is in the control log, no worker with
+ * the same code makes it again, and its range is blocked there.
+ *
+ * @param build of the code that hung
+ * @param inTimestamp whether it hung as the record's event time was read, which every range of the partition does
+ * @param stack the innermost frames, less the JDK's and the engine's; the worker's log has them all
+ */
+public record HungCall(
+        @Field(1) CallSite site,
+        @Field(2) String build,
+        @Field(3) boolean inTimestamp,
+        @Field(4) long timeoutMillis,
+        @Field(5) List<String> stack) {
+    private static final int FRAMES_IN_A_STATUS = 3;
+
+    /** Whether the other, once logged, would keep nothing more from being run than this does. */
+    public boolean covers(HungCall other) {
+        return site.equals(other.site) && build.equals(other.build) && (inTimestamp || !other.inTimestamp);
+    }
+
+    /** The cause, and the ways out other than a skip. */
+    public String explain() {
+        String frames = stack.stream().limit(FRAMES_IN_A_STATUS).collect(Collectors.joining(", from "));
+
+        return "the job's code hung on %s, at %s: it had not returned after the call-timeout of %s. Upgrade to code that is mended, or run this code on it again with '%s'"
+                .formatted(
+                        site,
+                        frames.isEmpty() ? "an unknown place" : frames,
+                        timeoutMillis % 1000 == 0 ? timeoutMillis / 1000 + " s" : timeoutMillis + " ms",
+                        site.retryCommand());
+    }
+}

@@ -1,0 +1,100 @@
+package dev.tidewater.engine.worker;
+
+import dev.tidewater.engine.migration.Facilities;
+import dev.tidewater.engine.protocol.RangeStatus;
+import dev.tidewater.engine.protocol.Report;
+import dev.tidewater.engine.protocol.Stance;
+import dev.tidewater.engine.protocol.TermFigures;
+import dev.tidewater.engine.protocol.Vitals;
+import dev.tidewater.engine.protocol.Wait;
+import dev.tidewater.engine.store.StoreGuard;
+import dev.tidewater.engine.worker.committing.Committer;
+import dev.tidewater.engine.worker.processing.HeldRange;
+import dev.tidewater.engine.worker.processing.Workshop;
+import dev.tidewater.engine.worker.vitals.Sampler;
+import dev.tidewater.engine.worker.vitals.TroubleLog;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/** What a term says of itself, to the controller and in its own metrics. */
+final class Reports {
+    private final Workshop workshop;
+    private final Facilities facilities;
+    private final Collection<HeldRange> ranges;
+    private final Snapshots snapshots;
+    private final Cuts cuts;
+    private final StoreGuard guard;
+    private final Supplier<Stance> stance;
+    private final TroubleLog troubleLog = new TroubleLog();
+
+    Reports(
+            Workshop workshop,
+            Collection<HeldRange> ranges,
+            Snapshots snapshots,
+            Cuts cuts,
+            StoreGuard guard,
+            Supplier<Stance> stance) {
+        this.workshop = workshop;
+        this.facilities = workshop.facilities();
+        this.ranges = ranges;
+        this.snapshots = snapshots;
+        this.cuts = cuts;
+        this.guard = guard;
+        this.stance = stance;
+    }
+
+    Report forHeartbeat() {
+        Report report = report(workshop.pulse().sampler().takeVitals(behindMillis()));
+        report.vitals().ifPresent(vitals -> troubleLog.onReport(report, vitals));
+        return report;
+    }
+
+    TermFigures figures() {
+        Sampler sampler = workshop.pulse().sampler();
+        return new TermFigures(
+                facilities.admission().term(),
+                report(Optional.empty()),
+                behindMillis(),
+                sampler.latency(),
+                sampler.commitLatency());
+    }
+
+    private long behindMillis() {
+        long now = facilities.ports().loop().wallMillis();
+        return ranges.stream().mapToLong(range -> range.behindMillis(now)).max().orElse(0);
+    }
+
+    private Report report(Optional<Vitals> vitals) {
+        Committer committer = workshop.committer();
+        return new Report(
+                stance.get(),
+                committer.restatement(),
+                committer.recoveryPoint(),
+                ranges.stream()
+                        .flatMap(range -> range.unloggedClosing().stream())
+                        .toList(),
+                ranges.stream()
+                        .flatMap(range -> range.status().map(status -> withWait(range, status)).stream())
+                        .toList(),
+                Duration.ofNanos(committer.stalledNanos()).toMillis(),
+                facilities.tally().toCounters(facilities.memory().usedBytes()),
+                committer.problems(),
+                vitals,
+                workshop.skips().skippedTimers(),
+                guard.check(),
+                committer.isThrottled(),
+                committer.timeoutMillis(),
+                committer.doubts());
+    }
+
+    /** What keeps a range from its turn in the term's step says more than what it would do next. */
+    private RangeStatus withWait(HeldRange range, RangeStatus status) {
+        return status.waitingFor(status.waitsFor()
+                .map(own -> workshop.committer()
+                        .waitsFor()
+                        .or(() -> snapshots.waitOf(range))
+                        .orElse(cuts.isPaused(range) ? Wait.SAVEPOINT : own)));
+    }
+}

@@ -1,0 +1,59 @@
+package dev.tidewater.engine.worker.processing;
+
+import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.migration.Facilities;
+import dev.tidewater.engine.protocol.CallSite;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The record or timer that one range cannot get past, if there is one. It is looked at again after each failure timeout. */
+final class Blockage {
+    private static final Logger LOG = LoggerFactory.getLogger(Blockage.class);
+
+    private final Facilities facilities;
+    private final String subject;
+    private @Nullable CallSite site;
+    private String problem = "";
+    private long retryAtNanos;
+
+    Blockage(Facilities facilities, Checkpoint start) {
+        this.facilities = facilities;
+        this.subject = start.range() + " " + start.epoch();
+    }
+
+    void block(CallSite at, long position, String why, @Nullable Throwable error) {
+        problem = "blocked at offset " + position + ": " + why + ". To go on without it: " + at.skipCommand();
+        if (!at.equals(site)) {
+            LOG.error("{} is {}", subject, problem, error);
+        }
+        if (error != null) {
+            facilities.ports().witness().sawJobThrow(error);
+        }
+        site = at;
+        retryAtNanos = facilities.ports().loop().nanos()
+                + facilities.settings().failureTimeout().toNanos();
+    }
+
+    void clear() {
+        site = null;
+    }
+
+    boolean isBlocked() {
+        return site != null;
+    }
+
+    /** Whether it is too soon to try again. */
+    boolean isResting() {
+        return isBlocked() && facilities.ports().loop().nanos() < retryAtNanos;
+    }
+
+    Optional<CallSite> site() {
+        return Optional.ofNullable(site);
+    }
+
+    Optional<String> problem() {
+        return site().map(_ -> problem);
+    }
+}
