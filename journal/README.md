@@ -35,6 +35,7 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 
 ## Speed
 - [The baseline](baseline.md)
+- [Calls that are slow or hang](calls-that-hang.md)
 - [Cold workers](cold-workers.md), [warming up on real input](warm-up-on-real-input.md) and [the JVM's collector](collector.md)
 - [What a first touch brings](first-touch.md)
 - [Pacing](pacing.md)

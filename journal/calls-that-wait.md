@@ -58,5 +58,4 @@ The plain job, with 10 GB a worker on 2-core machines. [docs/benchmarks.md](../d
 The aims for rescales and failovers are missed, by a wide margin. The worst seconds are the first three of a move, when a new owner has a cold cache. Profiles of
 the old owners show no pause for garbage or locks of that length. We have not found the cause.
 
-A call that hangs in the job's own code still holds its worker's thread. It is named within seconds, but after the restart it hangs the next owner too, until
-an operator runs `skip-record`.
+A call that hangs in the job's own code still holds its worker's thread. [A later page](calls-that-hang.md) says how that is contained.

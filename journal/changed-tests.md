@@ -50,6 +50,8 @@ That is right if Kafka no longer knows the producer. The check now resends, but 
 One later change has not had this check. `SavepointsIT` expected `--fresh-input` on the saved topic to count every record twice, and now expects
 [a refusal](changing-inputs.md#a-savepoint-that-retention-has-passed). `ChangingInputIT` covers that option on another topic.
 
+`BlockedJobIT` expected a record that hangs to get both its workers stuck. It now expects [one to exit](calls-that-hang.md) and the other to block that range. This has not had the check either.
+
 ## The ways out, against each other
 Each way out had been tested alone. Reading them in pairs found five faults, each of which now has a test that fails without its fix.
 
