@@ -44,7 +44,8 @@ We built only the last of these, so the others have no figures.
 
 ## How it is checked
 `tidewater simulate --job HANGS` throws an error that the engine does not catch in place of a hang, which leaves the engine as it was inside the call. Only the watch then runs in that process.
-Seven planted bugs show that `HangChecker` notices the loss of each safeguard. `BlockedJobIT` does the same on real processes, down to a single worker and a restart of every node.
+Seven planted bugs show that `HangChecker` notices the loss of each safeguard. One went uncaught at first, because the checker threw from inside the timestamp function and the engine swallowed that.
+`BlockedJobIT` does the same on real processes, down to a single worker and a restart of every node.
 
 ## What is left
 A worker's other ranges stand still until the timeout. A hang in a view, or in an encoding that was put off until the commit, restarts the worker and blocks nothing.

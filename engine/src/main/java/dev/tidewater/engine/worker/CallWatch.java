@@ -50,7 +50,6 @@ public final class CallWatch {
 
     private Optional<Glimpse> last = Optional.empty();
     private long lastNanos;
-
     private Message.@Nullable TimedOut report;
 
     CallWatch(

@@ -17,6 +17,7 @@ final class Blockage {
     private @Nullable CallSite site;
     private String problem = "";
     private long retryAtNanos;
+    private boolean threw;
 
     Blockage(Facilities facilities, Checkpoint start) {
         this.facilities = facilities;
@@ -25,13 +26,15 @@ final class Blockage {
 
     void block(CallSite at, long position, String why, @Nullable Throwable error) {
         problem = "blocked at offset " + position + ": " + why + ". To go on without it: " + at.skipCommand();
-        if (!at.equals(site)) {
+        // A call that hung may throw when it is retried, and that is news.
+        if (!at.equals(site) || (error != null && !threw)) {
             LOG.error("{} is {}", subject, problem, error);
         }
         if (error != null) {
             facilities.ports().witness().sawJobThrow(error);
         }
         site = at;
+        threw = error != null;
         retryAtNanos = facilities.ports().loop().nanos()
                 + facilities.settings().failureTimeout().toNanos();
     }

@@ -57,7 +57,10 @@ public final class HangChecker {
         boolean wasKnown =
                 startNanos.getOrDefault(lifeOf(machine), 0L) > knownSinceNanos.getOrDefault(site, Long.MAX_VALUE);
         if (wasKnown || !(haveHung.add(site) || inTimestamp || mayFail)) {
-            throw new Violation("P5", machine + " hangs on " + site + ", which has cost a restart already");
+            // This runs inside the job's code, and the engine would catch what it threw.
+            timeline.after(0, () -> {
+                throw new Violation("P5", machine + " hangs on " + site + ", which has cost a restart already");
+            });
         }
         hungOn.put(lifeOf(machine), site);
     }
