@@ -1,5 +1,7 @@
 package dev.tidewater.verify.sim.ports;
 
+import static dev.tidewater.verify.sim.ports.StoredBatch.firstEndingAfter;
+
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
@@ -14,22 +16,16 @@ import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.Weather.Mishap;
 import dev.tidewater.verify.sim.world.World;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A Kafka partition as its leader holds it: replicated batches, then a tail that a new leader may lack. What it knows of
- * producers it takes from its batches, the tail included, and it forgets one by the stamp on its last, as a broker does.
- * So that knowledge outlives records that are deleted or compacted, until a replica is rebuilt from what is left.
+ * producers is in {@link ProducerStates}, and what compaction has taken in its {@link Cleaner}.
  */
 public final class SimPartition {
     static final long NO_PRODUCER = -1;
@@ -41,19 +37,11 @@ public final class SimPartition {
     public static final int DEFAULT_MAX_MESSAGE_BYTES = Topics.MAX_JOB_BATCH_BYTES;
 
     private static final long MOST_STAMP_LEAD_MILLIS = 3_600_000;
-    private static final int REMEMBERED_BATCHES = 5;
     private static final long READ_WAIT_NANOS = 300 * Timeline.MILLIS;
 
     /** Hears of each record once, when it can no longer be lost. */
     public interface Observer {
         void onReplicated(Partition partition, long offset, Entry entry);
-    }
-
-    /** Offsets past its entries, up to {@code end}, are a gap such as transaction markers leave. */
-    private record Batch(long base, long end, long millis, long producerId, int firstSequence, List<Entry> entries) {
-        int lastSequence() {
-            return (firstSequence + entries.size() - 1) & Integer.MAX_VALUE;
-        }
     }
 
     private record Waiter(long until, Runnable action) {}
@@ -62,13 +50,9 @@ public final class SimPartition {
     private final Partition name;
     private final Observer observer;
     private final HiddenRecords hidden = new HiddenRecords();
-    private final List<Batch> batches = new ArrayList<>();
-
-    /** By producer id, the offset before which its batches are forgotten. */
-    private final Map<Long, Long> forgottenBefore = new HashMap<>();
-
-    /** The base offsets of the batches that compaction has removed, headers and all. */
-    private final Set<Long> compacted = new HashSet<>();
+    private final List<StoredBatch> batches = new ArrayList<>();
+    private final ProducerStates producers;
+    private final Cleaner cleaner;
 
     /** For each earlier leader epoch, where the first later one begins in this log. */
     private final List<Long> epochEnds = new ArrayList<>();
@@ -87,6 +71,8 @@ public final class SimPartition {
         this.world = world;
         this.name = name;
         this.observer = observer;
+        this.producers = new ProducerStates(world.coverage(), batches, this::nowMillis);
+        this.cleaner = new Cleaner(producers, hidden);
     }
 
     /** As with {@code LogAppendTime}: it ignores senders' stamps, and uses a clock that is behind the other brokers'. */
@@ -124,13 +110,13 @@ public final class SimPartition {
     }
 
     private long endOf(int count) {
-        return count == 0 ? 0 : batches.get(count - 1).end;
+        return count == 0 ? 0 : batches.get(count - 1).end();
     }
 
     /** Adds what another producer has had acknowledged, and then a gap. Returns the first offset. */
     public long produce(List<Entry> entries, long millis, int gap) {
         long base = endOf(batches.size());
-        batches.add(new Batch(base, base + entries.size() + gap, millis, NO_PRODUCER, 0, entries));
+        batches.add(new StoredBatch(base, base + entries.size() + gap, millis, NO_PRODUCER, 0, entries));
         replicate(batches.size());
         return base;
     }
@@ -155,9 +141,9 @@ public final class SimPartition {
                     Result.Fault.BATCH_REFUSED, name + " is compacted, and takes no record without a key"));
             return;
         }
-        List<Batch> known = producerId == NO_PRODUCER ? List.of() : rememberedBatchesOf(producerId);
-        for (Batch batch : known) {
-            if (batch.firstSequence == firstSequence && batch.entries.size() == entries.size()) {
+        List<StoredBatch> known = producerId == NO_PRODUCER ? List.of() : producers.batchesOf(producerId);
+        for (StoredBatch batch : known) {
+            if (batch.firstSequence() == firstSequence && batch.entries().size() == entries.size()) {
                 world.coverage().reached(Situation.DUPLICATE_BATCH_IGNORED);
                 acknowledge(batch, then);
                 return;
@@ -169,8 +155,8 @@ public final class SimPartition {
             return;
         }
         long base = endOf(batches.size());
-        Batch batch = new Batch(base, base + entries.size(), stamp, producerId, firstSequence, entries);
-        if (known.isEmpty() && forgottenBefore.containsKey(producerId)) {
+        StoredBatch batch = new StoredBatch(base, base + entries.size(), stamp, producerId, firstSequence, entries);
+        if (known.isEmpty() && producers.hasEverForgotten(producerId)) {
             world.coverage().reached(Situation.UNKNOWN_PRODUCER_BEGAN_MIDWAY);
         }
         if (batch.lastSequence() < firstSequence) {
@@ -185,33 +171,12 @@ public final class SimPartition {
         return world.timeline().wallMillis() - ownClockLagMillis.orElse(0);
     }
 
-    /** Newest first. A broker looks for expired producers now and then; this one has always just done so. */
-    private List<Batch> rememberedBatchesOf(long producerId) {
-        List<Batch> found = new ArrayList<>();
-        int oldest = firstEndingAfter(forgottenBefore.getOrDefault(producerId, 0L));
-        for (int i = batches.size() - 1; i >= oldest && found.size() < REMEMBERED_BATCHES; i--) {
-            if (batches.get(i).producerId == producerId) {
-                found.add(batches.get(i));
-            }
-        }
-        if (found.isEmpty() || !hasExpired(found.getFirst())) {
-            return found;
-        }
-        world.coverage().reached(Situation.PRODUCER_FORGOTTEN);
-        forgottenBefore.put(producerId, found.getFirst().end);
-        return List.of();
-    }
-
-    private boolean hasExpired(Batch batch) {
-        return nowMillis() - batch.millis >= PRODUCER_EXPIRY_MILLIS;
-    }
-
-    private void acknowledge(Batch batch, Consumer<Result<Long>> then) {
-        Runnable answer = () -> then.accept(Result.ok(batch.base));
-        if (batch.end <= endOf(replicatedBatches)) {
+    private void acknowledge(StoredBatch batch, Consumer<Result<Long>> then) {
+        Runnable answer = () -> then.accept(Result.ok(batch.base()));
+        if (batch.end() <= endOf(replicatedBatches)) {
             answer.run();
         } else {
-            writers.add(new Waiter(batch.end, answer));
+            writers.add(new Waiter(batch.end(), answer));
         }
     }
 
@@ -230,9 +195,9 @@ public final class SimPartition {
     private void replicate(int count) {
         // An observer may have changed the leader, and so cut the tail.
         while (replicatedBatches < Math.min(count, batches.size())) {
-            Batch batch = batches.get(replicatedBatches++);
-            for (int i = 0; i < batch.entries.size(); i++) {
-                observer.onReplicated(name, batch.base + i, batch.entries.get(i));
+            StoredBatch batch = batches.get(replicatedBatches++);
+            for (int i = 0; i < batch.entries().size(); i++) {
+                observer.onReplicated(name, batch.base() + i, batch.entries().get(i));
             }
         }
         List<Waiter> waiting = writers;
@@ -267,9 +232,9 @@ public final class SimPartition {
     SimPartition frozenCopy(boolean misleadsWriters) {
         SimPartition copy = new SimPartition(world, name, (_, _, _) -> {});
         copy.batches.addAll(batches);
-        copy.forgottenBefore.putAll(forgottenBefore);
+        producers.copyTo(copy.producers);
         copy.epochEnds.addAll(epochEnds);
-        copy.compacted.addAll(compacted);
+        cleaner.copyTo(copy.cleaner);
         hidden.copyTo(copy.hidden);
         copy.ownClockLagMillis = ownClockLagMillis;
         copy.replicatedBatches = replicatedBatches;
@@ -301,12 +266,12 @@ public final class SimPartition {
     public long electUncleanly(int lostBatches, BiConsumer<Partition, Entry> onLost) {
         long end = extent().end();
         int replicatedBefore = replicatedBatches;
-        replicatedBatches =
-                Math.max(replicatedBatches - lostBatches, Math.min(replicatedBatches, firstEndingAfter(start) + 1));
+        replicatedBatches = Math.max(
+                replicatedBatches - lostBatches, Math.min(replicatedBatches, firstEndingAfter(batches, start) + 1));
         show(batches.subList(replicatedBatches, replicatedBefore), onLost);
         batches.subList(replicatedBatches, batches.size()).clear();
-        compacted.removeIf(base -> base >= writtenEnd());
-        forgottenBefore.replaceAll((_, offset) -> Math.min(offset, writtenEnd()));
+        cleaner.onCutBackTo(writtenEnd());
+        producers.onCutBackTo(writtenEnd());
         changeLeader();
         return end - extent().end();
     }
@@ -316,67 +281,28 @@ public final class SimPartition {
         show(batches, viewer);
     }
 
-    private void show(List<Batch> some, BiConsumer<Partition, Entry> viewer) {
-        some.forEach(batch -> batch.entries.forEach(entry -> viewer.accept(name, entry)));
+    private void show(List<StoredBatch> some, BiConsumer<Partition, Entry> viewer) {
+        some.forEach(batch -> batch.entries().forEach(entry -> viewer.accept(name, entry)));
     }
 
     /** The cleaner removes some batches, as if other producers had written their keys again. */
     public void compact() {
-        for (Batch batch : batches.subList(0, replicatedBatches)) {
-            if (world.dice().chance(0.6)) {
-                compacted.add(batch.base);
-            }
-        }
-        keepLastHeaders();
+        cleaner.removeSome(batches.subList(0, replicatedBatches), world.dice());
     }
 
-    /** The cleaner removes each record whose key comes again, and readers no longer get it. */
     public void compactByKey() {
-        Set<String> later = new HashSet<>();
-        for (Batch batch : batches.subList(0, replicatedBatches).reversed()) {
-            boolean anyKept = false;
-            for (int i = batch.entries.size() - 1; i >= 0; i--) {
-                if (later.add(Arrays.toString(batch.entries.get(i).key()))) {
-                    anyKept = true;
-                } else {
-                    hidden.remove(batch.base + i);
-                }
-            }
-            if (!anyKept) {
-                compacted.add(batch.base);
-            }
-        }
-        keepLastHeaders();
+        cleaner.removeByKey(batches.subList(0, replicatedBatches));
     }
 
-    /** The cleaner keeps the header of each remembered producer's last batch. */
-    private void keepLastHeaders() {
-        producers()
-                .forEach(id -> rememberedBatchesOf(id).stream()
-                        .filter(batch -> batch.end <= extent().end())
-                        .limit(1)
-                        .forEach(last -> compacted.remove(last.base)));
-    }
-
-    /** As on a reassignment: the new replica knows only the producers whose batches it could still fetch. */
+    /** As on a reassignment: the new leader knows only the producers whose batches it could still fetch. */
     public void rebuildFromRecords() {
-        long deletedBefore = endOf(firstEndingAfter(start));
-        for (long id : producers()) {
-            if (rememberedBatchesOf(id).stream().limit(1).anyMatch(last -> last.end <= deletedBefore)) {
-                world.coverage().reached(Situation.PRODUCER_LOST_IN_A_REASSIGNMENT);
-            }
-            forgottenBefore.merge(id, deletedBefore, Math::max);
-        }
+        producers.rebuildFrom(endOf(firstEndingAfter(batches, start)));
         changeLeader();
-    }
-
-    private List<Long> producers() {
-        return batches.stream().map(Batch::producerId).distinct().toList();
     }
 
     /** Whether it has known the producer all the time since it ended at this offset. */
     public boolean hasRememberedSince(long producerId, long offset) {
-        return rememberedBatchesOf(producerId).stream().anyMatch(batch -> batch.end <= offset);
+        return producers.batchesOf(producerId).stream().anyMatch(batch -> batch.end() <= offset);
     }
 
     /** With the unreplicated tail. */
@@ -386,7 +312,7 @@ public final class SimPartition {
 
     /** As after an unclean election: it loses the batches that end after an offset, replicated though they were. */
     public void truncate(long offset) {
-        batches.subList(firstEndingAfter(offset), batches.size()).clear();
+        batches.subList(firstEndingAfter(batches, offset), batches.size()).clear();
         replicatedBatches = Math.min(replicatedBatches, batches.size());
     }
 
@@ -428,54 +354,43 @@ public final class SimPartition {
         int mostBatches = world.dice().chance(0.2) ? world.dice().between(1, 8) : Integer.MAX_VALUE;
         RecordColumns columns = new RecordColumns();
         long next = offset;
-        for (int i = firstEndingAfter(offset); i < replicatedBatches && mostBatches-- > 0; i++) {
-            Batch batch = batches.get(i);
-            if (batch.base >= hidden.stableEnd(Long.MAX_VALUE)) {
+        for (int i = firstEndingAfter(batches, offset); i < replicatedBatches && mostBatches-- > 0; i++) {
+            StoredBatch batch = batches.get(i);
+            if (batch.base() >= hidden.stableEnd(Long.MAX_VALUE)) {
                 break;
             }
-            for (long at = Math.max(offset, batch.base); at < batch.base + batch.entries.size(); at++) {
+            for (long at = Math.max(offset, batch.base());
+                    at < batch.base() + batch.entries().size();
+                    at++) {
                 if (!hidden.isRemoved(at)
-                        && !columns.add(at, batch.millis, batch.entries.get((int) (at - batch.base)), maxBytes)) {
+                        && !columns.add(at, batch.millis(), batch.entries().get((int) (at - batch.base())), maxBytes)) {
                     return Result.ok(columns.finish(at, extent().end()));
                 }
             }
-            next = batch.end;
+            next = batch.end();
         }
         return Result.ok(columns.finish(next, extent().end()));
-    }
-
-    private int firstEndingAfter(long offset) {
-        int low = 0;
-        int high = batches.size();
-        while (low < high) {
-            int middle = (low + high) >>> 1;
-            if (batches.get(middle).end > offset) {
-                high = middle;
-            } else {
-                low = middle + 1;
-            }
-        }
-        return low;
     }
 
     /** What it remembers may be unreplicated, so then the answer waits, and is lost with the tail. */
     void trace(long producerId, Position floor, TopicId topicId, Consumer<Result<ProducerTrace>> then) {
         Position end = end(topicId);
-        List<Batch> known = rememberedBatchesOf(producerId);
+        List<StoredBatch> known = producers.batchesOf(producerId);
         if (!known.isEmpty()) {
-            Batch last = known.getFirst();
-            if (last.end <= start) {
+            StoredBatch last = known.getFirst();
+            if (last.end() <= start) {
                 world.coverage().reached(Situation.DELETED_BATCH_REMEMBERED);
             }
             acknowledge(last, _ -> then.accept(Result.ok(ProducerTrace.remembered(end, last.lastSequence()))));
             return;
         }
         ProducerTrace.Scan scan = new ProducerTrace.Scan(floor, end, start, endOfEpoch(floor.leaderEpoch()));
-        for (int i = firstEndingAfter(Math.max(start, scan.nextOffset())); i < replicatedBatches; i++) {
-            Batch batch = batches.get(i);
-            if (!compacted.contains(batch.base)) {
-                boolean own = batch.producerId == producerId;
-                scan.onBatch(batch.base, batch.end, own ? OptionalInt.of(batch.lastSequence()) : OptionalInt.empty());
+        for (int i = firstEndingAfter(batches, Math.max(start, scan.nextOffset())); i < replicatedBatches; i++) {
+            StoredBatch batch = batches.get(i);
+            if (!cleaner.hasRemoved(batch)) {
+                boolean own = batch.producerId() == producerId;
+                scan.onBatch(
+                        batch.base(), batch.end(), own ? OptionalInt.of(batch.lastSequence()) : OptionalInt.empty());
             }
         }
         ProducerTrace trace = scan.finish();
