@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -28,10 +29,18 @@ class PlantedBugsIT {
     /** As many as {@code SimulationTest} runs, so a real bug of the same kind would fail the build. */
     private static final int MOST_SEEDS = 2_000;
 
+    /** Most hunts are over within these, before the optimising compiler would have paid for itself. The rest get it. */
+    private static final int FIRST_SEEDS = 100;
+
     private static final int PATIENCE_MINUTES = 20;
     private static final int CORES = Runtime.getRuntime().availableProcessors();
     /** A few bugs take most of the time, so each hunt has several threads. */
     private static final int THREADS_PER_HUNT = Math.min(CORES, 4);
+
+    private static final List<String> QUICK_TO_START =
+            List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-Xmx512m");
+    private static final List<String> QUICK_TO_RUN =
+            List.of("-XX:+UseParallelGC", "-XX:ActiveProcessorCount=" + THREADS_PER_HUNT, "-Xmx1g", "-Xmn512m");
 
     private static final Path HOME = Path.of(System.getProperty("tidewater.home"));
 
@@ -57,9 +66,7 @@ class PlantedBugsIT {
     }
 
     private static void requireCaught(PlantedBug bug, List<String> failures) {
-        String caught = failures.stream()
-                .filter(line -> line.matches("\\d+ " + bug.checker() + " .*"))
-                .findFirst()
+        String caught = findCatch(bug, failures)
                 .orElseThrow(() -> new AssertionError(bug.checker() + " missed " + bug.name() + " in " + MOST_SEEDS
                         + " seeds. Aim the simulator's faults better; do not drop the bug. Other failures: "
                         + failures.stream().limit(5).toList()));
@@ -70,27 +77,39 @@ class PlantedBugsIT {
         System.out.printf("%-42s %-20s seed %d%n", bug.name(), bug.checker(), seed);
     }
 
+    private static Optional<String> findCatch(PlantedBug bug, List<String> failures) {
+        return failures.stream()
+                .filter(line -> line.matches("\\d+ " + bug.checker() + " .*"))
+                .findFirst();
+    }
+
     private static List<String> hunt(PlantedBug bug) throws IOException, InterruptedException {
         // A new directory, or a class left by an earlier form of the bug would still be on the class path.
         Path directory = Files.createTempDirectory(
                 Files.createDirectories(HOME.resolve("verify/target/planted-bugs")), bug.name() + "-");
         bug.plant(HOME.resolve("engine/src/main/java"), directory);
-        Path output = directory.resolve("failures.txt");
+        List<String> failures = new ArrayList<>(trySeeds(bug, directory, 1, FIRST_SEEDS, QUICK_TO_START));
+        if (findCatch(bug, failures).isEmpty()) {
+            failures.addAll(trySeeds(bug, directory, FIRST_SEEDS + 1, MOST_SEEDS - FIRST_SEEDS, QUICK_TO_RUN));
+        }
+        return failures;
+    }
+
+    private static List<String> trySeeds(PlantedBug bug, Path directory, int from, int seeds, List<String> jvmOptions)
+            throws IOException, InterruptedException {
+        Path output = directory.resolve("failures-from-" + from + ".txt");
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(Continuations.JVM_OPTIONS);
+        command.addAll(jvmOptions);
         command.addAll(List.of(
-                // Most hunts are over before the optimising compiler would have paid for itself.
-                "-XX:TieredStopAtLevel=1",
-                "-XX:+UseSerialGC",
-                "-Xmx512m",
                 "-cp",
                 directory + File.pathSeparator + System.getProperty("java.class.path"),
                 Hunt.class.getName(),
                 bug.checker(),
                 bug.job().name(),
-                "1",
-                String.valueOf(MOST_SEEDS),
+                String.valueOf(from),
+                String.valueOf(seeds),
                 String.valueOf(THREADS_PER_HUNT)));
         Process process = new ProcessBuilder(command)
                 .redirectErrorStream(true)

@@ -27,6 +27,9 @@ public final class Suite implements Callable<Integer> {
     /** A cluster needs two or three, but takes more while its JVMs start, and its failure detector is watching. */
     private static final int CORES_PER_LANE = 8;
 
+    /** They give way to the lanes, so the second takes only cores that would be idle. */
+    private static final int SEARCHES_AT_ONCE = 2;
+
     private static final long BYTES_PER_LANE = 12L << 30;
     private static final int CORES = Runtime.getRuntime().availableProcessors();
 
@@ -49,7 +52,8 @@ public final class Suite implements Callable<Integer> {
     @Option(
             names = "--search-cores",
             paramLabel = "N",
-            description = "The simulator's cores when it runs beside other tests. Here: ${DEFAULT-VALUE}.")
+            description =
+                    "The cores of each search of the simulator, when it runs beside other tests. Here: ${DEFAULT-VALUE}.")
     private int searchCores = Math.max(1, CORES / 2);
 
     @Option(names = "-D", paramLabel = "NAME=VALUE", description = "A system property for the tests.")
@@ -80,7 +84,7 @@ public final class Suite implements Callable<Integer> {
 
         Progress progress = new Progress(batches.size());
         ExecutorService ordinary = Executors.newFixedThreadPool(lanes);
-        ExecutorService searches = lanes == 1 ? ordinary : Executors.newSingleThreadExecutor();
+        ExecutorService searches = lanes == 1 ? ordinary : Executors.newFixedThreadPool(SEARCHES_AT_ONCE);
         Scratch scratch = new Scratch(home.resolve("tidewater"));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             ordinary.shutdownNow();
