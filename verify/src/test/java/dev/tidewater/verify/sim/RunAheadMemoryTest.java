@@ -1,0 +1,94 @@
+package dev.tidewater.verify.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Service;
+import dev.tidewater.api.ServiceException;
+import dev.tidewater.api.ValueSpec;
+import dev.tidewater.engine.port.OutputRecords.Entry;
+import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.verify.sim.clients.Operator;
+import dev.tidewater.verify.sim.cluster.Cluster;
+import dev.tidewater.verify.sim.cluster.Scenario;
+import dev.tidewater.verify.sim.world.Dice;
+import dev.tidewater.verify.sim.world.Timeline;
+import dev.tidewater.verify.sim.world.Trace;
+import dev.tidewater.verify.sim.world.World;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The budget's arithmetic has a test of its own. This shows that a worker charges its calls to it, and obeys it. */
+class RunAheadMemoryTest {
+    private static final ValueSpec<byte[]> VALUE = new ValueSpec<>("value", Codecs.BYTES);
+
+    /** Calls that run ahead may hold half of the cache, and one range's a quarter of that. */
+    private static final long SHARE_BYTES = Settings.DEFAULTS.cacheBytes() / 8;
+
+    private static final int VALUE_BYTES = 500_000;
+    private static final int CALLS_IN_A_SHARE = (int) Math.ceilDiv(SHARE_BYTES, VALUE_BYTES);
+
+    private final Scenario scenario = Scenario.ofFleet(1);
+    private final World world = World.create(new Dice(1).fork());
+    private final Cluster cluster = new Cluster(world, scenario, _ -> job());
+    private final Set<String> started = new HashSet<>();
+    private boolean headMayEnd;
+
+    @Test
+    void callsBehindOneThatWaitsStopAtTheirShareOfMemoryAndGoOnWhenItEnds() {
+        Trace.silence();
+        cluster.start();
+        world.timeline().runFor(5 * Timeline.SECONDS);
+        new Operator(world, scenario, cluster, Optional::empty).client().command(new Command.Rescale(1), _ -> {});
+        world.timeline().runFor(10 * Timeline.SECONDS);
+        int events = CALLS_IN_A_SHARE + 20;
+        send("head");
+        IntStream.range(0, events).forEach(n -> send("k" + n));
+
+        world.timeline().runFor(Timeline.SECONDS);
+        assertThat(started.size()).isBetween(CALLS_IN_A_SHARE - 1, CALLS_IN_A_SHARE);
+
+        headMayEnd = true;
+        world.timeline().runUntil(() -> started.size() == events, 30 * Timeline.SECONDS);
+        assertThat(started.size()).isEqualTo(events);
+    }
+
+    private void send(String key) {
+        byte[] bytes = Codecs.STRING.encode(key);
+        cluster.kafka()
+                .partitions("in")
+                .getFirst()
+                .produce(
+                        List.of(new Entry(bytes, bytes, List.of())),
+                        world.timeline().wallMillis(),
+                        0);
+    }
+
+    private Job job() {
+        Service<String, Boolean> gate =
+                Service.<String, Boolean>of("gate", _ -> headMayEnd).withTimeout(Duration.ofMillis(50));
+        return Job.reading("in", Codecs.STRING, Codecs.STRING).keeping(VALUE).process((key, _, context) -> {
+            if (!key.equals("head")) {
+                started.add(key);
+                context.state(VALUE).set(new byte[VALUE_BYTES]);
+                return;
+            }
+            while (true) {
+                try {
+                    if (context.call(gate, key)) {
+                        return;
+                    }
+                } catch (ServiceException _) {
+                    // It asks again.
+                }
+            }
+        });
+    }
+}
