@@ -32,6 +32,7 @@ public final class ProgressChecker {
     private final Cluster cluster;
     private final Supplier<Optional<JobStatus>> status;
     private final long cacheBytes;
+    private final FlushLimit flushLimit;
 
     /** @param status the latest that an operator has seen */
     public ProgressChecker(World world, Scenario scenario, Cluster cluster, Supplier<Optional<JobStatus>> status) {
@@ -39,13 +40,25 @@ public final class ProgressChecker {
         this.cluster = cluster;
         this.status = status;
         this.cacheBytes = scenario.settings().cacheBytes();
+        this.flushLimit = new FlushLimit(scenario.settings());
     }
 
     /** Lets time pass until nothing is in the way of a goal. */
     public void await(String goal, Supplier<Optional<String>> obstacle) {
-        patience.outwait(obstacle).ifPresent(left -> {
-            throw new Violation("P5", "waiting for " + goal + ": " + left + "\n" + status.get());
-        });
+        Optional<JobStatus> before = status.get();
+        Optional<String> left = patience.outwait(obstacle);
+        if (left.isPresent() && before.filter(this::hasBeenAtItsFlushLimitSince).isPresent()) {
+            left = patience.outwait(obstacle);
+        }
+        if (left.isPresent()) {
+            throw new Violation("P5", "waiting for " + goal + ": " + left.get() + "\n" + status.get());
+        }
+    }
+
+    private boolean hasBeenAtItsFlushLimitSince(JobStatus before) {
+        return status.get()
+                .filter(now -> flushLimit.explainsLag(before, now, PATIENCE_NANOS))
+                .isPresent();
     }
 
     /** Says how the job differs from one at rest, if it does. */
