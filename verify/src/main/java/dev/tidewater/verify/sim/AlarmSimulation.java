@@ -36,7 +36,9 @@ final class AlarmSimulation extends Simulation {
     private final AlarmChecker checker;
     private final OwnershipChecker ownership;
     private final TwinChecker twins;
-    private final RequestChecker requests = new RequestChecker(world.coverage());
+
+    private final RequestChecker requests = new RequestChecker(
+            world.coverage(), (range, key) -> key.startsWith(Alarms.TIP) || scenario.isIn(range, key));
 
     AlarmSimulation(long seed) {
         super(seed);

@@ -57,7 +57,7 @@ final class LedgerSimulation extends Simulation {
     private final TwinChecker twins;
     private final Losses losses;
     private final ResumptionChecker resumptions;
-    private final RequestChecker requests = new RequestChecker(world.coverage());
+    private final RequestChecker requests = new RequestChecker(world.coverage(), scenario::isIn);
 
     LedgerSimulation(long seed) {
         this(seed, false);

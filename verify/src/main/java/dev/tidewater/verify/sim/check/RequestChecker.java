@@ -3,6 +3,8 @@ package dev.tidewater.verify.sim.check;
 import dev.tidewater.api.Service;
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.port.Result;
@@ -27,13 +29,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
  * P16: a request to a service is one that a single pass over the log would make. A worker makes a key's requests in order, one at
  * a time and once each, until it gives up a range, begins a new term, or tries again a call that threw. It keeps to each
- * service's limit.
+ * service's limit, and makes no request for a key that it has been told to give up.
  */
 public final class RequestChecker {
     private static final Comparator<Request> ORDER =
@@ -42,10 +45,13 @@ public final class RequestChecker {
     private record Step(String key, String call, int step) {}
 
     private final Coverage coverage;
+    private final BiPredicate<Range, String> mayHold;
     private final List<Request> requests = new ArrayList<>();
 
-    public RequestChecker(Coverage coverage) {
+    /** @param mayHold whether a key can be in a range */
+    public RequestChecker(Coverage coverage, BiPredicate<Range, String> mayHold) {
         this.coverage = coverage;
+        this.mayHold = mayHold;
     }
 
     /** Stands between one process and its ports. */
@@ -78,6 +84,7 @@ public final class RequestChecker {
     private final class Watch implements Tasks, Witness {
         private final String host;
         private final Ports ports;
+        private final Map<Term, Message.Assignment> assignments = new HashMap<>();
         private final Set<Epoch> released = new HashSet<>();
         private final Map<String, Request> latest = new HashMap<>();
         private final Set<Step> made = new HashSet<>();
@@ -99,6 +106,7 @@ public final class RequestChecker {
             Set<String> keys = waitingKeys;
             Map<String, Integer> counts = inFlight;
             requests.add(request);
+            checkOwner(request);
             checkOrder(request);
             int open = counts.merge(service.name(), 1, Integer::sum);
             if (open > service.maxInFlight()) {
@@ -112,6 +120,14 @@ public final class RequestChecker {
                 counts.merge(service.name(), -1, Integer::sum);
                 then.accept(reply);
             });
+        }
+
+        private void checkOwner(Request request) {
+            if (assignments.values().stream()
+                    .flatMap(assignment -> assignment.grants().stream())
+                    .noneMatch(grant -> grant.successors().isEmpty() && mayHold.test(grant.range(), request.key()))) {
+                throw new Violation("P16", host + " made " + request + " after it was told to release that key");
+            }
         }
 
         private void checkOrder(Request request) {
@@ -132,7 +148,13 @@ public final class RequestChecker {
                 case Message.Join _ -> {
                     allowRepeats();
                     inFlight = new HashMap<>();
+                    assignments.clear();
                 }
+                case Message.Assignment assignment ->
+                    assignments.merge(
+                            assignment.admission().term(),
+                            assignment,
+                            (known, news) -> news.version() > known.version() ? news : known);
                 case Message.Handover handover -> onReleased(handover.closing());
                 case Message.Heartbeat heartbeat ->
                     heartbeat.report().released().forEach(this::onReleased);

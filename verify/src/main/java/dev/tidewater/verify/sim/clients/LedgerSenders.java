@@ -73,7 +73,7 @@ public final class LedgerSenders {
             }
         }
         if (dice.chance(0.02)) {
-            world.timeline().after(dice.uniform(0, scenario.stormNanos()), () -> sendMany(FLOOD_EVENTS));
+            world.timeline().after(dice.uniform(0, scenario.stormNanos()), () -> sendMany(stopped ? 0 : FLOOD_EVENTS));
         }
         sendBursts();
     }

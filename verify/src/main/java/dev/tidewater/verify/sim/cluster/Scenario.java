@@ -7,6 +7,7 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.OnFailure;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.verify.sim.jobs.LedgerEvent;
 import dev.tidewater.verify.sim.world.Dice;
@@ -112,6 +113,11 @@ public record Scenario(
 
     public int partitionOf(String key) {
         return partitionOf(key, partitions);
+    }
+
+    /** For a key of the job's first stage. */
+    public boolean isIn(Range range, String key) {
+        return range.contains(partitionOf(key), Keys.hash(Codecs.STRING.encode(key)));
     }
 
     /** Where a producer would put the key if the input had this many partitions. */

@@ -46,6 +46,11 @@ public final class Alarms {
     /** A reminder sends this and its key to the next stage, which only checks that it is not late. */
     public static final String NUDGE = "nudge ";
 
+    private static final String BACKSTOP = "backstop ";
+
+    /** Begins what stands for the key in a request of the stage that has no keys. */
+    public static final String TIP = "tip ";
+
     private static final Output<String, String> BY_GROUP = Output.internal("by-group", Codecs.STRING, Codecs.STRING);
     private static final Output<String, Long> BY_WINDOW = Output.internal("by-window", Codecs.STRING, Codecs.LONG);
     private static final ValueSpec<Long> LINES = new ValueSpec<>("lines", Codecs.LONG);
@@ -140,20 +145,33 @@ public final class Alarms {
             case SET -> context.timers().set(Timer.inEventTime(call.dueMillis()).tagged(call.tag()));
             case CANCEL ->
                 context.timers().cancel(Timer.inEventTime(call.dueMillis()).tagged(call.tag()));
-            case REMIND ->
-                context.timers().set(Timer.inProcessingTime(call.dueMillis()).tagged(Long.toString(call.id())));
+            case REMIND -> {
+                Timer reminder = Timer.inProcessingTime(call.dueMillis()).tagged(Long.toString(call.id()));
+                context.timers().set(reminder);
+                context.timers().set(backstopOf(reminder));
+            }
         }
+    }
+
+    /** It never fires, since its reminder cancels it. By then it has often been started ahead of its turn. */
+    private static Timer backstopOf(Timer reminder) {
+        return Timer.inProcessingTime(reminder.atMillis() + 1).tagged(BACKSTOP + reminder.tag());
     }
 
     private static void passOn(Call tip, Context context) {
         if (requestsOf(tip.id()) > 0) {
-            Lookups.ask(context, "tip " + tip.id(), "tip", 0, 0, 0);
+            Lookups.ask(context, TIP + tip.id(), "tip", 0, 0, 0);
         }
         context.emit(BY_GROUP, tip.group(), tip.tag() + " " + tip.id());
     }
 
     private static void ring(String key, Timer timer, Context context) {
+        if (timer.tag().startsWith(BACKSTOP)) {
+            context.emit(COMPLAINTS, key, timer + " fired though it was cancelled");
+            return;
+        }
         if (timer.domain() == Timer.Domain.PROCESSING_TIME) {
+            context.timers().cancel(backstopOf(timer));
             boolean early = context.timers().nowMillis() < timer.atMillis();
             context.emit(REMINDERS, key, early ? "too early" : timer.tag());
             takeTurn(key, "reminder " + timer.tag(), 0, 1 + Long.parseLong(timer.tag()) % 2, context);

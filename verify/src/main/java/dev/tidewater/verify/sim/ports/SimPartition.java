@@ -285,7 +285,6 @@ public final class SimPartition {
         some.forEach(batch -> batch.entries().forEach(entry -> viewer.accept(name, entry)));
     }
 
-    /** The cleaner removes some batches, as if other producers had written their keys again. */
     public void compact() {
         cleaner.removeSome(batches.subList(0, replicatedBatches), world.dice());
     }
