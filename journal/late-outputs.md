@@ -16,8 +16,9 @@ In the last case the finisher counted two deleted offsets after the floor, and t
 - **Bump the producer's epoch when an output is resumed.** A broker then refuses the old epoch, with no clock involved. But it learns of the new one only from a batch, and after a skip there may be
   none left to send. It also forgets the epoch when it forgets the id, which is just when operators are asked. We did not build it.
 - **Only the fence check.** It leaves the ten seconds for which evidence keeps. A person is seldom that quick, but a script is, and a stale total that replaces a newer one is a wrong answer.
-- **Wait for every resumption.** A resend under the same id needs no wait, since the broker takes each sequence once. So only a skip or a new id waits. The price is that the ranges of a
-  live worker are down for 30 s after a skip, where they were down for about one. A worker that has been dead for that long costs nothing more.
+- **Wait for every resumption.** A resend under the same id needs no wait, since the broker takes each sequence once. So only a skip or a new id waits. A worker that has been dead for 30 s costs nothing more.
+- **Wait for a live worker too.** We built this first, in `c7c3d43`. Two seeds in 10,000 then did not catch up within their minute: one skip's wait ended, a successor met
+  another partition's lost tail, and that took 30 s more. A blocked worker knows that it is not sending, so its commits now say so, and its finisher does not wait.
 - **Search from the log's start when the producer is unknown**, in place of the leader epoch. Every term's first batch is from an unknown producer, so a failover could read whole partitions.
 - **Take the lowest floor of all the unpublished commits.** That would have shown the loss in seed 519519, but not when there is only one commit.
 

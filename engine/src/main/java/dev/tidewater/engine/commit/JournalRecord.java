@@ -20,6 +20,7 @@ public sealed interface JournalRecord {
      *
      * @param publishedThrough the outputs of all commits up to this one are in their topics
      * @param restatement includes this commit's own sections
+     * @param silentOutputs blocked partitions to which the term has no batch on its way, and sends none before another commit
      */
     @Case(1)
     record Commit(
@@ -28,7 +29,8 @@ public sealed interface JournalRecord {
             @Field(4) long publishedThrough,
             @Field(5) Optional<Restatement> restatement,
             @Field(6) List<Section> sections,
-            @Field(7) List<OutputBatch> outputs)
+            @Field(7) List<OutputBatch> outputs,
+            @Field(8) List<Partition> silentOutputs)
             implements JournalRecord {}
 
     /** Voids all later records of a term. */

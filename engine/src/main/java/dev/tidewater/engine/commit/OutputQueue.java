@@ -61,8 +61,11 @@ final class OutputQueue {
     /** The records before this sequence may have been written by requests that were never answered. */
     private long unansweredThrough;
 
-    /** Until then a batch may still arrive, from a request that was never answered or from a publisher that was fenced. */
-    private long quietFromNanos;
+    /** Until then a batch of this queue that was never answered may still arrive. */
+    private long ownQuietNanos;
+
+    /** The same for the term's other publishers. */
+    private long othersQuietNanos;
 
     /** Shrinks when a batch is refused, which finds the topic's limit or the record that it will not take. */
     private long batchBytes = MAX_BATCH_BYTES;
@@ -70,6 +73,7 @@ final class OutputQueue {
     private long refusedSequence = -1;
     private Optional<Moment> evidence = Optional.empty();
     private Optional<OutputDoubt> doubt = Optional.empty();
+    private boolean blocked;
     private boolean awaitingLateBatches;
     private boolean everAcknowledged;
     private boolean busy;
@@ -92,6 +96,7 @@ final class OutputQueue {
         this.fenceCheck = fenceCheck;
         this.unfenced = unfenced;
         this.lifetime = new EvidenceLifetime(ports.loop());
+        this.ownQuietNanos = ports.loop().nanos();
         this.backoff = new Backoff(ports.loop());
     }
 
@@ -104,7 +109,7 @@ final class OutputQueue {
         if (!busy) {
             busy = true;
             floor = batch.floor();
-            expectLateBatches();
+            othersQuietNanos = quietNanosFromNow();
             evidence.ifPresent(lifetime::onUsed);
             proceed();
         }
@@ -131,8 +136,21 @@ final class OutputQueue {
                 + " s, when no earlier request can still arrive; there is nothing to do";
     }
 
-    private void expectLateBatches() {
-        quietFromNanos = ports.loop().nanos() + LATE_BATCH_WAIT.toNanos();
+    Partition partition() {
+        return partition;
+    }
+
+    /** Whether it has no batch on its way, and will send none before it has begun and passed another fence check. */
+    boolean isSilent() {
+        return blocked && ports.loop().nanos() >= ownQuietNanos;
+    }
+
+    void onOthersSilent() {
+        othersQuietNanos = ownQuietNanos;
+    }
+
+    private long quietNanosFromNow() {
+        return ports.loop().nanos() + LATE_BATCH_WAIT.toNanos();
     }
 
     private void proceed() {
@@ -186,7 +204,7 @@ final class OutputQueue {
                     unansweredThrough = Math.max(
                             unansweredThrough,
                             backlog.nextSequence() + request.batch().count());
-                    expectLateBatches();
+                    ownQuietNanos = quietNanosFromNow();
                 }
                 doubt = Optional.empty();
                 backoff.retry(failed.detail(), () -> send(request));
@@ -268,11 +286,13 @@ final class OutputQueue {
         }
     }
 
+    /** A queue that a commit may have called silent needs the check even with nothing to send, since that commit may bring more. */
     private void proceedIfUnfenced(Moment searchBegan) {
-        if (!backlog.dropPublished()) {
+        if (!backlog.dropPublished() && !blocked) {
             proceed();
             return;
         }
+        blocked = false;
         fenceCheck.whenPassed(() -> {
             lifetime.onSearchEnded(searchBegan);
             evidence = Optional.of(searchBegan);
@@ -309,6 +329,11 @@ final class OutputQueue {
         ports.witness().saw(Rare.OUTPUT_IN_DOUBT);
         doubt = Optional.of(new OutputDoubt(partition, kind, producerId, backlog.nextSequence(), records, end, detail));
         backoff.succeeded();
+        if (!blocked) {
+            blocked = true;
+            // The commit that this brings about says so, which spares a finisher the wait for late batches.
+            fenceCheck.whenPassed(() -> {});
+        }
         ports.loop().schedule(DOUBT_INTERVAL, this::search);
     }
 
@@ -320,6 +345,7 @@ final class OutputQueue {
         Resumption next = resumptions.getFirst();
         boolean leavesAGap = next.nextSequence() > backlog.nextSequence()
                 || (next.nextSequence() == backlog.nextSequence() && next.producerId() != producerId);
+        long quietFromNanos = Math.max(ownQuietNanos, othersQuietNanos);
         awaitingLateBatches = leavesAGap && searchBegan.nanos() < quietFromNanos;
         if (awaitingLateBatches) {
             backoff.succeeded();

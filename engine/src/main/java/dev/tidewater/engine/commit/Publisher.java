@@ -128,6 +128,19 @@ public final class Publisher {
         return queues.values().stream().flatMap(queue -> queue.doubt().stream()).toList();
     }
 
+    /** For a commit of the term itself. */
+    public List<Partition> silentOutputs() {
+        return queues.values().stream()
+                .filter(OutputQueue::isSilent)
+                .map(OutputQueue::partition)
+                .toList();
+    }
+
+    /** Says, after the last commit has been added, that no batch of an earlier publisher can still reach a partition. */
+    public void onOthersSilent(Partition partition) {
+        queueOf(partition).onOthersSilent();
+    }
+
     private OutputQueue queueOf(Partition partition) {
         return queues.computeIfAbsent(
                 partition, _ -> new OutputQueue(ports, partition, producerId, watch, time, fenceCheck, () -> unfenced));

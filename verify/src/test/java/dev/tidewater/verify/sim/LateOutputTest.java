@@ -85,6 +85,37 @@ class LateOutputTest {
     }
 
     @Test
+    void aBlockedWorkerIsSilentOnlyUntilItAsksForTheCommitThatWouldLetItSend() {
+        Ports ports = ports(new SimLoop(world, "worker"));
+        List<Runnable> checks = new ArrayList<>();
+        kafka.setMaxMessageBytes(OUTPUT.topic(), 1);
+        Publisher publisher = ownPublisher(ports, Moment.now(ports.loop()), checks::add);
+        publisher.add(commitAt(end()));
+        world.timeline().runFor(100 * MILLIS);
+        assertThat(publisher.silentOutputs()).isEmpty();
+
+        checks.removeFirst().run();
+        world.timeline().runFor(100 * MILLIS);
+        assertThat(publisher.doubts()).hasSize(1);
+        assertThat(publisher.silentOutputs()).containsExactly(OUTPUT);
+
+        world.timeline().runFor(SECONDS);
+        assertThat(publisher.silentOutputs()).isEmpty();
+    }
+
+    @Test
+    void aSkipTakesEffectAtOnceIfTheWorkerWasSilent() {
+        Publisher finisher = Publisher.ofFencedTerm(ports(new SimLoop(world, "finisher")), JOURNAL, PRODUCER, UNFENCED);
+        finisher.resume(new Resumption(OUTPUT, PRODUCER, 1, end()));
+        finisher.add(commitAt(end()));
+        finisher.onOthersSilent(OUTPUT);
+        world.timeline().runFor(100 * MILLIS);
+
+        assertThat(finisher.backlogBytes()).isZero();
+        assertThat(written).isEmpty();
+    }
+
+    @Test
     void aSearchAloneIsNoReasonToSend() {
         List<Runnable> checks = new ArrayList<>();
         Publisher.ofFencedTerm(ports(new SimLoop(world, "finisher")), JOURNAL, PRODUCER, checks::add)
@@ -155,6 +186,6 @@ class LateOutputTest {
         ByteWriter records = new ByteWriter(64);
         OutputRecords.write(records, new byte[0], Codecs.STRING.encode("term's"));
         OutputBatch batch = new OutputBatch(OUTPUT, 0, 1, records.toArray(), floor);
-        return new Commit(new Term(1), 1, 0, Optional.empty(), List.of(), List.of(batch));
+        return new Commit(new Term(1), 1, 0, Optional.empty(), List.of(), List.of(batch), List.of());
     }
 }

@@ -79,7 +79,7 @@ class SequenceWrapTest {
             OutputRecords.write(records, new byte[0], Codecs.LONG.encode(sequence));
         }
         OutputBatch batch = new OutputBatch(OUTPUT, first, RECORDS_PER_COMMIT, records.toArray(), Position.BEGINNING);
-        return new Commit(new Term(1), number + 1, 0, Optional.empty(), List.of(), List.of(batch));
+        return new Commit(new Term(1), number + 1, 0, Optional.empty(), List.of(), List.of(batch), List.of());
     }
 
     private static Ports ports(World world, SimKafka kafka) {

@@ -106,6 +106,6 @@ class WakingTest {
         ByteWriter records = new ByteWriter(64);
         OutputRecords.write(records, new byte[0], Codecs.LONG.encode(1L));
         OutputBatch batch = new OutputBatch(OUTPUT, 0, 1, records.toArray(), floor);
-        return new Commit(new Term(1), 1, 0, Optional.empty(), List.of(), List.of(batch));
+        return new Commit(new Term(1), 1, 0, Optional.empty(), List.of(), List.of(batch), List.of());
     }
 }

@@ -43,6 +43,7 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
     private final Backoff fencing;
     private final Map<Epoch, Checkpoint> checkpoints = new TreeMap<>();
     private final Deque<Commit> unpublished = new ArrayDeque<>();
+    private List<Partition> silentOutputs = List.of();
     private long ownFenceOffset;
     private int resumptionsTaken;
     private Optional<String> readProblem = Optional.empty();
@@ -108,6 +109,10 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
             ports.witness().saw(Rare.SECOND_FENCE);
         }
         unpublished.forEach(publisher::add);
+        // An earlier fence is another closer's, which may have sent batches of its own.
+        if (offset == ownFenceOffset) {
+            silentOutputs.forEach(publisher::onOthersSilent);
+        }
         if (publisher.backlogBytes() > 0) {
             ports.witness().saw(Rare.OUTPUTS_FINISHED_FOR_DEAD_TERM);
         }
@@ -128,6 +133,7 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
     }
 
     private void replay(Commit commit, long offset) {
+        silentOutputs = commit.silentOutputs();
         unpublished.add(commit);
         unpublished.removeIf(earlier -> earlier.number() <= commit.publishedThrough());
         if (commit.restatement().isPresent()) {

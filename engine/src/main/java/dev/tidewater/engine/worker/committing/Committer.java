@@ -262,7 +262,8 @@ public final class Committer {
                 publisher.publishedThrough(),
                 restateIfDue(now),
                 sections,
-                draft.seal());
+                draft.seal(),
+                publisher.silentOutputs());
         pulse.sampler().onSealed();
         List<Runnable> waiting = waiters;
         waiters = new ArrayList<>();

@@ -32,6 +32,6 @@ class LogBoundsTest {
     }
 
     private static JournalRecord commit(long term) {
-        return new JournalRecord.Commit(new Term(term), 1, 0, Optional.empty(), List.of(), List.of());
+        return new JournalRecord.Commit(new Term(term), 1, 0, Optional.empty(), List.of(), List.of(), List.of());
     }
 }
