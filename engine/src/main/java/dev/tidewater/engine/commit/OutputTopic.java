@@ -58,7 +58,7 @@ public final class OutputTopic {
 
     /** Leaves room for a broker that compresses the batch again and makes it slightly larger. */
     private static int batchBytesWithin(int maxMessageBytes) {
-        return maxMessageBytes - maxMessageBytes / 128 - BATCH_HEADER_BYTES;
+        return Math.max(0, maxMessageBytes - maxMessageBytes / 128 - BATCH_HEADER_BYTES);
     }
 
     private static int recordBytesWithin(int maxMessageBytes) {
