@@ -56,7 +56,7 @@ One later change has not had this check. `SavepointsIT` expected `--fresh-input`
 | change | verdict |
 | --- | --- |
 | `ResumptionChecker.wasSkipped` excused a skipped record that came late | It was looser than no excuse, and it looked for the record under the new producer id, where it can never be. [The engine is fixed](late-outputs.md), and the excuse is gone. |
-| `Blocks.recoverFromStorm`, with `remembers` and `hasGapFrom` | As strict on answers: only a record that was at the end of a harmed output may come again, once, and the count is held to what the remedy said. It takes the start of the gap from the job's own message, so a floor that is needlessly low would pass. The simulator cannot see that either. |
+| `Blocks.recoverFromStorm`, with `remembers` and `hasGapFrom` | As strict on answers: only a record that was at the end of a harmed output may come again, once, and the count is held to what the remedy said. But one right block was enough to resend, which also ended any wrong block of that partition. Now Kafka must confirm each one. The start of the gap is still the job's own word, so a floor that is needlessly low would pass. |
 | `RunAheadBudgetTest` | Looser than the test that it replaced, which loaded real pages. It checks only the arithmetic, and would pass if no call were charged or the limit were never consulted. `RunAheadMemoryTest` now holds a running worker to the same share. |
 | `Upgrader` no longer heard of a refused worker that had been admitted before (`564ba46`) | Restored in `234aa84`, which takes refusals from the wire. The planted bug `refuse-a-worker-that-comes-back` keeps it so. |
 
@@ -65,6 +65,7 @@ These came with that reading, and nobody else has checked them yet.
 - **`ProgressChecker` waits a second minute for a worker that is at its `FlushLimit`.** Seed 2005281 at `c7c3d43` drew 2 KB of memory, a flood of 6,000 events of about 1 KB each, and one worker.
   That takes 1,500 flushes in a row at 42 ms each, and the job caught up a few seconds late. The second minute is given only if a worker that still has lag has flushed back to back for the whole
   first one, with its full allowance of bytes in each flush. A worker that idles, flushes too eagerly or makes no progress fails as before.
+- **`recoverFromStorm` accepts a log that starts just at the floor**, if the job says that the leader has changed. The job [must now block there](late-outputs.md#what-it-costs).
 - **Two tests of the `Log` port no longer expect the same `Position` after a reassignment**, since it now has a leader epoch. They expect the same topic and offset.
 - **The simulated operator and the harm to outputs are harsher**, and thirteen planted bugs are hunted in the new `OUTPUTS` job, with the same checkers.
 

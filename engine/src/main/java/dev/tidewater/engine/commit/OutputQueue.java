@@ -312,10 +312,11 @@ final class OutputQueue {
                             : "its log has been cut back from offset " + floor.offset()
                                     + ", as after an unclean leader election");
         }
+        String orLower = floor.leaderEpoch() == trace.end().leaderEpoch() ? "" : ", or where a new leader began,";
         return trace.deletedOffsets() == 0
                 ? Optional.empty()
                 : Optional.of("the broker has forgotten producer " + producerId + ", and records after offset "
-                        + floor.offset() + " have been deleted or compacted");
+                        + floor.offset() + orLower + " have been deleted or compacted");
     }
 
     /** Whatever was written before a batch that the trace found does not matter, wherever it went. */

@@ -1,5 +1,9 @@
 package dev.tidewater.verify.chaos;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+
 import dev.tidewater.verify.chaos.clients.Follower;
 import dev.tidewater.verify.chaos.clients.Numbering;
 import dev.tidewater.verify.chaos.clients.Repeats;
@@ -16,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -30,8 +35,9 @@ record Blocks(Operator operator) {
             Pattern.compile("(\\w+)-(\\d+): offsets (\\d+) to (\\d+) are never processed");
     private static final Pattern RESENT = Pattern.compile("may duplicate up to (\\d+) records? of ([\\w.-]+),");
 
-    private static final Pattern FORGOTTEN = Pattern.compile(
-            "publish to ([\\w.-]+)-(\\d+): the broker has forgotten producer (\\d+), and records after offset (\\d+)");
+    private static final Pattern BLOCKED = Pattern.compile("cannot publish to ([\\w.-]+)-(\\d+): (.*?)resume-output");
+    private static final Pattern FORGOTTEN =
+            Pattern.compile("the broker has forgotten producer (\\d+), and records after offset (\\d+)(, or where)?");
 
     /** Says whether the job runs after each. */
     boolean run() throws IOException {
@@ -186,20 +192,33 @@ record Blocks(Operator operator) {
         }
     }
 
+    /** A resend ends every block of its partition, so each of them must be right. */
     private void resendWhatKafkaHasForgotten(Repeats repeats) {
-        List<MatchResult> blocks = operator.setting().api().status().stream()
+        Map<TopicPartition, List<String>> causes = operator.setting().api().status().stream()
                 .flatMap(status -> status.health().reasons().stream())
-                .flatMap(reason -> FORGOTTEN.matcher(reason).results())
-                .toList();
-        for (MatchResult block : blocks) {
-            TopicPartition partition = new TopicPartition(block.group(1), Integer.parseInt(block.group(2)));
-            if (!operator.kafka().remembers(partition, Long.parseLong(block.group(3)))
-                    && operator.kafka().hasGapFrom(partition, Long.parseLong(block.group(4)))) {
+                .flatMap(reason -> BLOCKED.matcher(reason).results())
+                .collect(groupingBy(
+                        block -> new TopicPartition(block.group(1), Integer.parseInt(block.group(2))),
+                        mapping(block -> block.group(3), toList())));
+        causes.forEach((partition, itsCauses) -> {
+            if (itsCauses.stream().allMatch(cause -> isConfirmedByKafka(partition, cause))) {
                 operator.setting().recorder().note("the operator resends to " + partition);
                 operator.workload().follower().divert(repeats);
-                resend(List.of("resume-output", "--topic", block.group(1), "--partition", block.group(2), "--resend"));
+                String index = Integer.toString(partition.partition());
+                resend(List.of("resume-output", "--topic", partition.topic(), "--partition", index, "--resend"));
             }
+        });
+    }
+
+    /** A log that starts just at the offset no longer shows where a new leader began. */
+    private boolean isConfirmedByKafka(TopicPartition partition, String cause) {
+        Matcher said = FORGOTTEN.matcher(cause);
+        if (!said.lookingAt()) {
+            return false;
         }
+        long from = Math.max(0, Long.parseLong(said.group(2)) - (said.group(3) == null ? 0 : 1));
+        return !operator.kafka().remembers(partition, Long.parseLong(said.group(1)))
+                && operator.kafka().hasGapFrom(partition, from);
     }
 
     /** Each of the dead workers' terms may be blocked on each output, and they need not all show at once. */
