@@ -15,6 +15,7 @@ We tried each kind of trouble on real processes: two workers, a spare and four p
 | 20,000 timers of 2 ms fall due together | no fence | no fence |
 | 200,000 events, with all workers and twelve busy loops on one core | no fence | no fence |
 | all workers stopped for 15 s during a call of 3 s | not run | two fences, nothing blocked, and all results |
+| the only worker stopped for 15 s during a call of 3 s, with a `call-timeout` of 5 s | not run | no fence, nothing blocked, and all results |
 
 The third row surprised us most. A call that was merely slow was as bad as one that hung, since no owner lived long enough to commit it.
 
@@ -25,7 +26,7 @@ We built only the last of these, so the others have no figures.
   the cache directly, so every event would need a hand-off or the cache would need locks. An abandoned thread also keeps its core and its locks, and may wake and write.
 - **Write "about to run this record" somewhere durable.** That would also name a record that kills its process, but it puts a write before every call, or before every call after any crash.
 - **Let the controller count failed owners.** `status` does that already as a hint. It takes several restarts, cannot name the record, and blames a record for a run of bad machines.
-- **Watch from a second thread, and let the worker give up.** The engine already noted which call it was in, so that `status` could name it. A call does nothing more than before.
+- **Watch from a second thread, and let the worker give up.** The engine already noted which call it was in, so that `status` could name it.
 
 ## What we decided on the way
 - **Busy is not a heartbeat.** It stops the fence, but the worker's last report goes on ageing. Otherwise a worker that had last said "idle" would show no lag all through a hang.
@@ -41,6 +42,10 @@ We built only the last of these, so the others have no figures.
 - **The step reads the clock after its first call**, as well as after every sixteenth. Sixteen calls of 300 ms had made one step last five seconds.
 - **Spares leave skipped records out of their samples**, since a skip commits past the record. A timer that hangs can still reach a spare's warm-up, because the record that set it was sound. In the
   timer's run above that happened: the spare gave up its warm-up, and then took over the ranges. The abandoned thread spins on at the lowest priority.
+
+## What it costs
+A call does no more than before, and reading an event time takes a few more stores. We ran `bench throughput --history 96 --drain 10s --hold 0s` on both builds in turn, with every answer right.
+`87388f6` drained 106, 101 and 90 thousand events a worker CPU-second, and `abc9eed` 98, 91 and 111 thousand. The machine's load was about 100 on 32 cores, so a change of under a tenth would not show.
 
 ## How it is checked
 `tidewater simulate --job HANGS` throws an error that the engine does not catch in place of a hang, which leaves the engine as it was inside the call. Only the watch then runs in that process.
