@@ -373,7 +373,10 @@ final class InputSimulation extends Simulation {
         timeline().runFor((shape.windowMillis() + 2) * Timeline.MILLIS);
         long millis = timeline().wallMillis();
         senders.touchEveryKey();
-        patience.await("the last results", () -> checker.missingEvent().or(() -> checker.missingWindow(millis)));
+        patience.await("the last results", () -> {
+            senders.touchAgainIfGivenUp();
+            return checker.missingEvent().or(() -> checker.missingWindow(millis));
+        });
         timeline().runFor(scenario.settings().failureTimeout().toNanos());
     }
 

@@ -188,6 +188,10 @@ public final class TallyChecker implements SimPartition.Observer {
         }
     }
 
+    public boolean hasExcusedAnyFrom(int id) {
+        return excused.nextSetBit(id) >= 0;
+    }
+
     public Optional<String> missingEvent() {
         return sent.stream()
                 .filter(event -> !counted.get(event.id()) && !excused.get(event.id()))

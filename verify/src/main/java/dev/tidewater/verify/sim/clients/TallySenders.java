@@ -25,6 +25,7 @@ public final class TallySenders {
     private final int[] counts;
 
     private boolean paused;
+    private int firstTouch;
 
     public TallySenders(World world, Scenario scenario, SimKafka kafka, TallyChecker checker) {
         this.world = world;
@@ -50,7 +51,15 @@ public final class TallySenders {
     }
 
     public void touchEveryKey() {
+        firstTouch = checker.sent().size();
         IntStream.range(0, counts.length).forEach(this::send);
+    }
+
+    /** A late reset may give up those very events, and then no watermark would close the last windows. */
+    public void touchAgainIfGivenUp() {
+        if (checker.hasExcusedAnyFrom(firstTouch)) {
+            touchEveryKey();
+        }
     }
 
     /** Each sender learns how many partitions the topic has in its own time. */
