@@ -10,6 +10,7 @@ import dev.tidewater.engine.placement.Holding;
 import dev.tidewater.engine.placement.Interleaving;
 import dev.tidewater.engine.placement.Placement;
 import dev.tidewater.engine.placement.Planner;
+import dev.tidewater.engine.placement.StageBalancer;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus.Role;
 import dev.tidewater.engine.protocol.Layout;
@@ -18,7 +19,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Works out what each command would do, and changes nothing. */
@@ -68,7 +68,8 @@ final class Proposer {
 
     /** Of the available workers that are not staying anyway, only those that get ranges become active. */
     Proposal.Change failover(List<Term> staying, List<Term> available) {
-        List<Placement> layout = planned(current -> Planner.rehome(current, available));
+        List<Placement> layout = grained(new Interleaving(partitionCounts())
+                .plan(holdings.current(), current -> Planner.rehome(current, available)));
         Set<Term> used = new HashSet<>(staying);
         layout.forEach(placement -> used.add(placement.owner()));
         List<Term> workers = available.stream().filter(used::contains).toList();
@@ -158,13 +159,13 @@ final class Proposer {
                 && forecast.workers().equals(workers)) {
             return forecast.layout();
         }
-        return workers.isEmpty() ? List.of() : planned(current -> Planner.balance(current, workers));
+        return workers.isEmpty()
+                ? List.of()
+                : grained(StageBalancer.balance(holdings.current(), workers, partitionCounts()));
     }
 
-    private List<Placement> planned(Function<List<Holding>, List<Placement>> planner) {
-        List<Integer> partitionCounts =
-                state.layout().inputs().stream().map(Layout.Input::partitions).toList();
-        return grained(new Interleaving(partitionCounts).plan(holdings.current(), planner));
+    private List<Integer> partitionCounts() {
+        return state.layout().inputs().stream().map(Layout.Input::partitions).toList();
     }
 
     private List<Placement> grained(List<Placement> layout) {
