@@ -47,3 +47,20 @@ then started every range's stall clock from zero, and called the job healthy for
 A leader writes its state again when it finds the log purged. If it dies first, the state may be gone. Only a second copy of every decision, written before the decision takes effect,
 would close that gap. An older copy in the store would not do, since it could give out an epoch twice. We did not build that. The leader now looks four times as often, and
 `PurgedControlLogTest` shows that a standby which had read the log covers the gap.
+
+## Runs
+All were on a 32-core machine that others shared, at a load average of 50 to 150. A full run has every operation, at 150 events a second.
+
+| build | run | Kafka | seed | result |
+| --- | --- | --- | --- | --- |
+| before, `39cda15` | full | 3.9.2 | 4 | **Failed** in `lost-objects`, with a savepoint that never ended. We stopped it before its verdict. |
+| before | `slow-follower`, 600 a second, four cores | 3.9.2 | 4 | **Failed**: not caught up 120 s after the storm. |
+| before | `slow-follower`, 500 a second | 3.9.2 | 4 | **Failed** in the same way, with the starved ranges above. We stopped it before its verdict. |
+| after | `slow-follower`, 500 a second | 3.9.2 | 4 | Passed, and caught up in 25 s. Its storm was not the same, since faults depend on timing. |
+| `baa83cf` | full | 3.9.2 | 4 | Passed. |
+| `baa83cf` | full | 4.4.0 | 2 | Passed. |
+| `c7c3d43` | full | 3.9.2 | 4 | Passed. |
+| `c7c3d43` | full | 3.9.2 | 5 | **Failed**: 378 results of the interval join had not come 120 s after the storm. No answer was wrong. |
+
+The last failure is open. The storm left one worker with 140 s of input. No range stood still for long, but the interval join was the last to catch up, about 50 s after the others
+and a few seconds too late. The drills that follow a storm were therefore left out of that run.
