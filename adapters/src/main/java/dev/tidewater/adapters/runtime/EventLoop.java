@@ -37,6 +37,7 @@ public final class EventLoop implements Loop, Executor, AutoCloseable {
 
     private final Queue<Runnable> mail = new MpscUnboundedAtomicArrayQueue<>(1024);
     private final Queue<Timer> timers = new PriorityQueue<>();
+    private final VirtualThreads coroutines = new VirtualThreads();
     private final long originNanos = System.nanoTime();
     private final Consumer<Throwable> onCrash;
     private final Thread thread;
@@ -59,7 +60,7 @@ public final class EventLoop implements Loop, Executor, AutoCloseable {
 
     @Override
     public Coroutine coroutine(Runnable code) {
-        return Continuations.of(code);
+        return coroutines.of(code);
     }
 
     @Override
