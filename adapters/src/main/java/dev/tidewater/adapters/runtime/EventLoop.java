@@ -37,7 +37,6 @@ public final class EventLoop implements Loop, Executor, AutoCloseable {
 
     private final Queue<Runnable> mail = new MpscUnboundedAtomicArrayQueue<>(1024);
     private final Queue<Timer> timers = new PriorityQueue<>();
-    private final VirtualThreads coroutines = new VirtualThreads();
     private final long originNanos = System.nanoTime();
     private final Consumer<Throwable> onCrash;
     private final Thread thread;
@@ -60,7 +59,7 @@ public final class EventLoop implements Loop, Executor, AutoCloseable {
 
     @Override
     public Coroutine coroutine(Runnable code) {
-        return coroutines.of(code);
+        return Continuations.of(code);
     }
 
     @Override
