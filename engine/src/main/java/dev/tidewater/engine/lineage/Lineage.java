@@ -45,6 +45,7 @@ public final class Lineage {
     private @Nullable List<Layer> folded;
 
     private List<Layer> readable = List.of();
+    private List<Layer> readableState = List.of();
     private List<List<Layer>> byFamily = List.of();
 
     /** While a working set is being saved: the layers that have been added since that began, and will lie above it. */
@@ -129,6 +130,11 @@ public final class Lineage {
 
     public List<Layer> readableLayers() {
         return readable;
+    }
+
+    /** The same without the working sets, which are only copies. */
+    public List<Layer> readableState() {
+        return readableState;
     }
 
     public boolean isLocal() {
@@ -240,6 +246,9 @@ public final class Lineage {
                         .toList())
                 .toList();
         readable = newFolded == null ? newLayers : stack(newFolded, newLayers);
+        readableState = readable.stream()
+                .filter(layer -> layer.run().family() != Family.WORKING_SET)
+                .toList();
         readable.forEach(layer -> shelf.hold(layer.run().name()));
         before.forEach(layer -> shelf.release(layer.run().name()));
     }

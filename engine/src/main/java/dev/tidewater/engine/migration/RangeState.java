@@ -11,6 +11,7 @@ import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.Grant;
 import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.run.Layer;
 import dev.tidewater.engine.state.RangeCache;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +30,7 @@ public final class RangeState {
     private final Sources sources;
     private final FirstTouch firstTouch;
     private final WorkingSetCopy workingSet;
+    private final WorkingSetRestore restore;
     private final RunCopy runs;
     private final Backoff readBackoff;
     private final OpenFetches openFetches = new OpenFetches();
@@ -65,7 +67,8 @@ public final class RangeState {
         this.sources = new Sources(facilities, grant);
         this.firstTouch = new FirstTouch(facilities, sources);
         this.workingSet = new WorkingSetCopy(facilities, sources, lineage.slice(), cache);
-        this.runs = new RunCopy(facilities, sources, lineage);
+        this.restore = new WorkingSetRestore(facilities, lineage, cache, workingSet);
+        this.runs = new RunCopy(facilities, sources, lineage, restore);
         this.readBackoff = new Backoff(facilities.ports().loop());
         this.local = lineage.isLocal();
         if (start.layers().stream().anyMatch(facilities.shelf().files()::isLocal)) {
@@ -139,6 +142,7 @@ public final class RangeState {
         if (parkedLoads.size() + facilities.runLoads().waitingForStore() >= MANY_LOADS) {
             facilities.pacer().hurry();
         }
+        restore.startIfReady();
         List<Runnable> parked = parkedLoads;
         parkedLoads = new ArrayList<>();
         parked.forEach(Runnable::run);
@@ -158,6 +162,7 @@ public final class RangeState {
         frozen = true;
         upkeep.freeze();
         workingSet.stop();
+        restore.stop();
         runs.stop();
     }
 
@@ -193,11 +198,15 @@ public final class RangeState {
                 facilities.ports().witness().saw(Rare.FETCH_FORWARDED);
             }
             firstTouch.fetch(source.get(), new Request.Touch(query, first), loaded, again);
-        } else if (lineage.isReadable() && !(cache.loadsInFlight() >= MANY_LOADS && runs.isAboutToHaveWorkingSet())) {
-            readRuns(query, loaded, again);
+        } else if (lineage.isReadable() && !(cache.loadsInFlight() >= MANY_LOADS && isAboutToHaveWorkingSet())) {
+            readRuns(query, first, loaded, again);
         } else {
-            parkedLoads.add(again);
+            parkedLoads.add(() -> cache.cachedAnswer(query).ifPresentOrElse(then, again));
         }
+    }
+
+    private boolean isAboutToHaveWorkingSet() {
+        return restore.isScanning() || runs.isAboutToHaveWorkingSet();
     }
 
     /** The old owner's copy is right for every gap in memory, until one of this epoch's writes has left memory. */
@@ -210,8 +219,10 @@ public final class RangeState {
         return source;
     }
 
-    private void readRuns(PageQuery query, Consumer<List<Page>> then, Runnable again) {
-        facilities.runLoads().read(lineage.readableLayers(), query, result -> {
+    /** @param first whether the cache had nothing of the key. If it had, it has the saved pages too. */
+    private void readRuns(PageQuery query, boolean first, Consumer<List<Page>> then, Runnable again) {
+        List<Layer> layers = first ? lineage.readableLayers() : lineage.readableState();
+        facilities.runLoads().read(layers, query, result -> {
             switch (result) {
                 case Result.Ok<List<Page>>(List<Page> pages) -> {
                     if (pages.size() > 1) {

@@ -42,6 +42,7 @@ final class RunCopy {
     private final Facilities facilities;
     private final Sources sources;
     private final Lineage lineage;
+    private final WorkingSetRestore restore;
     private final Backoff backoff;
 
     /** If one of these is missing again it was damaged, maybe already at its source, so the next copy is the store's. */
@@ -50,10 +51,11 @@ final class RunCopy {
     private @Nullable LayerCopy current;
     private boolean stopped;
 
-    RunCopy(Facilities facilities, Sources sources, Lineage lineage) {
+    RunCopy(Facilities facilities, Sources sources, Lineage lineage, WorkingSetRestore restore) {
         this.facilities = facilities;
         this.sources = sources;
         this.lineage = lineage;
+        this.restore = restore;
         this.backoff = new Backoff(facilities.ports().loop());
     }
 
@@ -79,15 +81,14 @@ final class RunCopy {
         }
     }
 
-    /** Whether it is bringing from the store so small a part of the working set that a read does better to wait. */
+    /** Whether a read does better to wait for what it is bringing from the store: the saved working set, or a few values. */
     boolean isAboutToHaveWorkingSet() {
-        return current != null
-                && current.isLostWorkingSet()
-                && (current.layer.run().family() == Family.WORKING_SET
-                        || current.layer.bytes() <= facilities.settings().snapshotJournalBytes() / 2)
-                && (current.layer.run().family() != Family.ENTRIES
-                        || lineage.entriesAboveWorkingSet().contains(current.layer))
-                && problem().isEmpty();
+        if (current == null || !current.isLostWorkingSet() || problem().isPresent()) {
+            return false;
+        }
+        return restore.awaits(current.layer)
+                || (current.layer.run().family() == Family.VALUES
+                        && current.layer.bytes() <= facilities.settings().snapshotJournalBytes() / 2);
     }
 
     boolean isStuckOnWorkingSet() {
@@ -207,11 +208,8 @@ final class RunCopy {
         /** Events will ask for their keys' values, and for entries that were read or written lately. */
         private boolean isLostWorkingSet() {
             long snapshotBytes = facilities.settings().snapshotJournalBytes();
-            long mostBytes = layer.run().family() != Family.ENTRIES
-                            || lineage.entriesAboveWorkingSet().contains(layer)
-                    ? 4 * snapshotBytes
-                    : snapshotBytes / 8;
-            return layer.bytes() <= mostBytes && holder().isEmpty();
+            long mostBytes = layer.run().family() == Family.VALUES ? 4 * snapshotBytes : snapshotBytes / 8;
+            return holder().isEmpty() && (layer.bytes() <= mostBytes || restore.awaits(layer));
         }
 
         private Optional<Source> holder() {
@@ -286,6 +284,7 @@ final class RunCopy {
                 copied.removeIf(part -> !isInLineage(part));
                 copied.add(layer);
                 end();
+                restore.startIfReady();
                 resume();
             }
         }

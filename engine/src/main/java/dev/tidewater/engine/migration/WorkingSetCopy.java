@@ -16,6 +16,7 @@ final class WorkingSetCopy {
     private final RangeCache cache;
     private int running;
     private boolean stopped;
+    private boolean failed;
 
     WorkingSetCopy(Facilities facilities, Sources sources, Slice slice, RangeCache cache) {
         this.facilities = facilities;
@@ -25,6 +26,11 @@ final class WorkingSetCopy {
     }
 
     void start() {
+        failed = sources.predecessors()
+                        .mapToLong(source ->
+                                source.range().slice().intersect(slice).width())
+                        .sum()
+                < slice.width();
         sources.predecessors().forEach(source -> {
             running++;
             pull(source, 0);
@@ -39,6 +45,11 @@ final class WorkingSetCopy {
         return running == 0;
     }
 
+    /** Whether some of the range's keys have no old owner that would send their pages. */
+    boolean hasFailed() {
+        return failed;
+    }
+
     private void pull(Source source, int position) {
         if (stopped || position < 0 || facilities.memory().pressure() > 1) {
             running--;
@@ -46,6 +57,7 @@ final class WorkingSetCopy {
         }
         Request.ReadWorkingSet request = new Request.ReadWorkingSet(source.epoch(), slice, position);
         sources.askPaced(Pacer.WORKING_SET, source, request, Response.WorkingSet.class, answer -> {
+            failed |= answer.isEmpty();
             answer.ifPresent(piece -> piece.keys().forEach(this::take));
             pull(source, answer.map(Response.WorkingSet::nextPosition).orElse(-1));
         });

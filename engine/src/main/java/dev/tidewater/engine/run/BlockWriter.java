@@ -96,13 +96,15 @@ final class BlockWriter {
             filter.add(keyMark);
         }
         lastName.truncate(0);
+        boolean inDeletions = false;
         while (cells.next()) {
             int length = markedState.size();
             boolean sameState =
                     length > 0 && cells.sharedLength() >= length && markedState.array()[length - 1] == 0;
-            if (!sameState) {
-                boundLastName();
-                names.add(cells.name(), cells.nameLength());
+            if (!sameState || cells.isDeletion() != inDeletions) {
+                boundLastName(inDeletions);
+                inDeletions = cells.isDeletion();
+                names.add(cells.name(), cells.nameLength(), inDeletions);
                 markState(cells);
                 lastName.truncate(0);
             } else {
@@ -110,7 +112,7 @@ final class BlockWriter {
                 lastName.write(cells.name(), lastName.size(), cells.nameLength() - lastName.size());
             }
         }
-        boundLastName();
+        boundLastName(inDeletions);
     }
 
     private void markState(CellReader cell) {
@@ -122,9 +124,9 @@ final class BlockWriter {
         }
     }
 
-    private void boundLastName() {
+    private void boundLastName(boolean isDeletion) {
         if (lastName.size() > 0) {
-            names.add(lastName.array(), lastName.size());
+            names.add(lastName.array(), lastName.size(), isDeletion);
         }
     }
 

@@ -35,30 +35,54 @@ final class LayerScan extends CellSource {
         this.segmentsLeft = root.segments().partsOf(slice);
     }
 
-    static void merge(List<LayerReader> newestFirst, RunWriter out, BooleanSupplier cancelled) throws IOException {
-        Queue<LayerScan> waiting = new PriorityQueue<>((left, right) -> Key.compare(left.group, right.group));
-        List<LayerScan> holders = new ArrayList<>();
-        for (LayerReader reader : newestFirst) {
-            LayerScan scan = new LayerScan(reader, holders.size(), cancelled);
-            scan.advance();
-            holders.add(scan);
+    /** Goes through the keys of several layers together. */
+    static final class Keys {
+        private final Queue<LayerScan> waiting =
+                new PriorityQueue<>((left, right) -> Key.compare(left.group, right.group));
+        private final List<LayerScan> holders = new ArrayList<>();
+
+        /** A scan's age is its layer's index. */
+        Keys(List<LayerReader> newestFirst, BooleanSupplier cancelled) throws IOException {
+            for (LayerReader reader : newestFirst) {
+                LayerScan scan = new LayerScan(reader, holders.size(), cancelled);
+                scan.advance();
+                holders.add(scan);
+            }
         }
-        while (true) {
+
+        /** Null at the end. What is left of the last key is passed over. */
+        @Nullable
+        Key next() throws IOException {
             for (LayerScan scan : holders) {
+                while (scan.isOnItsKey()) {
+                    scan.advance();
+                }
                 if (!scan.ended) {
                     waiting.add(scan);
                 }
             }
+            holders.clear();
             if (waiting.isEmpty()) {
-                return;
+                return null;
             }
             Key key = Key.of(waiting.element().group);
-            holders.clear();
             while (!waiting.isEmpty() && key.compareTo(waiting.element().group) == 0) {
                 waiting.element().key = key;
                 holders.add(waiting.remove());
             }
-            out.write(key, holders);
+            return key;
+        }
+
+        /** The scans that stand on their first group of the key, in no order. */
+        List<LayerScan> holders() {
+            return holders;
+        }
+    }
+
+    static void merge(List<LayerReader> newestFirst, RunWriter out, BooleanSupplier cancelled) throws IOException {
+        Keys keys = new Keys(newestFirst, cancelled);
+        for (Key key = keys.next(); key != null; key = keys.next()) {
+            out.write(key, keys.holders());
         }
     }
 
@@ -73,6 +97,10 @@ final class LayerScan extends CellSource {
     @Override
     boolean nextGroup() throws IOException {
         advance();
+        return isOnItsKey();
+    }
+
+    private boolean isOnItsKey() {
         return !ended && key != null && key.compareTo(group) == 0;
     }
 

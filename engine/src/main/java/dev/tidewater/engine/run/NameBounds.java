@@ -11,8 +11,10 @@ import java.util.List;
 
 /**
  * The first and last cell name that each state has anywhere in a run. Sub-keys often follow time, and then each run has
- * its own stretch of them, so a read of one old cell can pass over nearly all runs. A run with very many states says
- * nothing about any.
+ * its own stretch of them, so a read of one old cell can pass over nearly all runs. Deletions are bounded apart, since a map
+ * that grows at one end is often trimmed at the other. A run with very many states says nothing about any.
+ *
+ * @param states in order, and not overlapping
  */
 record NameBounds(List<Bounds> states) {
     private static final int MOST_STATES = 32;
@@ -41,12 +43,14 @@ record NameBounds(List<Bounds> states) {
         return states.isEmpty() ? from : CellNames.LAST;
     }
 
-    /** Is shown each group's cells, and need only be shown the first and last of each state. */
+    /** Need only be shown the first and last of each row of cells that are of one state, and all deletions or none. */
     static final class Builder {
-        private final List<Bounds> states = new ArrayList<>();
+        private final List<Bounds> written = new ArrayList<>();
+        private final List<Bounds> deleted = new ArrayList<>();
         private boolean tooMany;
 
-        void add(byte[] name, int length) {
+        void add(byte[] name, int length, boolean isDeletion) {
+            List<Bounds> states = isDeletion ? deleted : written;
             int stateLength = CellNames.stateLength(name, length);
             for (int i = 0; i < states.size(); i++) {
                 Bounds state = states.get(i);
@@ -67,13 +71,26 @@ record NameBounds(List<Bounds> states) {
         }
 
         void writeTo(ByteWriter out) {
-            List<Bounds> listed = tooMany
-                    ? List.of()
-                    : states.stream()
-                            .sorted(Comparator.comparing(Bounds::first, CellNames::compare))
-                            .toList();
+            List<Bounds> union = union();
+            List<Bounds> listed = tooMany || union.size() > MOST_STATES ? List.of() : union;
             out.writeVarLong(listed.size());
             listed.forEach(state -> out.writeSized(state.first()).writeSized(state.last()));
+        }
+
+        private List<Bounds> union() {
+            List<Bounds> all = new ArrayList<>(written);
+            all.addAll(deleted);
+            all.sort(Comparator.comparing(Bounds::first, CellNames::compare));
+            List<Bounds> union = new ArrayList<>();
+            for (Bounds next : all) {
+                if (union.isEmpty() || CellNames.compare(union.getLast().last(), next.first()) < 0) {
+                    union.add(next);
+                } else {
+                    Bounds overlapped = union.removeLast();
+                    union.add(new Bounds(overlapped.first(), CellNames.later(overlapped.last(), next.last())));
+                }
+            }
+            return union;
         }
     }
 }

@@ -130,6 +130,11 @@ public final class RunFiles {
         }
     }
 
+    /** Reads nothing yet. */
+    public WorkingSetScan scanWorkingSet(List<Layer> newestFirst) {
+        return new WorkingSetScan(readersOf(WorkingSetScan.layersOf(newestFirst), false));
+    }
+
     /** Goes through one layer in order. A big key has several groups. */
     public void scan(Layer layer, GroupVisitor visitor) throws IOException {
         try {

@@ -58,47 +58,47 @@ public final class WorkingSetFile {
                 current.add(reader);
             }
         }
-        List<Page> saved = file.isEmpty() ? List.of() : savedPages(file.get(), key);
-        if (saved.isEmpty()) {
-            return saved;
+        if (file.isEmpty()) {
+            return List.of();
         }
+        Page found =
+                Lookup.of(new PageQuery(key, NAME, CellNames.after(NAME), 1)).readFrom(List.of(file.get()));
+        CellReader saved = new CellReader().reset(found.cells());
+        if (!saved.next()) {
+            return List.of();
+        }
+        CellMerge changes = new CellMerge();
+        for (int age = 0; age < current.size(); age++) {
+            KeyScan scan = new KeyScan(current.get(age), age, whole);
+            if (scan.seek()) {
+                changes.add(scan);
+            }
+        }
+        return pagesNow(saved, changes);
+    }
+
+    /**
+     * @param saved stands on a key's cell in the file
+     * @param merge has the key's values, and its entries that are newer than the file
+     */
+    static List<Page> pagesNow(CellReader saved, CellMerge merge) throws IOException {
         List<Page> values = new ArrayList<>();
-        CellMerge merge = new CellMerge();
-        Optional<byte[]> changes = changes(current, whole, merge, values);
+        Optional<byte[]> changes = changes(merge, values);
         if (changes.isEmpty()) {
             return List.of();
         }
         List<Page> pages = new ArrayList<>();
-        for (Page page : saved) {
+        ByteReader in = new ByteReader(saved.array(), saved.valueStart(), saved.valueLength());
+        while (in.remaining() > 0) {
+            Page page = new Page(in.readSized(), in.readSized(), in.readSized());
             pages.add(update(page, changes.get(), merge.deletions()));
         }
         pages.addAll(values);
         return pages;
     }
 
-    private static List<Page> savedPages(LayerReader file, byte[] key) throws IOException {
-        Page found =
-                Lookup.of(new PageQuery(key, NAME, CellNames.after(NAME), 1)).readFrom(List.of(file));
-        CellReader cell = new CellReader().reset(found.cells());
-        List<Page> pages = new ArrayList<>();
-        if (cell.next()) {
-            ByteReader in = new ByteReader(cell.array(), cell.valueStart(), cell.valueLength());
-            while (in.remaining() > 0) {
-                pages.add(new Page(in.readSized(), in.readSized(), in.readSized()));
-            }
-        }
-        return pages;
-    }
-
-    /** All that the layers have of the key, deletions included. Each value is also made a page. */
-    private static Optional<byte[]> changes(List<LayerReader> layers, Lookup whole, CellMerge merge, List<Page> values)
-            throws IOException {
-        for (int age = 0; age < layers.size(); age++) {
-            KeyScan scan = new KeyScan(layers.get(age), age, whole);
-            if (scan.seek()) {
-                merge.add(scan);
-            }
-        }
+    /** All that the merge has of the key, deletions included. Each value is also made a page. */
+    private static Optional<byte[]> changes(CellMerge merge, List<Page> values) throws IOException {
         CellWriter cells = new CellWriter();
         CellWriter value = new CellWriter();
         int count = 0;
@@ -119,14 +119,19 @@ public final class WorkingSetFile {
 
     /** The changes hold every value that exists, so a value among the saved cells is ignored. */
     private static Page update(Page page, byte[] changes, RangeDeletions deletions) {
-        CellReader old = new CellReader().reset(page.cells());
         CellReader change = new CellReader().reset(changes);
+        boolean hasChange = change.seek(page.from()) && change.compareTo(page.until()) < 0;
+        if (!hasChange && deletions.isEmpty() && liesWithinOneMap(page)) {
+            return page;
+        }
+        CellReader old = new CellReader().reset(page.cells());
         CellWriter out = new CellWriter();
         boolean hasOld = old.next();
-        boolean hasChange = change.seek(page.from()) && change.compareTo(page.until()) < 0;
         while (hasOld || hasChange) {
             int order = !hasChange ? -1 : !hasOld ? 1 : old.compareTo(change);
-            boolean oldIsLive = order < 0 && !old.isWholeState() && deletions.covering(old.copyName()) == null;
+            boolean oldIsLive = order < 0
+                    && !old.isWholeState()
+                    && (deletions.isEmpty() || deletions.covering(old.copyName()) == null);
             if (order < 0 ? oldIsLive : !change.isDeletion()) {
                 out.add(order < 0 ? old : change);
             }
@@ -134,5 +139,11 @@ public final class WorkingSetFile {
             hasChange = order >= 0 ? change.next() && change.compareTo(page.until()) < 0 : hasChange;
         }
         return new Page(page.from(), page.until(), out.toArray());
+    }
+
+    private static boolean liesWithinOneMap(Page page) {
+        byte[] from = page.from();
+        return CellNames.stateLength(from, from.length) < from.length
+                && CellNames.compare(page.until(), CellNames.endOfState(from)) <= 0;
     }
 }

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -173,6 +174,14 @@ public final class RangeCache {
             memory.export.addWorkingSet(key, extraBytes, true, pages);
         }
         return new KeyPages(key.key, pages);
+    }
+
+    /** The answer to a query that has waited for so long that the cache may have got it some other way. */
+    public Optional<List<Page>> cachedAnswer(PageQuery query) {
+        CachedKey key = key(query.key());
+        return knows(key, LoadedPages.NONE, query)
+                ? Optional.of(answer(key, LoadedPages.NONE, query, 0).pages())
+                : Optional.empty();
     }
 
     /**

@@ -34,6 +34,7 @@ import dev.tidewater.engine.run.Family;
 import dev.tidewater.engine.run.Layer;
 import dev.tidewater.engine.run.Run;
 import dev.tidewater.engine.run.RunFiles;
+import dev.tidewater.engine.state.RangeCache;
 import dev.tidewater.engine.wire.ByteWriter;
 import java.io.IOException;
 import java.time.Duration;
@@ -129,7 +130,9 @@ class RunCopyTest implements Tasks, Network {
                 Checkpoint.empty(new Epoch(100), range, 0).withLineage(List.of(layer), List.of()),
                 admission,
                 facilities.shelf());
-        return new RunCopy(facilities, sources, lineage);
+        RangeCache cache = new RangeCache(facilities.memory(), (_, _, _, _) -> {});
+        WorkingSetCopy copy = new WorkingSetCopy(facilities, sources, lineage.slice(), cache);
+        return new RunCopy(facilities, sources, lineage, new WorkingSetRestore(facilities, lineage, cache, copy));
     }
 
     private Run soundRun() throws IOException {
