@@ -1,6 +1,9 @@
 package dev.tidewater.api;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -122,6 +125,9 @@ public final class Codecs {
     }
 
     private static final class OrderedLong implements Codec<Long> {
+        /** A scan decodes a key for every entry, and a buffer for each would double its garbage. */
+        private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
         @Override
         public String format() {
             return "long";
@@ -129,9 +135,9 @@ public final class Codecs {
 
         @Override
         public byte[] encode(Long value) {
-            return ByteBuffer.allocate(Long.BYTES)
-                    .putLong(value ^ Long.MIN_VALUE)
-                    .array();
+            byte[] bytes = new byte[Long.BYTES];
+            LONGS.set(bytes, 0, value ^ Long.MIN_VALUE);
+            return bytes;
         }
 
         @Override
@@ -139,7 +145,7 @@ public final class Codecs {
             if (length != Long.BYTES) {
                 throw new BadRecordException("a long takes 8 bytes, not " + length);
             }
-            return ByteBuffer.wrap(bytes).getLong(offset) ^ Long.MIN_VALUE;
+            return (long) LONGS.get(bytes, offset) ^ Long.MIN_VALUE;
         }
     }
 

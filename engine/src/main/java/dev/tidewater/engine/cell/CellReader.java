@@ -45,7 +45,11 @@ public final class CellReader {
         if (name.length < nameLength) {
             name = Arrays.copyOf(name, nameLength * 2);
         }
-        System.arraycopy(in.array(), suffixStart, name, shared, suffix);
+        if (suffix == 1) {
+            name[shared] = in.array()[suffixStart];
+        } else {
+            System.arraycopy(in.array(), suffixStart, name, shared, suffix);
+        }
         valueLength = in.readVarInt() - 1;
         valueStart = in.skip(Math.max(valueLength, 0));
         return true;
@@ -101,9 +105,8 @@ public final class CellReader {
                 break;
             }
             if (common <= matched) {
-                int same = matching(bytes, at + 2, suffix, target, common);
-                int next = common + same;
-                if (next == target.length || (same < suffix && (bytes[at + 2 + same] & 0xFF) > (target[next] & 0xFF))) {
+                int next = matchIfBefore(bytes, at, target);
+                if (next < 0) {
                     break;
                 }
                 matched = next;
@@ -125,6 +128,60 @@ public final class CellReader {
             in.skip(at - start);
         }
         return matched;
+    }
+
+    /**
+     * Moves over the cells that follow in the same state, for a caller that copies them as they lie. It takes none that is a
+     * deletion or is not before a bound, and no more once it has passed so many bytes. It may stop sooner.
+     */
+    void passLiveCells(byte[] bound, int maxBytes) {
+        byte[] bytes = in.array();
+        int start = in.position();
+        int limit = start + in.remaining();
+        int state = CellNames.stateLength(name, nameLength);
+        int matched = matching(name, 0, nameLength, bound, 0);
+        int at = start;
+        while (at + 2 < limit && at - start < maxBytes) {
+            int common = bytes[at];
+            int suffix = bytes[at + 1];
+            int sizeAt = at + 2 + suffix;
+            if (common < state
+                    || common > nameLength
+                    || suffix < 0
+                    || common + suffix > name.length
+                    || sizeAt >= limit) {
+                break;
+            }
+            int size = bytes[sizeAt];
+            if (size <= 0 || sizeAt + size > limit) {
+                break;
+            }
+            if (common <= matched && (matched = matchIfBefore(bytes, at, bound)) < 0) {
+                break;
+            }
+            for (int i = 0; i < suffix; i++) {
+                name[common + i] = bytes[at + 2 + i];
+            }
+            shared = common;
+            nameLength = common + suffix;
+            valueStart = sizeAt + 1;
+            valueLength = size - 1;
+            at = sizeAt + size;
+        }
+        in.skip(at - start);
+    }
+
+    /**
+     * How much of a target's name a cell with short lengths has; or -1 if it is not before the target. The part that it shares
+     * with the cell before must be the target's.
+     */
+    private static int matchIfBefore(byte[] bytes, int at, byte[] target) {
+        int suffix = bytes[at + 1];
+        int same = matching(bytes, at + 2, suffix, target, bytes[at]);
+        int next = bytes[at] + same;
+        boolean isBefore =
+                next < target.length && (same == suffix || (bytes[at + 2 + same] & 0xFF) < (target[next] & 0xFF));
+        return isBefore ? next : -1;
     }
 
     /** How many of some bytes equal those of a name from a position on. */

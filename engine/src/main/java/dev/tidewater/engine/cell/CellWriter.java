@@ -36,6 +36,22 @@ public final class CellWriter {
         add(cell.name(), cell.nameLength(), cell.array(), cell.valueStart(), cell.valueLength());
     }
 
+    /**
+     * Copies the cells that follow the one that was last added, on which the reader must stand, and leaves the reader on the
+     * last of them. It is several times quicker than adding each. It may stop early, and does stop at a deletion, at the end
+     * of the state, at a name that is not before the bound, and once this holds so many bytes.
+     */
+    public void addFollowing(CellReader reader, byte[] bound, int maxSize) {
+        int start = reader.end();
+        reader.passLiveCells(bound, maxSize - size());
+        out.write(reader.array(), start, reader.end() - start);
+        previousLength = reader.nameLength();
+        if (previous.length < previousLength) {
+            previous = new byte[previousLength * 2];
+        }
+        System.arraycopy(reader.name(), 0, previous, 0, previousLength);
+    }
+
     /** Starts again with the cells before a name, copied as they lie. The reader must have just sought it from their start. */
     public void beginWithPassed(CellReader reader, byte[] target) {
         clear();

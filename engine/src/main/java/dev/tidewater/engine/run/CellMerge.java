@@ -1,6 +1,8 @@
 package dev.tidewater.engine.run;
 
+import dev.tidewater.engine.cell.CellNames;
 import dev.tidewater.engine.cell.CellReader;
+import dev.tidewater.engine.cell.CellWriter;
 import dev.tidewater.engine.cell.RangeDeletions;
 import java.io.IOException;
 import java.util.Objects;
@@ -48,6 +50,16 @@ final class CellMerge {
             cell = nextNewest();
         }
         return cell;
+    }
+
+    /** A quick way over a stretch that only one source has. The cell that it last gave must be the writer's last. */
+    void addFollowing(CellWriter out, byte[] bound, int maxSize) {
+        if (!mayShadow && deletions.isEmpty()) {
+            byte[] end = waiting.isEmpty()
+                    ? bound
+                    : CellNames.earlier(bound, waiting.element().cell.copyName());
+            out.addFollowing(Objects.requireNonNull(leader).cell, end, maxSize);
+        }
     }
 
     private boolean isDeleted(CellReader cell, int age) {

@@ -127,6 +127,9 @@ record Lookup(PageQuery query, Key key, long keyMark, long stateMark, byte[] lim
                 }
             } else if (query.wants(beforeUntil, cells.size())) {
                 cells.add(cell);
+                if (beforeUntil) {
+                    merge.addFollowing(cells, CellNames.earlier(query.until(), end), query.wantedBytes());
+                }
             } else {
                 break;
             }

@@ -96,6 +96,9 @@ abstract sealed class CellCursor {
 
         private boolean inPage;
 
+        /** Whether the reader's page has names beyond {@link #readUntil}. */
+        private boolean pageGoesOn;
+
         /** Whether the reader stands on a cell that has yet to be visited. */
         private boolean hasStored;
 
@@ -146,7 +149,7 @@ abstract sealed class CellCursor {
         }
 
         private boolean findStored() {
-            inPage = inPage && reader.next() && reader.compareTo(readUntil) < 0;
+            inPage = inPage && reader.next() && (!pageGoesOn || reader.compareTo(readUntil) < 0);
             while (!inPage && CellNames.compare(readUntil, until) < 0) {
                 byte[] at = readUntil;
                 Stretch deleted = writes.deletionCovering(at);
@@ -156,7 +159,8 @@ abstract sealed class CellCursor {
                 }
                 byte[] end = writes.nextDeletionOr(at, until);
                 CachedPage page = access.pageAt(at, end, loadBytes);
-                readUntil = CellNames.earlier(page.until, end);
+                pageGoesOn = CellNames.compare(end, page.until) < 0;
+                readUntil = pageGoesOn ? end : page.until;
                 inPage = access.seek(reader, page, at, isPlace) && reader.compareTo(readUntil) < 0;
                 isPlace = false;
             }

@@ -201,23 +201,19 @@ final class PageEditor {
         } while (more);
     }
 
-    /** Only a page's first cell is encoded again, with its whole name. The rest are copied as they lie. */
     private byte[] takePage(byte[] until, int pageBytes) {
-        byte[] source = reader.array();
-        int stateLength =
-                source.length > LARGEST_PAGE_BYTES ? CellNames.stateLength(reader.name(), reader.nameLength()) : 0;
+        int stateLength = reader.array().length > LARGEST_PAGE_BYTES
+                ? CellNames.stateLength(reader.name(), reader.nameLength())
+                : 0;
         writer.clear();
-        writer.add(reader);
-        int restStart = reader.end();
-        int restEnd = restStart;
-        while ((hasUncut = reader.next())
-                && writer.size() + restEnd - restStart < pageBytes
+        do {
+            writer.add(reader);
+            writer.addFollowing(reader, until, pageBytes);
+            hasUncut = reader.next();
+        } while (hasUncut
+                && writer.size() < pageBytes
                 && reader.sharedLength() >= stateLength
-                && reader.compareTo(until) < 0) {
-            restEnd = reader.end();
-        }
-        byte[] cells = Arrays.copyOf(writer.array(), writer.size() + restEnd - restStart);
-        System.arraycopy(source, restStart, cells, writer.size(), restEnd - restStart);
-        return cells;
+                && reader.compareTo(until) < 0);
+        return writer.toArray();
     }
 }

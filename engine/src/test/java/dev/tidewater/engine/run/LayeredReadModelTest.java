@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.engine.cell.CellNames;
 import dev.tidewater.engine.cell.CellWriter;
+import dev.tidewater.engine.cell.KeyPages;
 import dev.tidewater.engine.cell.Page;
 import dev.tidewater.engine.cell.PageQuery;
 import dev.tidewater.engine.cell.RangeDeletions;
@@ -60,6 +61,7 @@ class LayeredReadModelTest {
                 checkWalk(key, false);
                 checkWalk(key, true);
             }
+            checkScan();
         }
         assertThat(savedPagesRead).isPositive();
     }
@@ -168,6 +170,22 @@ class LayeredReadModelTest {
             from = backward ? from : answer.until();
             until = backward ? answer.from() : until;
         }
+    }
+
+    private void checkScan() throws IOException {
+        WorkingSetScan scan = files.scanWorkingSet(layers);
+        List<String> found = new ArrayList<>();
+        for (List<KeyPages> keys = scan.next(1); !keys.isEmpty(); keys = scan.next(1 << random.nextInt(12))) {
+            for (KeyPages key : keys) {
+                found.add(new String(key.key(), UTF_8));
+                for (Page page : key.pages()) {
+                    assertThat(Cells.describe(page))
+                            .isEqualTo(Cells.describe(model.get(found.getLast()).subMap(page.from(), page.until())));
+                }
+            }
+        }
+        boolean isSaved = layers.stream().anyMatch(LayeredReadModelTest::isWorkingSet);
+        assertThat(found).containsExactlyInAnyOrderElementsOf(isSaved ? KEYS : List.of());
     }
 
     private byte[] someStart(String state) {

@@ -135,6 +135,23 @@ class RunFilesTest {
     }
 
     @Test
+    void aReadPassesOverRunsThatOnlyTrimOneEndOfAMapAndAddToTheOther() throws IOException {
+        List<Layer> layers = new ArrayList<>();
+        layers.add(fold("history", List.of(Cells.group("key", Cells.filled("slots", 0, 500, new byte[10])))));
+        for (int step = 0; step < 8; step++) {
+            NavigableMap<byte[], byte[]> cells = Cells.filled("slots", 500 + step, 501 + step, new byte[10]);
+            cells.put(Cells.name("slots", step), null);
+            layers.addFirst(fold("step" + step, List.of(Cells.group("key", cells))));
+        }
+        PageQuery query = Cells.restOfState("key", Cells.name("slots", 100), 64);
+        files.read(layers, query);
+        int before = disk.reads();
+
+        assertThat(files.read(layers, query).cells()).isNotEmpty();
+        assertThat(disk.reads() - before).isOne();
+    }
+
+    @Test
     void aMergeThatDropsEverythingWritesNoFile() throws IOException {
         Layer old = fold("old", List.of(Cells.group("key", randomCells("slots", 9))));
         Layer deletions = fold("new", List.of(Cells.group("key", Cells.filled("slots", 0, 9, null))));
