@@ -52,6 +52,7 @@ final class Aged extends Scenario {
     }
 
     private void tryEachCase(Run run) throws InterruptedException {
+        awaitWarmSpares(run);
         beginQuarterHour(run);
         calm(run, "a quarter hour");
         beginQuarterHour(run);
@@ -60,11 +61,20 @@ final class Aged extends Scenario {
         rescale(run, "at a quarter hour", options.peak, options.workers);
         bill(run);
         calm(run, "a billing run");
+        awaitWarmSpares(run);
         bill(run);
         rescale(run, "in a billing run", options.workers, options.peak);
         bill(run);
         rescale(run, "in a billing run", options.peak, options.workers);
+        awaitWarmSpares(run);
         kill(run);
+    }
+
+    /** On separate machines, the workers that a shrink released have only just come back. */
+    private static void awaitWarmSpares(Run run) throws InterruptedException {
+        while (run.engine().warmingUp() > 0) {
+            run.watch("rest", Kind.WARM_UP, Duration.ofSeconds(5));
+        }
     }
 
     private void calm(Run run, String name) throws InterruptedException {
