@@ -45,6 +45,15 @@ public final class CellNames {
         return end;
     }
 
+    /** Whether all names between two are entries of one map or list, so that none is a value. */
+    public static boolean areEntries(byte[] from, byte[] until) {
+        int state = stateLength(from, from.length);
+        return state < from.length
+                && until.length >= state
+                && Arrays.equals(from, 0, state - 1, until, 0, state - 1)
+                && (until[state - 1] == 0 || (until[state - 1] == 1 && until.length == state));
+    }
+
     /** The very next name. */
     public static byte[] after(byte[] name) {
         return Arrays.copyOf(name, name.length + 1);

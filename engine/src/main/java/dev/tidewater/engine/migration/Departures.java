@@ -2,6 +2,7 @@ package dev.tidewater.engine.migration;
 
 import dev.tidewater.engine.cell.Groups;
 import dev.tidewater.engine.cell.KeyPages;
+import dev.tidewater.engine.cell.PackedKey;
 import dev.tidewater.engine.cell.Page;
 import dev.tidewater.engine.cell.PageQuery;
 import dev.tidewater.engine.keyspace.Epoch;
@@ -24,10 +25,7 @@ import java.util.function.Function;
 
 /** The old owner's side of a move. It keeps no record of what has been sent: the new owner knows what has arrived. */
 public final class Departures {
-    /** With the page that was asked for goes this much else of its key: all of a small one. */
-    private static final int EXTRA_BYTES_PER_KEY = 1024;
-
-    /** The working set is not waited for, so it can take more of what each key has read ahead. */
+    /** How much of a key goes to its new owner unasked: with the page that is first asked for, or in the working set. */
     private static final int WORKING_SET_BYTES_PER_KEY = 3072;
 
     /** An answer takes no more pages once it has this much. The new owner asks again for those that it left out. */
@@ -107,7 +105,7 @@ public final class Departures {
         if (!hasRoom.getAsBoolean()) {
             then.accept(new KeyPages(query.key(), List.of()));
         } else if (cache.knows(key, loaded, query)) {
-            then.accept(cache.answer(key, loaded, query, touch.first() ? EXTRA_BYTES_PER_KEY : 0));
+            then.accept(cache.answer(key, loaded, query, touch.first() ? WORKING_SET_BYTES_PER_KEY : 0));
         } else {
             cache.load(key, query, false, pages -> answer(cache, touch, pages, hasRoom, then));
         }
@@ -129,13 +127,13 @@ public final class Departures {
     }
 
     private Response workingSet(RangeState state, Request.ReadWorkingSet read) {
-        List<KeyPages> keys = new ArrayList<>();
+        List<PackedKey> keys = new ArrayList<>();
         int next = state.cache()
                 .exportWorkingSet(
                         read.slice(),
                         Math.max(0, read.position()),
                         facilities.settings().transferChunkBytes(),
-                        WORKING_SET_BYTES_PER_KEY,
+                        _ -> WORKING_SET_BYTES_PER_KEY,
                         true,
                         keys);
         return new Response.WorkingSet(keys, next);

@@ -27,10 +27,10 @@ public final class Pacer {
     private static final long BURST_NANOS = Duration.ofMillis(2).toNanos();
     private static final double SECONDS_IN_FLIGHT = 0.02;
     private static final int LEAST_PIECES_IN_FLIGHT = 2;
-    private static final long FAR_BEHIND_NANOS = Duration.ofMillis(200).toNanos();
+    private static final long FAR_BEHIND_NANOS = Duration.ofMillis(100).toNanos();
 
     /** The part of a move's deadline for which it may stand aside. */
-    private static final int DEADLINES_PER_ALLOWANCE = 20;
+    private static final int DEADLINES_PER_ALLOWANCE = 12;
 
     private enum Treatment {
         AT_ONCE,

@@ -1,7 +1,6 @@
 package dev.tidewater.engine.migration;
 
-import dev.tidewater.engine.cell.KeyPages;
-import dev.tidewater.engine.cell.Page;
+import dev.tidewater.engine.cell.PackedKey;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.protocol.Grant.Source;
 import dev.tidewater.engine.protocol.Request;
@@ -51,22 +50,20 @@ final class WorkingSetCopy {
     }
 
     private void pull(Source source, int position) {
-        if (stopped || position < 0 || facilities.memory().pressure() > 1) {
+        if (stopped || position < 0 || !facilities.memory().canEvictForMore()) {
             running--;
             return;
         }
         Request.ReadWorkingSet request = new Request.ReadWorkingSet(source.epoch(), slice, position);
         sources.askPaced(Pacer.WORKING_SET, source, request, Response.WorkingSet.class, answer -> {
             failed |= answer.isEmpty();
-            answer.ifPresent(piece -> piece.keys().forEach(this::take));
+            answer.ifPresent(piece -> piece.packedKeys().forEach(this::take));
             pull(source, answer.map(Response.WorkingSet::nextPosition).orElse(-1));
         });
     }
 
-    private void take(KeyPages key) {
+    private void take(PackedKey key) {
         cache.inherit(key);
-        for (Page page : key.pages()) {
-            facilities.tally().movedBytes += page.cells().length;
-        }
+        facilities.tally().movedBytes += key.pages().length;
     }
 }

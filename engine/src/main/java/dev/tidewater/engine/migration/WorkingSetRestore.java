@@ -1,6 +1,6 @@
 package dev.tidewater.engine.migration;
 
-import dev.tidewater.engine.cell.KeyPages;
+import dev.tidewater.engine.cell.PackedKey;
 import dev.tidewater.engine.lineage.Lineage;
 import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.port.Result;
@@ -77,10 +77,10 @@ final class WorkingSetRestore {
     private void readNext(WorkingSetScan scan, List<Layer> layers) {
         int bytes = facilities.settings().transferChunkBytes();
         facilities.ports().tasks().submit(Tasks.Kind.RECOVERY, () -> scan.next(bytes), result -> {
-            if (result instanceof Result.Ok<List<KeyPages>>(List<KeyPages> keys)
+            if (result instanceof Result.Ok<List<PackedKey>>(List<PackedKey> keys)
                     && !keys.isEmpty()
                     && isScanning()
-                    && facilities.memory().pressure() <= 1) {
+                    && facilities.memory().canEvictForMore()) {
                 facilities.ports().witness().saw(Rare.WORKING_SET_RESTORED);
                 readNext(scan, layers);
                 keys.forEach(cache::inherit);

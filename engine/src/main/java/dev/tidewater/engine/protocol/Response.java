@@ -2,6 +2,7 @@ package dev.tidewater.engine.protocol;
 
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.engine.cell.KeyPages;
+import dev.tidewater.engine.cell.PackedKey;
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.savepoint.SavepointId;
 import dev.tidewater.engine.wire.Case;
@@ -26,7 +27,7 @@ public sealed interface Response {
     /** There is no more when {@code nextPosition} is negative. */
     @Case(4)
     record WorkingSet(
-            @Field(1) List<KeyPages> keys, @Field(2) int nextPosition) implements Response {}
+            @Field(3) List<PackedKey> packedKeys, @Field(2) int nextPosition) implements Response {}
 
     @Case(5)
     record Bytes(@Field(1) byte[] bytes) implements Response {}

@@ -4,14 +4,15 @@ import dev.tidewater.engine.cell.CellNames;
 import dev.tidewater.engine.cell.CellReader;
 import dev.tidewater.engine.cell.CellWriter;
 import dev.tidewater.engine.cell.Groups;
+import dev.tidewater.engine.cell.PackedKey;
 import dev.tidewater.engine.cell.Page;
 import dev.tidewater.engine.cell.PageQuery;
 import dev.tidewater.engine.cell.RangeDeletions;
-import dev.tidewater.engine.wire.ByteReader;
+import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.wire.ByteWriter;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
@@ -31,15 +32,10 @@ public final class WorkingSetFile {
     private WorkingSetFile() {}
 
     /** Appends one key's group to a section that is to be folded into the file. */
-    public static void write(ByteWriter section, int hash, byte[] key, List<Page> pages) {
-        ByteWriter value = new ByteWriter(1024);
-        pages.stream()
-                .sorted(Comparator.comparing(Page::from, CellNames::compare))
-                .forEach(page ->
-                        value.writeSized(page.from()).writeSized(page.until()).writeSized(page.cells()));
+    public static void write(ByteWriter section, PackedKey key) {
         CellWriter cell = new CellWriter();
-        cell.add(NAME, NAME.length, value.array(), 0, value.size());
-        Groups.write(section, hash, key, cell);
+        cell.add(NAME, NAME.length, key.pages(), 0, key.pages().length);
+        Groups.write(section, Keys.hash(key.key()), key.key(), cell);
     }
 
     /** A key's saved pages as they are now, with its values; or none. They may overlap. */
@@ -74,23 +70,22 @@ public final class WorkingSetFile {
                 changes.add(scan);
             }
         }
-        return pagesNow(saved, changes);
+        return pagesNow(key, saved, changes);
     }
 
     /**
      * @param saved stands on a key's cell in the file
      * @param merge has the key's values, and its entries that are newer than the file
      */
-    static List<Page> pagesNow(CellReader saved, CellMerge merge) throws IOException {
+    static List<Page> pagesNow(byte[] key, CellReader saved, CellMerge merge) throws IOException {
         List<Page> values = new ArrayList<>();
         Optional<byte[]> changes = changes(merge, values);
         if (changes.isEmpty()) {
             return List.of();
         }
         List<Page> pages = new ArrayList<>();
-        ByteReader in = new ByteReader(saved.array(), saved.valueStart(), saved.valueLength());
-        while (in.remaining() > 0) {
-            Page page = new Page(in.readSized(), in.readSized(), in.readSized());
+        byte[] packed = Arrays.copyOfRange(saved.array(), saved.valueStart(), saved.end());
+        for (Page page : new PackedKey(key, packed).unpack()) {
             pages.add(update(page, changes.get(), merge.deletions()));
         }
         pages.addAll(values);
@@ -121,7 +116,7 @@ public final class WorkingSetFile {
     private static Page update(Page page, byte[] changes, RangeDeletions deletions) {
         CellReader change = new CellReader().reset(changes);
         boolean hasChange = change.seek(page.from()) && change.compareTo(page.until()) < 0;
-        if (!hasChange && deletions.isEmpty() && liesWithinOneMap(page)) {
+        if (!hasChange && deletions.isEmpty() && CellNames.areEntries(page.from(), page.until())) {
             return page;
         }
         CellReader old = new CellReader().reset(page.cells());
@@ -139,11 +134,5 @@ public final class WorkingSetFile {
             hasChange = order >= 0 ? change.next() && change.compareTo(page.until()) < 0 : hasChange;
         }
         return new Page(page.from(), page.until(), out.toArray());
-    }
-
-    private static boolean liesWithinOneMap(Page page) {
-        byte[] from = page.from();
-        return CellNames.stateLength(from, from.length) < from.length
-                && CellNames.compare(page.until(), CellNames.endOfState(from)) <= 0;
     }
 }

@@ -1,6 +1,6 @@
 package dev.tidewater.engine.run;
 
-import dev.tidewater.engine.cell.KeyPages;
+import dev.tidewater.engine.cell.PackedKey;
 import dev.tidewater.engine.cell.Page;
 import dev.tidewater.engine.wire.MalformedException;
 import java.io.IOException;
@@ -37,7 +37,7 @@ public final class WorkingSetScan {
     }
 
     /** The next keys, with about so many bytes of cells. Empty at the end. */
-    public List<KeyPages> next(int maxBytes) throws IOException {
+    public List<PackedKey> next(int maxBytes) throws IOException {
         try {
             keys = keys == null ? new LayerScan.Keys(newestFirst, () -> false) : keys;
             return next(keys, maxBytes);
@@ -46,8 +46,8 @@ public final class WorkingSetScan {
         }
     }
 
-    private List<KeyPages> next(LayerScan.Keys walk, int maxBytes) throws IOException {
-        List<KeyPages> found = new ArrayList<>();
+    private List<PackedKey> next(LayerScan.Keys walk, int maxBytes) throws IOException {
+        List<PackedKey> found = new ArrayList<>();
         for (long bytes = 0; bytes < maxBytes; ) {
             Key key = walk.next();
             if (key == null) {
@@ -55,10 +55,8 @@ public final class WorkingSetScan {
             }
             List<Page> pages = pagesOf(key, walk.holders());
             if (!pages.isEmpty()) {
-                found.add(new KeyPages(key.bytes(), pages));
-            }
-            for (Page page : pages) {
-                bytes += page.from().length + page.until().length + page.cells().length;
+                found.add(PackedKey.of(key.bytes(), pages));
+                bytes += key.bytes().length + found.getLast().pages().length;
             }
         }
         return found;
@@ -76,7 +74,9 @@ public final class WorkingSetScan {
                 changes.add(scan);
             }
         }
-        return saved != null && saved.nextCell() ? WorkingSetFile.pagesNow(saved.cell, changes) : List.of();
+        return saved != null && saved.nextCell()
+                ? WorkingSetFile.pagesNow(key.bytes(), saved.cell, changes)
+                : List.of();
     }
 
     /** The newest working set that covers a key, or -1. A merged range has one from each of its parts. */

@@ -35,6 +35,12 @@ public final class CachedKey extends SortedPages {
     @Nullable
     Unencoded<?> held;
 
+    /** What an earlier owner had of a key that this one has not used yet. Such a key has no pages, and nobody holds it. */
+    byte @Nullable [] packed;
+
+    /** Cleared by the clock that evicts. */
+    boolean packedLately;
+
     CachedKey(byte[] key, int hash) {
         this.key = key;
         this.hash = hash;
@@ -63,7 +69,7 @@ public final class CachedKey extends SortedPages {
     }
 
     boolean isUnused() {
-        return pageCount() == 0 && loads == null && held == null && !retained;
+        return pageCount() == 0 && packed == null && loads == null && held == null && !retained;
     }
 
     /** Where this key's last group is in a commit, or -1. */

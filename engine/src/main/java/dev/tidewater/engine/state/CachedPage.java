@@ -26,6 +26,12 @@ final class CachedPage {
     /** About where in {@link #cells} that call looked, or the last write went. A key that walks on needs what follows. */
     int cursor;
 
+    /** Whether its key last moved forwards here, so that the cells before the cursor are unlikely to be read again. */
+    boolean walked;
+
+    /** Whether its key has walked on into the next page, and not been back. */
+    boolean passed;
+
     CachedPage(byte[] from, byte[] until, byte[] cells, long writtenIn) {
         this.from = from;
         this.until = until;

@@ -46,6 +46,11 @@ public final class Memory {
         return unflushedBytes > budgetBytes / 2;
     }
 
+    /** Whether eviction is keeping up. A cache that has been in use for long is always full, and still has room for what is newer. */
+    public boolean canEvictForMore() {
+        return pressure() < 1.1;
+    }
+
     /** Evicts a little, if over budget. Must not run during a job's call. */
     public void sweep() {
         int passedOver = 0;

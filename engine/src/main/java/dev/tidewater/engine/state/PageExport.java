@@ -8,6 +8,7 @@ import dev.tidewater.engine.cell.PageQuery;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 
 /** Copies pages out of the cache: the answer to a query, and a key's working set for its next owner. */
 final class PageExport {
@@ -41,15 +42,18 @@ final class PageExport {
     }
 
     /**
-     * Adds all of a small key. Of a larger one it adds the values, and then what lies ahead of the places where its latest
-     * calls looked. Returns about how many bytes that is.
+     * Adds all of a small key, but for what it has walked past. Of a larger one it adds the values, and then what lies ahead of
+     * the places where its latest calls looked.
      */
-    int addWorkingSet(CachedKey key, int maxBytes, boolean withValues, List<Page> out) {
-        List<CachedPage> pages = new ArrayList<>();
+    void addWorkingSet(CachedKey key, int maxBytes, boolean withValues, List<Page> out) {
+        List<CachedPage> pages = new ArrayList<>(Math.min(key.pageCount(), MAX_CURSORS));
         long keyBytes = 0;
-        for (CachedPage page = key.first(); page != null && !key.hasManyPages(); page = key.ceiling(page.until)) {
-            pages.add(page);
-            keyBytes += page.cells.length + OVERHEAD_BYTES;
+        for (int i = 0; i < key.pageCount() && !key.hasManyPages(); i++) {
+            CachedPage page = Objects.requireNonNull(key.at(i));
+            if (!page.passed) {
+                pages.add(page);
+                keyBytes += page.cells.length - (page.walked ? page.cursor : 0) + OVERHEAD_BYTES;
+            }
         }
         CachedPage likely = key.likelyPage();
         if (key.hasManyPages() && likely != null) {
@@ -59,14 +63,28 @@ final class PageExport {
         List<CachedPage> walked = new ArrayList<>();
         int bytes = 0;
         for (CachedPage page : pages) {
-            if (keyBytes > maxBytes && !startsWithValue(page)) {
+            boolean hasValue = startsWithValue(page);
+            if (keyBytes > maxBytes && !hasValue) {
                 walked.add(page);
-            } else if ((withValues || hasEntries(page)) && bytes + page.cells.length + OVERHEAD_BYTES <= maxBytes) {
-                out.add(page.toPage());
-                bytes += page.cells.length + OVERHEAD_BYTES;
+            } else if (withValues || !hasValue || hasEntries(page)) {
+                Page part = page.walked && !hasValue ? fromCursor(page) : page.toPage();
+                if (bytes + part.cells().length + OVERHEAD_BYTES <= maxBytes) {
+                    out.add(part);
+                    bytes += part.cells().length + OVERHEAD_BYTES;
+                }
             }
         }
-        return bytes + addCursors(key, walked, maxBytes - bytes, out);
+        addCursors(key, walked, maxBytes - bytes, out);
+    }
+
+    private Page fromCursor(CachedPage page) {
+        byte[] from = nameAtCursor(page);
+        if (from == page.from) {
+            return page.toPage();
+        }
+        writer.clear();
+        writer.endWithRest(reader);
+        return new Page(from, page.until, writer.toArray());
     }
 
     private static void addAnswerBackward(CachedKey key, LoadedPages loaded, PageQuery query, List<Page> out) {
@@ -87,11 +105,15 @@ final class PageExport {
         out.addAll(row.reversed());
     }
 
-    private int addCursors(CachedKey key, List<CachedPage> pages, int maxBytes, List<Page> out) {
+    private void addCursors(CachedKey key, List<CachedPage> pages, int maxBytes, List<Page> out) {
         pages.removeIf(page -> page.lastCall == 0);
         int reference = pages.isEmpty() ? 0 : pages.getFirst().lastCall;
         pages.sort(Comparator.comparingInt(page -> reference - page.lastCall));
         int cursors = Math.min(pages.size(), MAX_CURSORS);
+        // What the end of a map leaves of its share goes to the others.
+        pages.subList(0, cursors)
+                .sort(Comparator.comparing(page ->
+                        key.covering(page.until) != null || page.cells.length > page.cursor + 2 * OVERHEAD_BYTES));
         int bytes = 0;
         for (int i = 0; i < cursors; i++) {
             int room = (maxBytes - bytes) / (cursors - i) - OVERHEAD_BYTES;
@@ -108,9 +130,9 @@ final class PageExport {
                 bytes += part.cells().length + OVERHEAD_BYTES;
             }
         }
-        return bytes;
     }
 
+    /** Unless that is the page's own start, the reader is left on its cell. */
     private byte[] nameAtCursor(CachedPage page) {
         reader.reset(page.cells);
         if (!reader.next() || reader.end() > page.cursor) {
@@ -137,13 +159,18 @@ final class PageExport {
                 return new Page(from, reader.copyName(), writer.toArray());
             }
             writer.add(reader);
+            if (reader.compareTo(query.until()) < 0) {
+                writer.addFollowing(reader, query.until(), query.wantedBytes() - bytesSoFar);
+            }
         }
         return new Page(from, page.until, writer.toArray());
     }
 
     /** Whether a page's first cell is a whole state, as a value is, rather than one entry of a map. */
     private boolean startsWithValue(CachedPage page) {
-        return reader.reset(page.cells).next() && reader.isWholeState();
+        return !CellNames.areEntries(page.from, page.until)
+                && reader.reset(page.cells).next()
+                && reader.isWholeState();
     }
 
     private boolean hasEntries(CachedPage page) {
@@ -152,6 +179,6 @@ final class PageExport {
                 return true;
             }
         }
-        return page.cells.length == 0;
+        return false;
     }
 }

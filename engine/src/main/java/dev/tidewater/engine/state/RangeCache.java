@@ -2,6 +2,7 @@ package dev.tidewater.engine.state;
 
 import dev.tidewater.engine.cell.CellNames;
 import dev.tidewater.engine.cell.KeyPages;
+import dev.tidewater.engine.cell.PackedKey;
 import dev.tidewater.engine.cell.Page;
 import dev.tidewater.engine.cell.PageQuery;
 import dev.tidewater.engine.keyspace.Keys;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One epoch's cells in memory: its writes since the last snapshot, which must stay, and whatever else is in use. */
@@ -66,6 +68,9 @@ public final class RangeCache {
             key = new CachedKey(Arrays.copyOfRange(bytes, offset, offset + length), hash);
             table.add(key);
             account(key.footprint());
+        } else if (key.packed != null) {
+            inherit(key, new PackedKey(key.key, key.packed).unpack());
+            dropPacked(key);
         }
         return key;
     }
@@ -122,7 +127,7 @@ public final class RangeCache {
     /** Loads the pages that a call's key is about to walk into, if there is time for that. Nothing waits for them. */
     public void prefetch(CachedKey key, List<byte[]> names) {
         for (byte[] name : names) {
-            if (hasRoomForLoad() && key.covering(name) == null) {
+            if (loadsInFlight < MAX_LOADS / 2 && hasRoomForLoad() && key.covering(name) == null) {
                 load(key, new PageQuery(key.key, name, CellNames.after(name), 1, 1), () -> {});
             }
         }
@@ -143,10 +148,21 @@ public final class RangeCache {
     }
 
     /** Takes pages that the previous owner had in memory. */
-    public void inherit(KeyPages inherited) {
-        if (!closed && !hasEvictedWrites(Keys.hash(inherited.key()))) {
-            CachedKey key = key(inherited.key());
-            inherited.pages().forEach(page -> inherit(key, page));
+    public void inherit(PackedKey inherited) {
+        int hash = Keys.hash(inherited.key());
+        if (closed || hasEvictedWrites(hash)) {
+            return;
+        }
+        CachedKey key = table.find(hash, inherited.key(), 0, inherited.key().length);
+        if (key == null) {
+            key = new CachedKey(inherited.key(), hash);
+            key.packed = inherited.pages();
+            key.packedLately = true;
+            table.add(key);
+            account(key.footprint() + key.packed.length);
+        } else if (key.pageCount() == 0 && key.packed == null) {
+            // One that has pages has had its first touch, which brought the same.
+            inherit(key, inherited.unpack());
         }
     }
 
@@ -189,17 +205,23 @@ public final class RangeCache {
      * Keys that come or go meanwhile may be missed or repeated.
      */
     public int exportWorkingSet(
-            Slice slice, int position, int maxBytes, int bytesPerKey, boolean withValues, List<KeyPages> out) {
+            Slice slice,
+            int position,
+            int maxBytes,
+            IntUnaryOperator bytesByHash,
+            boolean withValues,
+            List<PackedKey> out) {
         int slot = position;
+        List<Page> pages = new ArrayList<>();
         for (int bytes = 0; slot < table.capacity() && bytes < maxBytes; slot++) {
             CachedKey key = table.at(slot);
             bytes += VISIT_BYTES;
             if (key != null && slice.contains(key.hash)) {
-                List<Page> pages = new ArrayList<>(1);
-                bytes += memory.export.addWorkingSet(key, bytesPerKey, withValues, pages);
-                if (!pages.isEmpty()) {
-                    bytes += key.key.length;
-                    out.add(new KeyPages(key.key, pages));
+                pages.clear();
+                memory.export.addWorkingSet(key, bytesByHash.applyAsInt(key.hash), withValues, pages);
+                if (key.packed != null || !pages.isEmpty()) {
+                    out.add(key.packed != null ? new PackedKey(key.key, key.packed) : PackedKey.of(key.key, pages));
+                    bytes += key.key.length + out.getLast().pages().length;
                 }
             }
         }
@@ -234,6 +256,11 @@ public final class RangeCache {
                 }
                 account(evicts(key, page) ? -key.remove(page) : 0);
                 continue;
+            }
+            if (key != null && key.packed != null && !key.packedLately) {
+                dropPacked(key);
+            } else if (key != null) {
+                key.packedLately = false;
             }
             if (key != null && key.isUnused()) {
                 account(-key.footprint());
@@ -299,17 +326,30 @@ public final class RangeCache {
         for (Page page : pages.subList(0, row)) {
             account(memory.editor.fillGaps(key, page, keep, pieces));
         }
-        pages.subList(row, pages.size()).forEach(page -> inherit(key, page));
+        inherit(key, pages.subList(row, pages.size()));
         return new LoadedPages(pieces);
     }
 
-    /** The previous owner chose the page as one that is in use, so it is passed on if the range moves again. */
-    private void inherit(CachedKey key, Page page) {
-        List<CachedPage> pieces = new ArrayList<>(1);
-        account(memory.editor.fillGaps(key, page, true, pieces));
-        if (!pieces.isEmpty()) {
-            pieces.getFirst().lastCall = 1;
+    /** The previous owner was at work where each row of pages starts, so that is passed on if the range moves again. */
+    private void inherit(CachedKey key, List<Page> pages) {
+        List<CachedPage> pieces = new ArrayList<>(2);
+        Page before = null;
+        for (Page page : pages) {
+            pieces.clear();
+            account(memory.editor.fillGaps(key, page, true, pieces));
+            boolean goesOn = before != null
+                    && Arrays.equals(before.until(), page.from())
+                    && CellNames.areEntries(before.from(), page.until());
+            if (!pieces.isEmpty() && !goesOn) {
+                pieces.getFirst().lastCall = 1;
+            }
+            before = page;
         }
+    }
+
+    private void dropPacked(CachedKey key) {
+        account(-Objects.requireNonNull(key.packed).length);
+        key.packed = null;
     }
 
     private boolean evicts(CachedKey key, CachedPage page) {

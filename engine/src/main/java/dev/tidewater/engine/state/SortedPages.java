@@ -109,7 +109,8 @@ class SortedPages {
         return low;
     }
 
-    private @Nullable CachedPage at(int index) {
+    /** Not for a key that has many pages. */
+    final @Nullable CachedPage at(int index) {
         return index >= 0 && index < count ? array[index] : null;
     }
 

@@ -39,7 +39,7 @@ public final class StateAccess implements KeyState {
     private static final int MAX_LOAD_BYTES = 1 << 20;
 
     /** The next page is fetched when a key has walked to within this many small cells of a page's end. */
-    private static final int PREFETCH_DISTANCE = 3;
+    private static final int PREFETCH_DISTANCE = 5;
 
     private static final int MAX_PREFETCHED_CELL_BYTES = 128;
     private static final int MAX_PREFETCHES = 8;
@@ -291,8 +291,11 @@ public final class StateAccess implements KeyState {
             int cellBytes = found ? reader.end() - reader.passedUntil() : 0;
             walkedBytes += cellBytes;
             if (page.lastCall == 0) {
-                leavePageBefore(page);
-            } else if (page.lastCall != callNumber && reader.passedUntil() >= page.cursor) {
+                page.walked = leavePageBefore(page);
+            } else if (reader.passedUntil() != page.cursor) {
+                page.walked = reader.passedUntil() > page.cursor;
+            }
+            if (page.walked && page.lastCall != callNumber) {
                 prefetchIfNearEnd(reader, page, cellBytes);
             }
             page.lastCall = callNumber;
@@ -301,13 +304,16 @@ public final class StateAccess implements KeyState {
         return found;
     }
 
-    /** A key that has walked out of a page seldom goes back. */
-    private void leavePageBefore(CachedPage page) {
+    /** A key that has walked out of a page seldom goes back. Returns whether that is how it came here. */
+    private boolean leavePageBefore(CachedPage page) {
         CachedPage before = key.hasManyPages() ? null : key.lower(page.from);
-        if (before != null && before.lastCall != 0 && Arrays.equals(before.until, page.from)) {
-            before.lastCall = 0;
-            before.usedLately = false;
+        if (before == null || before.lastCall == 0 || !Arrays.equals(before.until, page.from)) {
+            return false;
         }
+        before.lastCall = 0;
+        before.usedLately = false;
+        before.passed = true;
+        return true;
     }
 
     private void prefetchIfNearEnd(CellReader reader, CachedPage page, int cellBytes) {
@@ -327,6 +333,7 @@ public final class StateAccess implements KeyState {
 
     private void use(CachedPage page) {
         page.usedLately = true;
+        page.passed = false;
         if (pins != null) {
             pins.add(page);
         }

@@ -1,8 +1,7 @@
 package dev.tidewater.engine.worker;
 
-import dev.tidewater.engine.cell.KeyPages;
+import dev.tidewater.engine.cell.PackedKey;
 import dev.tidewater.engine.keyspace.Epoch;
-import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.lineage.Lineage;
 import dev.tidewater.engine.migration.RangeState;
 import dev.tidewater.engine.port.Loop;
@@ -27,14 +26,18 @@ import java.util.Map;
  * file's place in the lineage, since the layers above it hold those too. They leave the worker only once those writes count.
  */
 final class WorkingSetSaver {
-    private static final int BYTES_PER_KEY = 768;
+    private static final int MIN_BYTES_PER_KEY = 512;
+    private static final int SPREAD_BYTES_PER_KEY = 384;
     private static final int BYTES_PER_STEP = 128 << 10;
     private static final Duration PAUSE = Duration.ofMillis(4);
 
     /** The file is worth having only if the entries are this many times as large. */
     private static final int MIN_SAVING = 3;
 
-    /** A range as it was when its working set was last copied, or when it began. */
+    /** Keys that have had to load this part of a file's size have moved on in their maps, and it would soon be of no use. */
+    private static final int LOADED_SHARE_WHEN_STALE = 32;
+
+    /** A range as it was when its working set was last copied, or when it began. Nothing is known of an inherited file's age. */
     private record Last(long nanos, long fileBytes, long loadedBytes, long entriesBytes) {}
 
     private final Loop loop;
@@ -67,8 +70,8 @@ final class WorkingSetSaver {
     private boolean isDue(Epoch epoch, RangeState state) {
         Lineage lineage = state.lineage();
         List<Layer> files = lineage.layers(Family.WORKING_SET);
-        Last before = last.computeIfAbsent(epoch, _ -> new Last(loop.nanos(), bytesOf(files), 0, 0));
-        if (loop.nanos() - before.nanos() < 2 * settings.snapshotAge().toNanos()
+        Last before = last.computeIfAbsent(epoch, _ -> new Last(loop.nanos(), 0, 0, 0));
+        if (loop.nanos() - before.nanos() < settings.snapshotAge().toNanos()
                 || !state.hasLanded()
                 || state.upkeep().isSnapshotting()
                 || lineage.hasInheritedSpans()) {
@@ -82,7 +85,7 @@ final class WorkingSetSaver {
                 files.isEmpty() ? entriesBytes - before.entriesBytes() : bytesOf(lineage.entriesAboveWorkingSet());
         return files.size() > 1
                 || newerBytes > before.fileBytes() / 2
-                || state.cache().loadedBytes() - before.loadedBytes() > before.fileBytes() / 8;
+                || state.cache().loadedBytes() - before.loadedBytes() > before.fileBytes() / LOADED_SHARE_WHEN_STALE;
     }
 
     private void copy(HeldRange range, RangeState state, int position, List<byte[]> sections, long bytes) {
@@ -91,11 +94,12 @@ final class WorkingSetSaver {
         } else if (position < 0 || bytes > settings.cacheBytes() / 2) {
             committer.afterNextCommit(() -> save(range, state, sections, bytes));
         } else {
-            List<KeyPages> keys = new ArrayList<>();
+            List<PackedKey> keys = new ArrayList<>();
             int next = state.cache()
-                    .exportWorkingSet(range.range().slice(), position, BYTES_PER_STEP, BYTES_PER_KEY, false, keys);
+                    .exportWorkingSet(
+                            range.range().slice(), position, BYTES_PER_STEP, WorkingSetSaver::bytesOfKey, false, keys);
             ByteWriter section = new ByteWriter(BYTES_PER_STEP);
-            keys.forEach(key -> WorkingSetFile.write(section, Keys.hash(key.key()), key.key(), key.pages()));
+            keys.forEach(key -> WorkingSetFile.write(section, key));
             sections.add(section.toArray());
             loop.schedule(PAUSE, () -> copy(range, state, next, sections, bytes + section.size()));
         }
@@ -110,6 +114,11 @@ final class WorkingSetSaver {
     private void end(RangeState state) {
         state.lineage().releaseWorkingSet();
         saving = false;
+    }
+
+    /** Keys get different amounts, or after a failover they would all run out together. */
+    private static int bytesOfKey(int hash) {
+        return MIN_BYTES_PER_KEY + hash % SPREAD_BYTES_PER_KEY;
     }
 
     private static long bytesOf(List<Layer> layers) {

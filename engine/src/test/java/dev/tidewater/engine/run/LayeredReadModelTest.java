@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.engine.cell.CellNames;
 import dev.tidewater.engine.cell.CellWriter;
-import dev.tidewater.engine.cell.KeyPages;
+import dev.tidewater.engine.cell.PackedKey;
 import dev.tidewater.engine.cell.Page;
 import dev.tidewater.engine.cell.PageQuery;
 import dev.tidewater.engine.cell.RangeDeletions;
@@ -135,7 +135,7 @@ class LayeredReadModelTest {
                 });
                 pages.add(new Page(from, until, cells.toArray()));
             }
-            WorkingSetFile.write(section, Cells.hash(key), key.getBytes(UTF_8), pages);
+            WorkingSetFile.write(section, PackedKey.of(key.getBytes(UTF_8), pages));
         }
         layers.removeIf(LayeredReadModelTest::isWorkingSet);
         insert(0, files.fold(name, Family.WORKING_SET, Slice.ALL, List.of(section.toArray())));
@@ -175,10 +175,10 @@ class LayeredReadModelTest {
     private void checkScan() throws IOException {
         WorkingSetScan scan = files.scanWorkingSet(layers);
         List<String> found = new ArrayList<>();
-        for (List<KeyPages> keys = scan.next(1); !keys.isEmpty(); keys = scan.next(1 << random.nextInt(12))) {
-            for (KeyPages key : keys) {
+        for (List<PackedKey> keys = scan.next(1); !keys.isEmpty(); keys = scan.next(1 << random.nextInt(12))) {
+            for (PackedKey key : keys) {
                 found.add(new String(key.key(), UTF_8));
-                for (Page page : key.pages()) {
+                for (Page page : key.unpack()) {
                     assertThat(Cells.describe(page))
                             .isEqualTo(Cells.describe(model.get(found.getLast()).subMap(page.from(), page.until())));
                 }

@@ -11,6 +11,7 @@ import dev.tidewater.api.ValueSpec;
 import dev.tidewater.engine.cell.CellNames;
 import dev.tidewater.engine.cell.CellWriter;
 import dev.tidewater.engine.cell.KeyPages;
+import dev.tidewater.engine.cell.PackedKey;
 import dev.tidewater.engine.cell.Page;
 import dev.tidewater.engine.cell.PageQuery;
 import dev.tidewater.engine.keyspace.Slice;
@@ -102,12 +103,7 @@ class RangeCacheTest {
                 LoadedPages.NONE,
                 new PageQuery(new byte[] {0}, CellNames.startOf("value"), CellNames.LAST, 100),
                 0);
-        KeyPages copy = new KeyPages(
-                old.key(),
-                old.pages().stream()
-                        .map(page ->
-                                new Page(page.from(), page.until(), page.cells().clone()))
-                        .toList());
+        PackedKey copy = PackedKey.of(old.key(), old.pages());
 
         call(0, state -> set(state, "new"));
         cache.inherit(copy);
@@ -224,8 +220,8 @@ class RangeCacheTest {
         call(0, state -> state.state(MAP).entries());
         call(0, state -> List.of(state.state(MAP).get(100L), state.state(MAP).get(400L)));
 
-        List<KeyPages> exported = new ArrayList<>();
-        cache.exportWorkingSet(Slice.ALL, 0, 1 << 20, 1024, true, exported);
+        List<PackedKey> exported = new ArrayList<>();
+        cache.exportWorkingSet(Slice.ALL, 0, 1 << 20, _ -> 1024, true, exported);
         RangeCache next = new RangeCache(new Memory(1 << 20), this::load);
         exported.forEach(next::inherit);
         CachedKey moved = next.key(new byte[] {0});

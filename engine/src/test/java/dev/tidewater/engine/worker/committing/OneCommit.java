@@ -7,7 +7,7 @@ import dev.tidewater.api.Context;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
 import dev.tidewater.engine.cell.CellNames;
-import dev.tidewater.engine.cell.KeyPages;
+import dev.tidewater.engine.cell.PackedKey;
 import dev.tidewater.engine.cell.Page;
 import dev.tidewater.engine.port.Coroutine;
 import dev.tidewater.engine.port.Records;
@@ -52,7 +52,7 @@ final class OneCommit {
     /** A key that is known to have no state yet, so that nothing misses. */
     CachedKey newKey(String name) {
         byte[] bytes = Codecs.STRING.encode(name);
-        cache.inherit(new KeyPages(bytes, List.of(new Page(CellNames.FIRST, CellNames.LAST, new byte[0]))));
+        cache.inherit(PackedKey.of(bytes, List.of(new Page(CellNames.FIRST, CellNames.LAST, new byte[0]))));
         return cache.key(bytes);
     }
 
