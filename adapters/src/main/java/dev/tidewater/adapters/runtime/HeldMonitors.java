@@ -14,8 +14,8 @@ import java.util.concurrent.TimeUnit;
  * once it has found a monitor. Otherwise it takes samples, and a rare path through {@code synchronized} can escape it.
  */
 final class HeldMonitors {
-    private static final long NANOS_PER_LOOK = TimeUnit.MICROSECONDS.toNanos(500);
-    private static final long MAX_SAVED_LOOKS = 20_000;
+    private static final long NANOS_PER_LOOK = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final long MAX_SAVED_LOOKS = 2_000;
 
     private final StackWalker walker;
     private final Method monitorsOfFrame;

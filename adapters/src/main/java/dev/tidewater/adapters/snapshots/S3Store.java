@@ -3,11 +3,13 @@ package dev.tidewater.adapters.snapshots;
 import dev.tidewater.engine.port.Disk;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.SortedMap;
@@ -86,7 +88,7 @@ final class S3Store implements OpenStore {
                 .range("bytes=" + position + "-" + (position + length - 1))
                 .overrideConfiguration(within(READ_PATIENCE, length))
                 .build();
-        byte[] bytes = call("read", name, () -> s3.getObjectAsBytes(request).asByteArrayUnsafe());
+        byte[] bytes = call("read", name, () -> s3.getObject(request, (_, body) -> readUpTo(length, body)));
         if (bytes.length != length) {
             throw new EOFException("%s gave %d bytes from position %d, not %d"
                     .formatted(describe(name), bytes.length, position, length));
@@ -249,6 +251,13 @@ final class S3Store implements OpenStore {
             // client throw.
             throw new IOException("cannot " + verb + " " + describe(name) + ": " + e, e);
         }
+    }
+
+    /** The SDK's own way copies through a small buffer into a growing one. A byte too many shows a server that ignored the range. */
+    private static byte[] readUpTo(int length, InputStream body) throws IOException {
+        byte[] bytes = new byte[length];
+        int read = body.readNBytes(bytes, 0, length);
+        return read == length && body.read() < 0 ? bytes : Arrays.copyOf(bytes, read < length ? read : length + 1);
     }
 
     private String describe(String name) {

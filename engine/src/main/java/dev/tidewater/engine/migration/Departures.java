@@ -1,9 +1,7 @@
 package dev.tidewater.engine.migration;
 
 import dev.tidewater.engine.cell.Groups;
-import dev.tidewater.engine.cell.KeyPages;
 import dev.tidewater.engine.cell.PackedKey;
-import dev.tidewater.engine.cell.Page;
 import dev.tidewater.engine.cell.PageQuery;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.lineage.Lineage;
@@ -78,14 +76,12 @@ public final class Departures {
     }
 
     private static void fetch(RangeCache cache, List<Request.Touch> touches, Consumer<Response> reply) {
-        TreeMap<Integer, KeyPages> answers = new TreeMap<>();
+        TreeMap<Integer, PackedKey> answers = new TreeMap<>();
         long[] bytes = {0};
         for (int i = 0; i < touches.size(); i++) {
             int index = i;
             answer(cache, touches.get(i), LoadedPages.NONE, () -> bytes[0] < MAX_ANSWER_BYTES, pages -> {
-                for (Page page : pages.pages()) {
-                    bytes[0] += page.cells().length;
-                }
+                bytes[0] += pages.pages().length;
                 answers.put(index, pages);
                 if (answers.size() == touches.size()) {
                     reply.accept(new Response.Pages(List.copyOf(answers.values())));
@@ -99,13 +95,14 @@ public final class Departures {
             Request.Touch touch,
             LoadedPages loaded,
             BooleanSupplier hasRoom,
-            Consumer<KeyPages> then) {
+            Consumer<PackedKey> then) {
         PageQuery query = touch.query();
         CachedKey key = cache.key(query.key());
         if (!hasRoom.getAsBoolean()) {
-            then.accept(new KeyPages(query.key(), List.of()));
+            then.accept(PackedKey.of(query.key(), List.of()));
         } else if (cache.knows(key, loaded, query)) {
-            then.accept(cache.answer(key, loaded, query, touch.first() ? WORKING_SET_BYTES_PER_KEY : 0));
+            int extraBytes = touch.first() ? WORKING_SET_BYTES_PER_KEY : 0;
+            then.accept(PackedKey.of(query.key(), cache.answer(key, loaded, query, extraBytes)));
         } else {
             cache.load(key, query, false, pages -> answer(cache, touch, pages, hasRoom, then));
         }

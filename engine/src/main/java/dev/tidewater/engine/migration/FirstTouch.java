@@ -70,9 +70,9 @@ final class FirstTouch {
             if (!inFlight.remove(batch)) {
                 return;
             }
-            if (answer.isPresent() && answer.get().keys().size() == wants.size()) {
+            if (answer.isPresent() && answer.get().packedKeys().size() == wants.size()) {
                 for (int i = 0; i < wants.size(); i++) {
-                    List<Page> pages = answer.get().keys().get(i).pages();
+                    List<Page> pages = answer.get().packedKeys().get(i).unpack();
                     if (pages.isEmpty()) {
                         // The answer was full.
                         wants.get(i).orElse().run();

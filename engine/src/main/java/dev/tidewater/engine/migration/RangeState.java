@@ -224,12 +224,7 @@ public final class RangeState {
         List<Layer> layers = first ? lineage.readableLayers() : lineage.readableState();
         facilities.runLoads().read(layers, query, result -> {
             switch (result) {
-                case Result.Ok<List<Page>>(List<Page> pages) -> {
-                    if (pages.size() > 1) {
-                        facilities.ports().witness().saw(Rare.WORKING_SET_READ);
-                    }
-                    then.accept(pages);
-                }
+                case Result.Ok<List<Page>>(List<Page> pages) -> then.accept(pages);
                 case Result.Failed<List<Page>> failed -> {
                     openFetches.declineAll(failed.detail());
                     readBackoff.retry(failed.detail(), again);

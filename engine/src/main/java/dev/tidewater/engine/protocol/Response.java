@@ -1,7 +1,6 @@
 package dev.tidewater.engine.protocol;
 
 import dev.tidewater.api.Partitioner;
-import dev.tidewater.engine.cell.KeyPages;
 import dev.tidewater.engine.cell.PackedKey;
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.savepoint.SavepointId;
@@ -17,7 +16,7 @@ public sealed interface Response {
     record Declined(@Field(1) String reason) implements Response {}
 
     @Case(2)
-    record Pages(@Field(1) List<KeyPages> keys) implements Response {}
+    record Pages(@Field(2) List<PackedKey> packedKeys) implements Response {}
 
     /** The span is complete when {@code nextCommit} is past its last. */
     @Case(3)

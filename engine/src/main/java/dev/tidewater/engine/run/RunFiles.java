@@ -33,6 +33,9 @@ public final class RunFiles {
         void writeTo(RunWriter out) throws IOException;
     }
 
+    /** A long answer is cut here, so that the loop can take most of its pages as they are. */
+    private static final int SCAN_PAGE_BYTES = 2048;
+
     private final Disk disk;
     private final int blockBytes;
     private final Copies copies;
@@ -88,7 +91,7 @@ public final class RunFiles {
     }
 
     /**
-     * Answers a query for a range's cache: with a page that holds its start, and perhaps other pages of the key. While some
+     * Answers a query for a range's cache: with a row of pages from its start, and perhaps other pages of the key. While some
      * layers are only in the store, the saved working set is tried first.
      *
      * @param nearby whether to give no pages rather than read a block that is neither on the disk nor in the cache
@@ -103,7 +106,9 @@ public final class RunFiles {
                     .filter(page -> query.isAnsweredBy(page.from(), page.until()))
                     .findFirst();
             saved.ifPresent(pages::remove);
-            pages.addFirst(saved.isPresent() ? saved.get() : read(newestFirst, query, nearby));
+            Page answer = saved.isPresent() ? saved.get() : read(newestFirst, query, nearby);
+            boolean isScan = saved.isEmpty() && !query.backward();
+            pages.addAll(0, isScan ? answer.cut(SCAN_PAGE_BYTES) : List.of(answer));
             return pages;
         } catch (LayerReader.NotCached e) {
             return List.of();

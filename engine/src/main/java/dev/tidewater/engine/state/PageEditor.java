@@ -28,13 +28,32 @@ final class PageEditor {
     private boolean hasUncut;
 
     /**
-     * Takes from a loaded page only what lies in the gaps between the pages that the key has.
+     * Takes from a loaded page only what lies in the gaps between the pages that the key has. It may keep the page's array.
      *
      * @param keep whether the key gets those pieces too
      * @param pieces is given them, in order
      */
     int fillGaps(CachedKey key, Page loaded, boolean keep, List<CachedPage> pieces) {
         int firstNew = pieces.size();
+        if (loaded.cells().length <= (keep ? LARGEST_PAGE_BYTES : UNCACHED_PAGE_BYTES) && isAllGap(key, loaded)) {
+            pieces.add(newPage(loaded.from(), loaded.until(), loaded.cells(), 0));
+        } else {
+            cutGaps(key, loaded, keep ? CUT_PAGE_BYTES : UNCACHED_PAGE_BYTES, pieces);
+        }
+        int growth = 0;
+        for (int i = firstNew; keep && i < pieces.size(); i++) {
+            growth += key.add(pieces.get(i));
+        }
+        return growth;
+    }
+
+    private static boolean isAllGap(CachedKey key, Page loaded) {
+        CachedPage before = key.lower(loaded.until());
+        return CellNames.compare(loaded.from(), loaded.until()) < 0
+                && (before == null || CellNames.compare(before.until, loaded.from()) <= 0);
+    }
+
+    private void cutGaps(CachedKey key, Page loaded, int pageBytes, List<CachedPage> pieces) {
         byte[] from = loaded.from();
         beginCutting(loaded.cells());
         while (CellNames.compare(from, loaded.until()) < 0) {
@@ -45,14 +64,9 @@ final class PageEditor {
             }
             CachedPage next = key.ceiling(from);
             byte[] until = next == null ? loaded.until() : CellNames.earlier(next.from, loaded.until());
-            cut(from, until, 0, keep ? CUT_PAGE_BYTES : UNCACHED_PAGE_BYTES, pieces);
+            cut(from, until, 0, pageBytes, pieces);
             from = until;
         }
-        int growth = 0;
-        for (int i = firstNew; keep && i < pieces.size(); i++) {
-            growth += key.add(pieces.get(i));
-        }
-        return growth;
     }
 
     int apply(CachedKey key, WriteSet writes, long commit) {

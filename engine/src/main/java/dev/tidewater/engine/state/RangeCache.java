@@ -1,7 +1,6 @@
 package dev.tidewater.engine.state;
 
 import dev.tidewater.engine.cell.CellNames;
-import dev.tidewater.engine.cell.KeyPages;
 import dev.tidewater.engine.cell.PackedKey;
 import dev.tidewater.engine.cell.Page;
 import dev.tidewater.engine.cell.PageQuery;
@@ -183,20 +182,20 @@ public final class RangeCache {
      *
      * @param extraBytes room for the key's working set, which follows them
      */
-    public KeyPages answer(CachedKey key, LoadedPages loaded, PageQuery query, int extraBytes) {
+    public List<Page> answer(CachedKey key, LoadedPages loaded, PageQuery query, int extraBytes) {
         List<Page> pages = new ArrayList<>();
         memory.export.addAnswer(key, loaded, query, pages);
         if (extraBytes > 0) {
             memory.export.addWorkingSet(key, extraBytes, true, pages);
         }
-        return new KeyPages(key.key, pages);
+        return pages;
     }
 
     /** The answer to a query that has waited for so long that the cache may have got it some other way. */
     public Optional<List<Page>> cachedAnswer(PageQuery query) {
         CachedKey key = key(query.key());
         return knows(key, LoadedPages.NONE, query)
-                ? Optional.of(answer(key, LoadedPages.NONE, query, 0).pages())
+                ? Optional.of(answer(key, LoadedPages.NONE, query, 0))
                 : Optional.empty();
     }
 

@@ -8,7 +8,7 @@ import java.util.Arrays;
  * and keeps the ones that every lookup compares in the processor's cache.
  */
 final class SharedNames {
-    private final byte[][] recent = new byte[256][];
+    private final byte[][] recent = new byte[4096][];
 
     SharedNames() {
         Arrays.fill(recent, CellNames.FIRST);
@@ -16,7 +16,7 @@ final class SharedNames {
 
     byte[] share(byte[] name) {
         int hash = Arrays.hashCode(name);
-        int slot = (hash ^ (hash >>> 8)) & (recent.length - 1);
+        int slot = (hash ^ (hash >>> 12)) & (recent.length - 1);
         if (!Arrays.equals(recent[slot], name)) {
             recent[slot] = name;
         }

@@ -75,7 +75,7 @@ final class GrainTimers {
                 load(cached, timers, onLoaded);
                 return;
             }
-            cache.answer(cached, LoadedPages.NONE, query, 0).pages().forEach(this::take);
+            cache.answer(cached, LoadedPages.NONE, query, 0).forEach(this::take);
         }
     }
 

@@ -10,7 +10,6 @@ import dev.tidewater.api.MapState;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.engine.cell.CellNames;
 import dev.tidewater.engine.cell.CellWriter;
-import dev.tidewater.engine.cell.KeyPages;
 import dev.tidewater.engine.cell.PackedKey;
 import dev.tidewater.engine.cell.Page;
 import dev.tidewater.engine.cell.PageQuery;
@@ -98,12 +97,12 @@ class RangeCacheTest {
     @Test
     void anInheritedPageNeverReplacesAWriteOrADeletion() {
         call(0, state -> set(state, "old"));
-        KeyPages old = cache.answer(
+        List<Page> old = cache.answer(
                 keyOf(0),
                 LoadedPages.NONE,
                 new PageQuery(new byte[] {0}, CellNames.startOf("value"), CellNames.LAST, 100),
                 0);
-        PackedKey copy = PackedKey.of(old.key(), old.pages());
+        PackedKey copy = PackedKey.of(new byte[] {0}, old);
 
         call(0, state -> set(state, "new"));
         cache.inherit(copy);
