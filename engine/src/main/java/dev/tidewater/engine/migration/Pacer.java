@@ -63,6 +63,7 @@ public final class Pacer {
     private long asideUntilNanos;
     private long stoodAsideNanos;
     private long moveBytes;
+    private long moveStartNanos;
 
     private long windowStartNanos;
     private long windowBytes;
@@ -117,6 +118,7 @@ public final class Pacer {
      * @param commitInFlightNanos the age of the commit in flight: in the worst queues none finishes within a window
      */
     public void tick(long bytesToMove, long commitInFlightNanos) {
+        moveStartNanos = moveBytes == 0 ? loop.nanos() : moveStartNanos;
         moveBytes = bytesToMove == 0 ? 0 : Math.max(moveBytes, bytesToMove);
         stoodAsideNanos = bytesToMove == 0 ? 0 : stoodAsideNanos;
         long elapsedNanos = loop.nanos() - windowStartNanos;
@@ -125,7 +127,7 @@ public final class Pacer {
                 rate.onCommit(commitInFlightNanos);
             }
             recentBytesPerSecond = (long) (windowBytes * 1e9 / elapsedNanos);
-            rate.endWindow((double) recentBytesPerSecond, demand(), moveBytes);
+            rate.endWindow((double) recentBytesPerSecond, demand(), moveBytes, loop.nanos() - moveStartNanos);
             windowStartNanos += elapsedNanos;
             windowBytes = 0;
             windowHadCommit = false;

@@ -5,8 +5,9 @@ import java.time.Duration;
 
 /**
  * How fast one node may transfer. The rate rises while events are served as quickly as usual, and falls when commits slow
- * or input queues up, since a queue on the link, the disk or the processor shows there first. It never falls below the
- * rate that would end the move by its deadline.
+ * or input queues up, since a queue on the link, the disk or the processor shows there first. After a move's first
+ * seconds, in which nearly every event misses and both sides are busiest, it never falls below the rate that would end the move
+ * by its deadline.
  *
  * <p>"Usual" changes with the load, and a new worker has never seen any. So when backing off has not helped for a while,
  * transfer pauses, and what is seen then is not of its making.
@@ -19,6 +20,7 @@ final class TransferRate {
     private static final long TOLERATED_DELAY_NANOS = Duration.ofMillis(8).toNanos();
     private static final int DELAYED_WINDOWS_BEFORE_PAUSE = 6;
     private static final int WINDOWS_PER_PAUSE = 3;
+    private static final int DEADLINES_PER_GRACE = 12;
     private static final long UNKNOWN = Long.MAX_VALUE;
 
     /** What the node had to transfer as a window ended. */
@@ -59,7 +61,7 @@ final class TransferRate {
     }
 
     /** @param moveBytes the size of this node's whole part in the move */
-    void endWindow(double usedBytesPerSecond, Demand demand, long moveBytes) {
+    void endWindow(double usedBytesPerSecond, Demand demand, long moveBytes, long moveAgeNanos) {
         if (settings.transferBytesPerSecond() > 0) {
             bytesPerSecond = (double) settings.transferBytesPerSecond();
         } else if (demand == Demand.NONE) {
@@ -74,7 +76,8 @@ final class TransferRate {
         } else {
             steer(usedBytesPerSecond, demand);
             // A third is added for the pauses.
-            double floor = moveBytes * 1.33e9 / settings.moveDeadline().toNanos();
+            long deadlineNanos = settings.moveDeadline().toNanos();
+            double floor = moveAgeNanos < deadlineNanos / DEADLINES_PER_GRACE ? 0 : moveBytes * 1.33e9 / deadlineNanos;
             bytesPerSecond = Math.max(bytesPerSecond, Math.max(floor, LEAST_BYTES_PER_SECOND));
         }
         quickestCommitNanos = UNKNOWN;
