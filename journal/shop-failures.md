@@ -61,6 +61,9 @@ All were on a 32-core machine that others shared, at a load average of 50 to 150
 | `baa83cf` | full | 4.4.0 | 2 | Passed. |
 | `c7c3d43` | full | 3.9.2 | 4 | Passed. |
 | `c7c3d43` | full | 3.9.2 | 5 | **Failed**: 378 results of the interval join had not come 120 s after the storm. No answer was wrong. |
+| `c7c3d43` | `huge-record`, 900 a second, profiled | 3.9.2 | 5 | Passed. |
 
 The last failure is open. The storm left one worker with 140 s of input. No range stood still for long, but the interval join was the last to catch up, about 50 s after the others
-and a few seconds too late. The drills that follow a storm were therefore left out of that run.
+and a few seconds too late. The drills that follow a storm were therefore left out of that run. The profile of the next run was flat, so we know of no one thing that makes the join slow.
+
+Under `default-compaction` the brokers roll a segment a second in every partition. One failed run went on for 13 minutes after that, and its brokers ran out of their 20,000 file descriptors.
