@@ -66,13 +66,13 @@ Two bugs survived 300 seeds, so the simulator was changed:
 ## Parked calls, checked against their model
 We set the safeguards of [the model of calls](../verify/model/calls.pml) beside the planted bugs. Two had none, and the simulator could hardly see either.
 
-- **A release drops its requests.** `RequestChecker` allowed any request after a move. It now follows each worker's assignments, and fails a request for a key that the worker has been told to give up.
+- **A release drops its requests.** `RequestChecker` allowed any request after a move. It now follows each worker's assignments, and fails a request for a key that the worker has been told to give up. That took 571 seeds, since requests seldom queued, and slow services alone did not help. One seed in ten now also rushes its events, and seed 156 caught it.
 - **A cancelled timer is discarded.** Only event-time timers were ever cancelled, and one of those that is kept merely leaks. Each reminder now cancels a processing-time timer that is due just after it.
 
 A third new bug loses a service's place when a request fails. We also tried giving a call the answer to its own earlier attempt. About a thousand seeds did not notice, and we did not keep it:
 the pages in that answer are merged with the cache when they arrive, so we could not show that it does harm.
 
 ## Making the hunts shorter
-A bug in publishing needed the ledger's last act, which one seed in six reaches. The `OUTPUTS` job starts there, and caught each of its thirteen bugs within 20 seeds.
+A bug in publishing needed the ledger's last act, which one seed in six reaches. The `OUTPUTS` job starts there, and caught each of its thirteen bugs within 40 seeds.
 A hunt that outlasts 100 seeds now goes on in a JVM that has the optimising compiler. `SimulationTest` runs beside `PlantedBugsIT`, not after it. No hunt has fewer seeds or another checker.
 We have not timed the whole suite since.

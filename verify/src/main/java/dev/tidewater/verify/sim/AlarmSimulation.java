@@ -17,6 +17,7 @@ import dev.tidewater.verify.sim.faults.Nemesis;
 import dev.tidewater.verify.sim.jobs.Alarms;
 import dev.tidewater.verify.sim.world.Dice;
 import dev.tidewater.verify.sim.world.Timeline;
+import dev.tidewater.verify.sim.world.Weather.Mishap;
 import dev.tidewater.verify.sim.world.World;
 import java.util.List;
 import java.util.Optional;
@@ -80,6 +81,9 @@ final class AlarmSimulation extends Simulation {
                             () -> nemesis.strikeNow(Fault.DEPOSE_BROKER));
         }
         twins.start();
+        if (world.dice().chance(0.1)) {
+            overloadTheServices();
+        }
         timeline().runFor(scenario.stormNanos());
         senders.stop();
         if (timing.idleMillis() == 0 && world.dice().chance(0.5)) {
@@ -87,6 +91,12 @@ final class AlarmSimulation extends Simulation {
             senders.endTime();
             timeline().runFor(scenario.stormNanos() / 4);
         }
+    }
+
+    /** Requests are then waiting for their places when a range is released. */
+    private void overloadTheServices() {
+        timeline().after(scenario.stormNanos(), world.weather().raise(Mishap.SERVICE_SLOW, 1));
+        senders.rush(scenario.stormNanos() / 2);
     }
 
     private void calm() {

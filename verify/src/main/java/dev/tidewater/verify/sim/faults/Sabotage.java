@@ -134,7 +134,10 @@ final class Sabotage {
             case DISK_FULL -> endLater("full disk", victim.disk().fill());
             case FLAKY_DISKS -> raise(Mishap.DISK_ERROR, Mishap.DISK_MISWRITE);
             case FLIP_LOCAL_BITS -> victim.disk().flipBits();
-            case SLOW_TASKS -> raise(Mishap.TASK_LATE);
+            case SLOW_TASKS -> {
+                raise(Mishap.TASK_LATE);
+                raise(Mishap.SERVICE_SLOW);
+            }
             case CLOCK_JUMP ->
                 victim.loop().setWallSkewMillis(dice.spread(10, MOST_SKEW_MILLIS) * (dice.chance(0.5) ? 1 : -1));
             case BREAK_JOB -> endLater("broken job", cluster.breakJob());

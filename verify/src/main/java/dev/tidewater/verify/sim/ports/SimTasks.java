@@ -46,7 +46,9 @@ public final class SimTasks implements Tasks {
             world.coverage().reached(Situation.SERVICE_FAILED);
         }
         loop.runAfter(
-                world.dice().spread(50 * Timeline.MICROS, 20 * Timeline.MILLIS),
+                world.weather().strikes(Mishap.SERVICE_SLOW)
+                        ? timeout.toNanos() * 9 / 10
+                        : world.dice().spread(50 * Timeline.MICROS, 20 * Timeline.MILLIS),
                 () -> then.accept(fails ? ServiceReply.failed(new IOException("refused")) : ServiceReply.of(request)));
     }
 

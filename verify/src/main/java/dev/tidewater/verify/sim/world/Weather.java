@@ -22,6 +22,8 @@ public final class Weather {
         ANSWER_LOST,
         REPLICATION_SLOW,
         TASK_LATE,
+        /** A service answers just before its timeout, so that requests queue for their places. */
+        SERVICE_SLOW,
         STORE_ERROR,
         STORE_SLOW,
         /** An upload or a delete reports failure but takes effect, perhaps much later. */
