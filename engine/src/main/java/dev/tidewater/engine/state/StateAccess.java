@@ -290,12 +290,10 @@ public final class StateAccess implements KeyState {
         if (isPlace) {
             int cellBytes = found ? reader.end() - reader.passedUntil() : 0;
             walkedBytes += cellBytes;
-            if (page.lastCall == 0) {
-                page.walked = leavePageBefore(page);
-            } else if (reader.passedUntil() != page.cursor) {
-                page.walked = reader.passedUntil() > page.cursor;
-            }
-            if (page.walked && page.lastCall != callNumber) {
+            // A key that deletes what it has read goes on without moving in its page.
+            boolean goesOn = page.lastCall == 0 ? leavePageBefore(page) : reader.passedUntil() >= page.cursor;
+            page.walked = goesOn && (page.walked || page.lastCall == 0 || reader.passedUntil() > page.cursor);
+            if (goesOn && page.lastCall != callNumber) {
                 prefetchIfNearEnd(reader, page, cellBytes);
             }
             page.lastCall = callNumber;
