@@ -15,6 +15,7 @@ import dev.tidewater.engine.run.RunFiles;
 import dev.tidewater.engine.run.RunFiles.Extent;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -23,7 +24,6 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Copies to this disk the runs of a lineage that it lacks, values first and newest first, and of each only the pieces that the range
@@ -35,6 +35,9 @@ final class RunCopy {
 
     /** The store takes longer to answer than a worker does, and has no other ranges to be fair to. */
     private static final int PIECES_IN_FLIGHT_FROM_STORE = 16;
+
+    /** Most of the layers that events wait for are small, and take a few round trips each. Other layers come one at a time. */
+    private static final int MAX_AWAITED_LAYERS = 6;
 
     /** A request to the store costs about as much as a chunk's bytes do. */
     private static final int CHUNKS_PER_LARGE_PIECE = 4;
@@ -48,7 +51,7 @@ final class RunCopy {
     /** If one of these is missing again it was damaged, maybe already at its source, so the next copy is the store's. */
     private final Set<Layer> copied = new HashSet<>();
 
-    private @Nullable LayerCopy current;
+    private final List<LayerCopy> current = new ArrayList<>();
     private boolean stopped;
 
     RunCopy(Facilities facilities, Sources sources, Lineage lineage, WorkingSetRestore restore) {
@@ -60,46 +63,46 @@ final class RunCopy {
     }
 
     void resume() {
-        if (current == null && !stopped) {
+        if (current.isEmpty()) {
             // The last copy is over, if only because a merge replaced its layer, and so are its troubles.
             backoff.succeeded();
-            missing()
+        }
+        while (!stopped && (current.isEmpty() || isAboutToHaveWorkingSet())) {
+            Optional<Layer> next = missing()
                     .filter(layer ->
                             !facilities.shelf().isBeingDeleted(layer.run().name()))
+                    .filter(layer ->
+                            current.stream().noneMatch(copy -> copy.layer.run().equals(layer.run())))
                     .findFirst()
-                    .ifPresent(layer -> {
-                        current = new LayerCopy(layer);
-                        current.start();
-                    });
+                    .filter(layer ->
+                            current.isEmpty() || (current.size() < MAX_AWAITED_LAYERS && restore.awaits(layer)));
+            if (next.isEmpty()) {
+                return;
+            }
+            current.add(new LayerCopy(next.get()));
+            current.getLast().start();
         }
     }
 
     void stop() {
         stopped = true;
-        if (current != null) {
-            current.end();
-        }
+        List.copyOf(current).forEach(LayerCopy::end);
     }
 
     /** Whether a read does better to wait for what it is bringing from the store: the saved working set, or a few values. */
     boolean isAboutToHaveWorkingSet() {
-        if (current == null || !current.isLostWorkingSet() || problem().isPresent()) {
-            return false;
-        }
-        return restore.awaits(current.layer)
-                || (current.layer.run().family() == Family.VALUES
-                        && current.layer.bytes() <= facilities.settings().snapshotJournalBytes() / 2);
+        return problem().isEmpty() && current.stream().anyMatch(LayerCopy::isWorthWaitingFor);
     }
 
     boolean isStuckOnWorkingSet() {
-        return current != null
-                && current.layer.run().family() == Family.WORKING_SET
-                && problem().isPresent()
-                && isInLineage(current.layer);
+        return problem().isPresent()
+                && current.stream()
+                        .anyMatch(copy -> copy.layer.run().family() == Family.WORKING_SET && isInLineage(copy.layer));
     }
 
     long bytesLeft() {
-        return Math.max(0, missing().mapToLong(Layer::bytes).sum() - (current == null ? 0 : current.copiedBytes));
+        long copiedBytes = current.stream().mapToLong(copy -> copy.copiedBytes).sum();
+        return Math.max(0, missing().mapToLong(Layer::bytes).sum() - copiedBytes);
     }
 
     Optional<String> problem() {
@@ -170,7 +173,7 @@ final class RunCopy {
         void end() {
             if (!ended) {
                 ended = true;
-                current = null;
+                current.remove(this);
                 facilities.shelf().release(name);
             }
         }
@@ -199,6 +202,12 @@ final class RunCopy {
                     fromStore(piece, sequel);
                 });
             });
+        }
+
+        boolean isWorthWaitingFor() {
+            long fewBytes = facilities.settings().snapshotJournalBytes() / 2;
+            return isLostWorkingSet()
+                    && (restore.awaits(layer) || (layer.run().family() == Family.VALUES && layer.bytes() <= fewBytes));
         }
 
         private int rank() {

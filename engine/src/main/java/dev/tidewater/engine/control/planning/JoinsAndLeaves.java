@@ -28,6 +28,7 @@ final class JoinsAndLeaves {
     private final Plans plans;
     private final Candidates candidates;
     private final Proposer proposer;
+    private final SharedFailover sharedFailover;
     private final Admissions admissions;
     private final boolean useAllWorkers;
     private final BiConsumer<Member, String> fence;
@@ -45,6 +46,7 @@ final class JoinsAndLeaves {
         this.plans = plans;
         this.candidates = plans.candidates();
         this.proposer = plans.proposer();
+        this.sharedFailover = plans.sharedFailover();
         this.admissions = admissions;
         this.useAllWorkers = useAllWorkers;
         this.fence = fence;
@@ -77,12 +79,18 @@ final class JoinsAndLeaves {
             }
         } else if (staying.size() > room()) {
             plans.enactWhenIntroduced(this::surplus);
-        } else if (vacancies && plans.isHurried() && !useAllWorkers) {
+        } else if (vacancies && !sharedFailover.isUnderWay()) {
+            fillVacancies(staying, allJoined || staying.size() + warm.size() >= room());
+        }
+    }
+
+    private void fillVacancies(List<Term> staying, boolean isWorthAPlan) {
+        if (plans.isHurried() && !useAllWorkers) {
             List<Term> workers = candidates.fill(staying, candidates.wanted(), List.of(Role.SPARE));
             if (workers.size() > staying.size() && (workers.size() == candidates.wanted() || admissions.isQuiet())) {
                 plans.enact(joined(workers), true);
             }
-        } else if (vacancies && (allJoined || staying.size() + warm.size() >= room())) {
+        } else if (isWorthAPlan) {
             plans.enactWhenIntroduced(this::growth);
         }
     }
@@ -94,10 +102,10 @@ final class JoinsAndLeaves {
                 plans.enact(joined(workers), true);
             }
         } else {
-            List<Term> workers =
-                    candidates.fill(staying, Math.max(staying.size(), candidates.wanted()), List.of(Role.SPARE));
-            Proposal.Change failover = proposer.failover(staying, workers);
-            plans.enact(failover.wanting(wantedWith(failover.workers())), true);
+            boolean isShared = sharedFailover.beginIfWorthIt(staying);
+            int count = isShared ? staying.size() : Math.max(staying.size(), candidates.wanted());
+            Proposal.Change failover = proposer.failover(staying, candidates.fill(staying, count, List.of(Role.SPARE)));
+            plans.enact(failover.wanting(wantedWith(failover.workers())), !isShared);
         }
     }
 

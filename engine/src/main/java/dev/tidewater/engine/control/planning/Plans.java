@@ -35,6 +35,7 @@ final class Plans {
     private final Proposer proposer;
     private final Introductions introductions;
     private final Holdings holdings;
+    private final SharedFailover sharedFailover;
     private final LinkedHashMap<Long, Verdict> verdicts = new LinkedHashMap<>();
     private long lastOrder;
     private boolean hurried = true;
@@ -46,6 +47,7 @@ final class Plans {
         this.candidates = new Candidates(state, roster);
         this.introductions = introductions;
         this.holdings = new Holdings(state, roster);
+        this.sharedFailover = new SharedFailover(context, roster, holdings);
         this.proposer = new Proposer(state, roster, candidates, holdings, useAllWorkers);
         this.lastOrder = state.plan().order();
         verdicts.put(lastOrder, new Verdict.Planned(state.plan().number(), 0, 0, 0));
@@ -113,6 +115,10 @@ final class Plans {
 
     Proposer proposer() {
         return proposer;
+    }
+
+    SharedFailover sharedFailover() {
+        return sharedFailover;
     }
 
     Verdict enact(Proposal.Change change, boolean inAHurry) {

@@ -25,6 +25,7 @@ import dev.tidewater.engine.protocol.Observation;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.Response;
+import dev.tidewater.engine.protocol.Stance;
 import dev.tidewater.engine.protocol.Vitals;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -277,10 +278,18 @@ public final class Overview {
         String advice;
         if (active + count(workers, Role.SPARE) + returning < wanted) {
             advice = "start more";
+        } else if (returning > 0) {
+            advice = "the rest join again when their failover has ended";
         } else {
-            advice = returning > 0 ? "the rest join again when their failover has ended" : "the rest are warming up";
+            advice = workers.stream().anyMatch(this::isWarmSpare)
+                    ? "spares take their share when the state that is on its way has landed"
+                    : "the rest are warming up";
         }
         return Optional.of(wanted + " workers are wanted and " + active + " are at work; " + advice);
+    }
+
+    private boolean isWarmSpare(JobStatus.Worker worker) {
+        return worker.role() == Role.SPARE && roster.stanceOf(worker.term()) == Stance.WARM;
     }
 
     private void addProblemsOf(JobStatus.Worker worker, List<String> problems) {
