@@ -137,3 +137,15 @@ quick search resets it. Never doubling would stop the outputs of a partition tha
 **Files that were never deleted** (seed 474423) were the simulator's mistake. A worker had exited on SIGTERM, and a blackout started it before its own restart was due.
 That restart then put an old disk under the running process, which lists its files only when a term begins. The fault now cuts the power first, so the
 worker still gets the old disk, and the checker is unchanged.
+
+## After the fixes to late outputs
+These runs shared a busy machine, and each used a fresh range of seeds. They do not add up to 100,000 seeds of one build.
+
+| build | seeds | failed |
+| --- | ---: | --- |
+| `c7c3d43` | 12,763 | Four. Two waited twice for [late batches](late-outputs.md#options), one was at its [limit of flushes](changed-tests.md#a-second-reader-on-the-later-changes), and in one the new `OUTPUTS` job sent a flood during its own audit. |
+| `99bf804` | 18,046 | One, in which a reset gave up the events that were to close the last windows. |
+| `8bce8c08`, before its rush of events was added | 10,616 | None. |
+| `8bce8c08` | 10,470 | Two, which [caught up late](planted-bugs.md#parked-calls-checked-against-their-model) under that rush. |
+
+None of the seven was a wrong answer.

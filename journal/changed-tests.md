@@ -68,6 +68,7 @@ These came with that reading, and nobody else has checked them yet.
 - **`recoverFromStorm` accepts a log that starts just at the floor**, if the job says that the leader has changed. The job [must now block there](late-outputs.md#what-it-costs).
 - **The `INPUTS` run sends its last events again if an operator's reset gives them up.** In seed 3005147 at `99bf804`, a late `reset-input --to latest` skipped the events that
   were to close the last windows. Every window must still close, within the same time.
+- **A rush of events was added to `ALARMS` and taken out again**, after [two seeds](planted-bugs.md#parked-calls-checked-against-their-model) caught up too late under it.
 - **Two tests of the `Log` port no longer expect the same `Position` after a reassignment**, since it now has a leader epoch. They expect the same topic and offset.
 - **The simulated operator and the harm to outputs are harsher**, and thirteen planted bugs are hunted in the new `OUTPUTS` job, with the same checkers.
 
