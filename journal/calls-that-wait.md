@@ -16,13 +16,42 @@ offset. And the simulator runs the shipped engine on one thread, so that a seed 
 | --- | --- | --- |
 | run the call again, as in 0.1 | the whole call so far | quadratic |
 | futures in the API, as in Flink's asynchronous state | a closure | every author rewrites plain code as callbacks, so nobody's first job is fast |
-| a virtual thread for each call | a handoff through a scheduler | there is no public way to choose the scheduler, so calls would leave the worker's thread and the simulator's control |
+| a virtual thread for each call | a handoff through a scheduler | there is no public way to choose the scheduler, so calls leave the worker's thread and the simulator's control; [measured](#virtual-threads-measured) at twice the cost with no misses, and far more with them |
 | **the JDK's continuations, behind a port** | copying a few frames | internal to the JDK, and needs two launcher flags |
 
-We built only the last, and kept the first as its fallback. Virtual threads were ruled out by that argument and were **not measured in the engine**.
+We built the last two. Continuations won, and the first option is their fallback.
 
 `Coroutine` is the port. Where a call cannot be parked (the flags are missing, or the stack is pinned), it is abandoned and replayed as before,
 so a JDK that closes the door makes jobs slower and not wrong. The simulator runs both ways.
+
+### Virtual threads, measured
+`fa1fea07` puts virtual threads behind the port, and `5979f231` takes them out again. The loop and the call's thread hand a turn back and forth, so that only one
+runs at a time. Calls that never suspend all reuse one thread. Each side spins for its turn before it parks: 20 µs, unless `-Dtidewater.spin-nanos` says otherwise.
+
+We measured that change on top of `c7c3d43`, taking turns with continuations on 32 idle AMD EPYC cores. Every run that finished had every answer right.
+
+    hits="./tidewater bench throughput --history 96 --drain 10s --hold 0s"
+    $hits --set cache-bytes=8MiB --backlog 300000                             # misses, large
+    $hits --set cache-bytes=2MiB --backlog 30000 --meters 20000 --bill 500    # misses, small
+
+| load | calls park on | thousand events a worker CPU-second | thousand events a second, two workers |
+| --- | --- | --- | --- |
+| hits | **continuations** | **128, 131, 112** | **491, 496, 440** |
+| | virtual threads | 56, 57, 63 | 275, 274, 285 |
+| | the same with no spin, and `--backlog 300000` | 22, 18, 18 | 38, 31, 31 |
+| misses, large: about 2 an event | **continuations** | **11.6, 13.4, 12.5** | **54, 66, 61** |
+| | virtual threads | 2.1, cut off, cut off | 5.3 |
+| | the same with no spin | cut off three times | |
+| misses, small: about 1.4 an event | **continuations** | **13.4, 16.7, 13.8** | **57, 76, 58** |
+| | virtual threads | cut off, 1.7, cut off | 3.8 |
+| | the same, spinning for 500 µs | 1.2, 1.2, 1.3 | 6.7, 5.8, 7.3 |
+
+We had not expected virtual threads to be so slow, and our time limits (130 s or less for a large run, 60 s for a small one) cut off those runs before they reported.
+Where we have their last lines of progress, they showed 2,300 to 4,900 events a second.
+
+With no misses, a spin avoids the scheduler, but two threads then burn processor time for one thread's work. A suspended call's thread cannot spin, since its page is too far
+away, so every miss must wake a thread. We suppose that this is why a longer spin helps so little, but took no profile. We did not try two cores, where a spin would take the core
+that the other side needs. Nor do virtual threads free us of the JDK's internals: a call that is suspended inside `synchronized` still hangs the loop, so the check for monitors stays.
 
 ## What runs meanwhile
 If the whole range waited for each miss, it would do one round trip at a time. So later calls start while the head waits.
