@@ -327,7 +327,7 @@ final class WorkerTerm implements Exchange.Handler {
         workshop.pulse().tick();
         partCopies.tick();
         waiver.tick();
-        workingSets.tick();
+        workingSets.tick(bytesToMove > 0);
         Duration interval = facilities.settings().tickInterval();
         long dueNanos = ports.loop().nanos() + interval.toNanos();
         ports.loop().schedule(interval, () -> {

@@ -29,7 +29,7 @@ final class WorkingSetSaver {
     private static final int MIN_BYTES_PER_KEY = 512;
     private static final int SPREAD_BYTES_PER_KEY = 384;
     private static final int BYTES_PER_STEP = 128 << 10;
-    private static final Duration PAUSE = Duration.ofMillis(4);
+    private static final Duration PAUSE = Duration.ofMillis(10);
 
     /** The file is worth having only if the entries are this many times as large. */
     private static final int MIN_SAVING = 3;
@@ -45,6 +45,7 @@ final class WorkingSetSaver {
     private final Committer committer;
     private final Map<Epoch, HeldRange> ranges;
     private final Map<Epoch, Last> last = new HashMap<>();
+    private final Map<Epoch, Long> dueNanos = new HashMap<>();
     private boolean saving;
 
     WorkingSetSaver(Loop loop, Settings settings, Committer committer, Map<Epoch, HeldRange> ranges) {
@@ -54,11 +55,13 @@ final class WorkingSetSaver {
         this.ranges = ranges;
     }
 
-    void tick() {
+    /** @param isMoving whether this worker sends or receives state, and so has no time to spare */
+    void tick(boolean isMoving) {
         last.keySet().retainAll(ranges.keySet());
+        dueNanos.keySet().retainAll(ranges.keySet());
         for (HeldRange range : ranges.values()) {
             range.whileOpen().ifPresent(open -> {
-                if (!saving && isDue(range.epoch(), open.state())) {
+                if (isDue(range.epoch(), open.state()) && !saving && !isMoving) {
                     saving = true;
                     open.state().lineage().reserveWorkingSet();
                     copy(range, open.state(), 0, new ArrayList<>(), 0);
@@ -67,13 +70,20 @@ final class WorkingSetSaver {
         }
     }
 
+    /** A file goes stale in a burst of loads. Saving it later keeps out of that burst's way, and takes in more of it. */
     private boolean isDue(Epoch epoch, RangeState state) {
+        if (!dueNanos.containsKey(epoch) && isStale(epoch, state)) {
+            dueNanos.put(epoch, loop.nanos() + settings.snapshotAge().toNanos() / 2);
+        }
+        return loop.nanos() >= dueNanos.getOrDefault(epoch, Long.MAX_VALUE) && !state.upkeep().isSnapshotting();
+    }
+
+    private boolean isStale(Epoch epoch, RangeState state) {
         Lineage lineage = state.lineage();
         List<Layer> files = lineage.layers(Family.WORKING_SET);
         Last before = last.computeIfAbsent(epoch, _ -> new Last(loop.nanos(), 0, 0, 0));
         if (loop.nanos() - before.nanos() < settings.snapshotAge().toNanos()
                 || !state.hasLanded()
-                || state.upkeep().isSnapshotting()
                 || lineage.hasInheritedSpans()) {
             return false;
         }
@@ -90,7 +100,7 @@ final class WorkingSetSaver {
 
     private void copy(HeldRange range, RangeState state, int position, List<byte[]> sections, long bytes) {
         if (range.whileOpen().isEmpty()) {
-            end(state);
+            end(range, state);
         } else if (position < 0 || bytes > settings.cacheBytes() / 2) {
             committer.afterNextCommit(() -> save(range, state, sections, bytes));
         } else {
@@ -108,10 +118,11 @@ final class WorkingSetSaver {
     private void save(HeldRange range, RangeState state, List<byte[]> sections, long bytes) {
         long entriesBytes = bytesOf(state.lineage().layers(Family.ENTRIES));
         last.put(range.epoch(), new Last(loop.nanos(), bytes, state.cache().loadedBytes(), entriesBytes));
-        state.upkeep().saveWorkingSet(MIN_SAVING * bytes < entriesBytes ? sections : List.of(), () -> end(state));
+        state.upkeep().saveWorkingSet(MIN_SAVING * bytes < entriesBytes ? sections : List.of(), () -> end(range, state));
     }
 
-    private void end(RangeState state) {
+    private void end(HeldRange range, RangeState state) {
+        dueNanos.remove(range.epoch());
         state.lineage().releaseWorkingSet();
         saving = false;
     }

@@ -219,15 +219,66 @@ class RangeCacheTest {
         call(0, state -> state.state(MAP).entries());
         call(0, state -> List.of(state.state(MAP).get(100L), state.state(MAP).get(400L)));
 
-        List<PackedKey> exported = new ArrayList<>();
-        cache.exportWorkingSet(Slice.ALL, 0, 1 << 20, _ -> 1024, true, exported);
-        RangeCache next = new RangeCache(new Memory(1 << 20), this::load);
-        exported.forEach(next::inherit);
+        RangeCache next = moveTo(new Memory(1 << 20));
         CachedKey moved = next.key(new byte[] {0});
         for (long at : new long[] {100, 400}) {
             assertThat(next.knows(moved, LoadedPages.NONE, entryQuery(0, at))).isTrue();
         }
         assertThat(next.knows(moved, LoadedPages.NONE, entryQuery(0, 250))).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aKeyThatWalksThroughAMapMissesOnlyOnce(boolean deletesWhatItReads) {
+        answersInFull = true;
+        storeEntries(0, 300);
+        for (long step = 0; step < 250; step++) {
+            long at = step;
+            int before = loads;
+            call(0, state -> {
+                assertThat(state.state(MAP).get(at)).isEqualTo("entry " + at);
+                if (deletesWhatItReads) {
+                    state.state(MAP).remove(at);
+                }
+                return at;
+            });
+            assertThat(loads - before).as("misses at %d", at).isEqualTo(at == 0 ? 1 : 0);
+            cache.prefetch(keyOf(0), access.prefetches());
+            while (!answers.isEmpty()) {
+                answers.removeFirst().run();
+            }
+        }
+    }
+
+    @Test
+    void whatAKeyHasWalkedPastIsLeftOutOfItsWorkingSet() {
+        answersInFull = true;
+        storeEntries(0, 300);
+        for (long step = 0; step <= 60; step++) {
+            long at = step;
+            call(0, state -> state.state(MAP).get(at));
+        }
+
+        RangeCache next = moveTo(new Memory(1 << 20));
+
+        CachedKey moved = next.key(new byte[] {0});
+        assertThat(next.knows(moved, LoadedPages.NONE, entryQuery(0, 60))).isTrue();
+        assertThat(next.knows(moved, LoadedPages.NONE, entryQuery(0, 59))).isFalse();
+        assertThat(next.knows(moved, LoadedPages.NONE, entryQuery(0, 1))).isFalse();
+    }
+
+    @Test
+    void inheritedKeysThatAreNeverUsedCountAgainstTheBudgetAndAreEvicted() {
+        for (int key = 0; key < KEYS; key++) {
+            call(key, state -> set(state, "x".repeat(100)));
+        }
+        Memory small = new Memory(1_000);
+
+        moveTo(small);
+
+        assertThat(small.usedBytes()).isGreaterThan(KEYS * 100L);
+        small.sweep();
+        assertThat(small.usedBytes()).isLessThanOrEqualTo(1_000);
     }
 
     @Test
@@ -259,6 +310,14 @@ class RangeCacheTest {
         }
 
         assertThat(keyOf(0).pageCount()).isLessThan(12);
+    }
+
+    private RangeCache moveTo(Memory other) {
+        List<PackedKey> exported = new ArrayList<>();
+        cache.exportWorkingSet(Slice.ALL, 0, 1 << 20, _ -> 1024, true, exported);
+        RangeCache next = new RangeCache(other, this::load);
+        exported.forEach(next::inherit);
+        return next;
     }
 
     private static boolean set(KeyState state, String value) {

@@ -29,16 +29,27 @@ import java.util.stream.Collectors;
 
 /** A ledger job to which nothing happens but what a test does. */
 abstract class StagedJob {
-    /** Five workers and four spares, with 64 keys. The clock starts at midnight UTC. */
-    final Scenario scenario = Scenario.ofFleet(8);
-
+    final Scenario scenario;
     final World world = World.create(new Dice(1).fork());
-    final Cluster cluster = new Cluster(world, scenario);
+    final Cluster cluster;
     final LedgerOracle oracle = new LedgerOracle();
-    final LedgerSenders senders = new LedgerSenders(world, scenario, cluster.kafka(), oracle);
-    final Operator operator = new Operator(world, scenario, cluster, Optional::empty);
-    final ProgressChecker progress = new ProgressChecker(world, scenario, cluster, operator::status);
+    final LedgerSenders senders;
+    final Operator operator;
+    final ProgressChecker progress;
     final ExactlyOnceChecker exactlyOnce = new ExactlyOnceChecker(oracle);
+
+    /** Five workers and four spares, with 64 keys. The clock starts at midnight UTC. */
+    StagedJob() {
+        this(Scenario.ofFleet(8));
+    }
+
+    StagedJob(Scenario scenario) {
+        this.scenario = scenario;
+        this.cluster = new Cluster(world, scenario);
+        this.senders = new LedgerSenders(world, scenario, cluster.kafka(), oracle);
+        this.operator = new Operator(world, scenario, cluster, Optional::empty);
+        this.progress = new ProgressChecker(world, scenario, cluster, operator::status);
+    }
 
     void startAndServeEveryKey() {
         Trace.silence();

@@ -83,6 +83,10 @@ public record Scenario(
 
     /** The shipped settings, a partition for each worker at the peak, and no fault or order of its own. */
     public static Scenario ofFleet(int peak) {
+        return ofFleet(peak, Settings.DEFAULTS);
+    }
+
+    public static Scenario ofFleet(int peak, Settings settings) {
         int usual = Math.ceilDiv(5 * peak, 8);
         int machines = peak + Math.ceilDiv(peak, 24);
         return new Scenario(
@@ -91,7 +95,7 @@ public record Scenario(
                 usual,
                 machines - usual,
                 2,
-                Settings.DEFAULTS,
+                settings,
                 2500 * MILLIS,
                 Partitioner.MURMUR2,
                 OnFailure.DEAD_LETTER,

@@ -1,0 +1,89 @@
+package dev.tidewater.verify.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.verify.sim.cluster.Scenario;
+import java.util.List;
+import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Test;
+
+/** Who gets a dead worker's ranges when there are spares. */
+class SharedFailoverTest {
+    @Nested
+    class WithMuchStateForItsCache extends Failing {
+        WithMuchStateForItsCache() {
+            super(10);
+        }
+
+        @Test
+        void theSurvivorsShareItAndASpareJoinsOnceItHasLanded() {
+            List<String> survivors = killOne();
+
+            assertThat(active()).isEqualTo(survivors);
+            assertThat(status().problems()).noneMatch(problem -> problem.matches(".*(start more|warming up).*"));
+            await("a spare to join", () -> active().size() == scenario.workers());
+            serveEveryKey();
+        }
+    }
+
+    @Nested
+    class WithLittleState extends Failing {
+        WithLittleState() {
+            super(Settings.DEFAULTS.cacheBytes());
+        }
+
+        @Test
+        void aSpareTakesOverAtOnce() {
+            List<String> survivors = killOne();
+
+            assertThat(active()).containsAll(survivors).hasSize(scenario.workers());
+        }
+    }
+
+    private abstract static class Failing extends StagedJob {
+        Failing(long cacheBytes) {
+            super(Scenario.ofFleet(8, withCache(cacheBytes)));
+        }
+
+        /** Returns the other active workers, once the failover is planned. */
+        List<String> killOne() {
+            startAndServeEveryKey();
+            List<String> before = active();
+            cluster.workers().stream()
+                    .filter(worker -> worker.workerId().equals(before.getFirst()))
+                    .forEach(worker -> worker.kill());
+            await("the failover", () -> status().plan().reason().equals("failover"));
+            return before.subList(1, before.size());
+        }
+
+        List<String> active() {
+            return status().workers().stream()
+                    .filter(worker -> worker.role() == JobStatus.Role.ACTIVE)
+                    .map(worker -> worker.info().id())
+                    .toList();
+        }
+
+        JobStatus status() {
+            return operator.status().orElseThrow();
+        }
+
+        private static Settings withCache(long cacheBytes) {
+            Settings usual = Settings.DEFAULTS;
+            return new Settings(
+                    usual.commitInterval(),
+                    usual.commitBytes(),
+                    cacheBytes,
+                    usual.snapshotJournalBytes(),
+                    usual.snapshotAge(),
+                    usual.blockBytes(),
+                    usual.transferChunkBytes(),
+                    usual.transferBytesPerSecond(),
+                    usual.moveDeadline(),
+                    usual.failureTimeout(),
+                    usual.collectionInterval(),
+                    usual.callTimeout());
+        }
+    }
+}
