@@ -99,8 +99,9 @@ public final class Pacer {
         if (couldRun) {
             rate.onQueueing(nanos);
         }
+        // A small move is better got over with, since misses are quicker once it has landed.
         if (nanos > FAR_BEHIND_NANOS
-                && moveBytes > 0
+                && moveBytes > settings.snapshotJournalBytes()
                 && stoodAsideNanos < settings.moveDeadline().toNanos() / DEADLINES_PER_ALLOWANCE) {
             long untilNanos = loop.nanos() + 2 * settings.tickInterval().toNanos();
             stoodAsideNanos += untilNanos - Math.max(asideUntilNanos, loop.nanos());

@@ -75,7 +75,8 @@ final class WorkingSetSaver {
         if (!dueNanos.containsKey(epoch) && isStale(epoch, state)) {
             dueNanos.put(epoch, loop.nanos() + settings.snapshotAge().toNanos() / 2);
         }
-        return loop.nanos() >= dueNanos.getOrDefault(epoch, Long.MAX_VALUE) && !state.upkeep().isSnapshotting();
+        return loop.nanos() >= dueNanos.getOrDefault(epoch, Long.MAX_VALUE)
+                && !state.upkeep().isSnapshotting();
     }
 
     private boolean isStale(Epoch epoch, RangeState state) {
@@ -118,7 +119,8 @@ final class WorkingSetSaver {
     private void save(HeldRange range, RangeState state, List<byte[]> sections, long bytes) {
         long entriesBytes = bytesOf(state.lineage().layers(Family.ENTRIES));
         last.put(range.epoch(), new Last(loop.nanos(), bytes, state.cache().loadedBytes(), entriesBytes));
-        state.upkeep().saveWorkingSet(MIN_SAVING * bytes < entriesBytes ? sections : List.of(), () -> end(range, state));
+        state.upkeep()
+                .saveWorkingSet(MIN_SAVING * bytes < entriesBytes ? sections : List.of(), () -> end(range, state));
     }
 
     private void end(HeldRange range, RangeState state) {
