@@ -30,7 +30,7 @@ public final class Pacer {
     private static final long FAR_BEHIND_NANOS = Duration.ofMillis(100).toNanos();
 
     /** The part of a move's deadline for which it may stand aside. */
-    private static final int DEADLINES_PER_ALLOWANCE = 12;
+    private static final int DEADLINES_PER_ALLOWANCE = 5;
 
     private enum Treatment {
         AT_ONCE,
@@ -56,6 +56,7 @@ public final class Pacer {
 
     private final PriorityQueue<Turn> asks = new PriorityQueue<>(Turn.ORDER);
     private long bytesInFlight;
+    private int workingSetAsks;
     private long nextSerial;
     private boolean scheduled;
     private long freeAtNanos;
@@ -96,7 +97,8 @@ public final class Pacer {
      * @param couldRun whether it was waiting for the loop or a quick miss, rather than for the transfer itself
      */
     public void onQueueing(long nanos, boolean couldRun) {
-        if (couldRun) {
+        // Each key that comes with the working set spares the loop a miss, which costs it several times as much.
+        if (couldRun && workingSetAsks == 0) {
             rate.onQueueing(nanos);
         }
         // A small move is better got over with, since misses are quicker once it has landed.
@@ -128,7 +130,7 @@ public final class Pacer {
                 rate.onCommit(commitInFlightNanos);
             }
             recentBytesPerSecond = (long) (windowBytes * 1e9 / elapsedNanos);
-            rate.endWindow((double) recentBytesPerSecond, demand(), moveBytes, loop.nanos() - moveStartNanos);
+            rate.endWindow((double) recentBytesPerSecond, demand(), bytesToMove, loop.nanos() - moveStartNanos);
             windowStartNanos += elapsedNanos;
             windowBytes = 0;
             windowHadCommit = false;
@@ -163,10 +165,12 @@ public final class Pacer {
     }
 
     void ask(int rank, int bytes, Ask ask) {
+        workingSetAsks += rank == WORKING_SET ? 1 : 0;
         Runnable send = () -> {
             bytesInFlight += bytes;
             ask.send(() -> {
                 bytesInFlight -= bytes;
+                workingSetAsks -= rank == WORKING_SET ? 1 : 0;
                 scheduleTurn();
             });
         };

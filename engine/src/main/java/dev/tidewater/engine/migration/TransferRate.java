@@ -33,6 +33,7 @@ final class TransferRate {
 
     private final Settings settings;
     private double bytesPerSecond = FIRST_BYTES_PER_SECOND;
+    private double floor;
     private long quickestCommitNanos = UNKNOWN;
     private long longestQueueingNanos;
     private long usualCommitNanos = UNKNOWN;
@@ -60,12 +61,13 @@ final class TransferRate {
         longestQueueingNanos = Math.max(longestQueueingNanos, nanos);
     }
 
-    /** @param moveBytes the size of this node's whole part in the move */
-    void endWindow(double usedBytesPerSecond, Demand demand, long moveBytes, long moveAgeNanos) {
+    /** @param bytesLeft of this node's part in the move */
+    void endWindow(double usedBytesPerSecond, Demand demand, long bytesLeft, long moveAgeNanos) {
         if (settings.transferBytesPerSecond() > 0) {
             bytesPerSecond = (double) settings.transferBytesPerSecond();
         } else if (demand == Demand.NONE) {
             bytesPerSecond = FIRST_BYTES_PER_SECOND;
+            floor = 0;
             pausedWindowsLeft = 0;
             learnUsual(8);
         } else if (isPaused()) {
@@ -75,13 +77,19 @@ final class TransferRate {
             }
         } else {
             steer(usedBytesPerSecond, demand);
-            // A third is added for the pauses.
-            long deadlineNanos = settings.moveDeadline().toNanos();
-            double floor = moveAgeNanos < deadlineNanos / DEADLINES_PER_GRACE ? 0 : moveBytes * 1.33e9 / deadlineNanos;
+            floor = bytesLeft == 0 ? 0 : Math.max(floor, neededRate(bytesLeft, moveAgeNanos));
             bytesPerSecond = Math.max(bytesPerSecond, Math.max(floor, LEAST_BYTES_PER_SECOND));
         }
         quickestCommitNanos = UNKNOWN;
         longestQueueingNanos = 0;
+    }
+
+    private double neededRate(long bytesLeft, long moveAgeNanos) {
+        long deadlineNanos = settings.moveDeadline().toNanos();
+        long graceNanos = deadlineNanos / DEADLINES_PER_GRACE;
+        // It aims a little early, and a third is added for the pauses.
+        long nanosLeft = Math.max(deadlineNanos - graceNanos - moveAgeNanos, graceNanos);
+        return moveAgeNanos < graceNanos ? 0 : bytesLeft * 1.33e9 / nanosLeft;
     }
 
     private void learnUsual(int inertia) {

@@ -47,17 +47,20 @@ class PacerTest {
     }
 
     @Test
-    void runsStandAsideForEventsThatAreFarBehindButNotForEver() {
-        pacer.tick(1 << 30, 0);
-        pacer.onQueueing(1000 * MILLI, false);
-        pull(120, 1);
-        while (movedBytes == 0) {
-            loop.runFor(Settings.DEFAULTS.tickInterval().toNanos());
-            pacer.onQueueing(1000 * MILLI, false);
-            pacer.tick(1 << 30, 0);
-            assertThat(loop.nanos()).isLessThan(Settings.DEFAULTS.moveDeadline().toNanos() / 10);
+    void runsStandAsideForEventsThatAreFarBehindButStillEndByTheDeadline() {
+        long moveBytes = 6L << 30;
+        pacer.tick(moveBytes, 0);
+        pacer.onQueueing(1000 * MILLI, true);
+        for (int piece = 0; piece < 64; piece++) {
+            pull(120, 1);
         }
-        assertThat(loop.nanos()).isGreaterThan(5000 * MILLI);
+        while (movedBytes < moveBytes) {
+            loop.runFor(Settings.DEFAULTS.tickInterval().toNanos());
+            pacer.onQueueing(1000 * MILLI, true);
+            pacer.tick(Math.max(0, moveBytes - movedBytes), 0);
+            assertThat(movedBytes == 0 || loop.nanos() > 5000 * MILLI).isTrue();
+            assertThat(loop.nanos()).isLessThan(Settings.DEFAULTS.moveDeadline().toNanos());
+        }
     }
 
     private void pull(int megabytesPerSecond, int answerMillis) {

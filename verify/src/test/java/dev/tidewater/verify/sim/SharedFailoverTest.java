@@ -50,6 +50,10 @@ class SharedFailoverTest {
         /** Returns the other active workers, once the failover is planned. */
         List<String> killOne() {
             startAndServeEveryKey();
+            await(
+                    "the ranges' sizes",
+                    () -> status().ranges().stream()
+                            .noneMatch(range -> range.load().isEmpty()));
             List<String> before = active();
             cluster.workers().stream()
                     .filter(worker -> worker.workerId().equals(before.getFirst()))
