@@ -1,0 +1,41 @@
+# NEXMark and a large key in a rescale
+
+All our figures were of one job, which has one stage and no timers. We wanted the same measure, added p99 from end to end, for NEXMark's queries 3, 5, 8
+and 11 with more state than cache, and for a key with 10 million entries. [The benchmarks](../docs/benchmarks.md#nexmark-with-more-state-than-cache) have the results.
+
+Every run on this page was on 12 cores of a machine that other work kept at a load average of 25 to 150, one run a figure. They show large effects, and nothing finer.
+
+## How it measures
+The scenarios share the metering benchmark's script, clock, report and machines. Only the load differs, behind `Workload`.
+
+- **A model that runs beside the job, and not a batch at the end.** A batch says what the results are, but not which event made each one due, and latency is
+  counted from that event. The model has a thread of its own, so closing a window delays neither the sender nor the reader.
+- **Small caches.** A window's closing reads all its state. To outgrow the default cache of 512 MB, each worker would have to fire over a million timers at every closing,
+  and several closings must fit into a rescale's 30 s. So queries 5 and 8 keep the usual windows of 10 s and get 2 MiB. Their state is larger than that in memory,
+  where a key takes over 224 bytes, but not as stored. We first tried longer windows at twice the rate with 4 MiB: a closing took 10 s in query 8, and query 5 fell 28 s behind.
+- **More active people and auctions than the usual 1,000 and 100**, with the usual shares for the hot ones. Otherwise query 3 never reads its old state again.
+- **The large key is imported.** Sent through Kafka, the same data as 20 million keys took 14 minutes to load.
+
+## The sweep that found nothing to evict
+Query 11 added 4.1 s in the grow and 7.9 s in the shrink. In profiles of queries 8 and 11, `Memory.sweep` had 34% and 49% of the engine thread's samples.
+Writes stay in memory until a snapshot holds them, and snapshots were hurried only at 1.5 times the budget. So the cache sat above its budget, full of pages that could not
+go, and every step of the loop searched 16,384 slots for one that could.
+
+Now the clock's hand counts unflushed bytes as it passes. It skips a range that has little else, and snapshots are hurried once such bytes are half the budget.
+The sweep fell to 6% of query 8's samples, and query 11 added 463 and 448 ms. The price is more and smaller snapshots when the cache is small.
+Counting at each write would be exact, but would cost every event, also in jobs whose cache is never full.
+
+## A grow that moved no state
+Query 3's first grow added 19 ms, because it moved 0 bytes. The planner weighs all events alike and prefers ranges with most load for their size, so the new workers got only
+the stages that read the inputs. Query 11 on two workers was worse: ranges are dealt in turns and stages are interleaved in turns, so each worker got one whole stage.
+
+`StageBalancer` now plans each stage by itself. That needs no estimate of what a stage's events cost. It falls back on the joint plan when a stage has fewer
+partitions than there are workers, or when one key would overload its worker; a failover always uses the joint plan. Both faults remain possible there.
+
+## What is still slow
+- **The first second of a move** is the worst in queries 3 and 11. We have not found why.
+  A range with timers can do nothing until all its 64 grains have loaded, so we guessed that loads of 16 KB were too large. With 512 bytes at first, its timers were known after 86 to 109 ms,
+  against 27 to 187 ms, and we left it. Query 3, which has no timers, shows the same second.
+- **A closing window** takes about 100 µs a timer here when its state is not cached. The profile is flat but for the search for timers to run ahead, which is a fifth.
+  Meanwhile the transfer stands aside, so 3 MB once took 9 s to land.
+- **A keyed stage without state still adds each key to the cache.** Workers that had only such stages filled all 8 MiB with them.
