@@ -61,7 +61,19 @@ public final class RangeDeletions {
                 }
                 put(at, end, age);
             }
+            joinAt(at);
             at = end;
+        }
+        joinAt(until);
+    }
+
+    /** A call that drains a list adds one stretch after another, and each later read would walk them all. */
+    private void joinAt(byte[] name) {
+        Stretch left = before(name);
+        Stretch right = stretches.get(name);
+        if (left != null && right != null && left.age() == right.age() && Arrays.equals(left.until(), name)) {
+            stretches.remove(name);
+            put(left.from(), right.until(), left.age());
         }
     }
 

@@ -184,7 +184,7 @@ public final class StateAccess implements KeyState {
     void put(byte[] name, byte @Nullable [] value) {
         writes.put(name, value);
         if (writes.bytes() > MAX_WRITE_BYTES) {
-            throw new IllegalStateException("one event wrote more than " + (MAX_WRITE_BYTES >> 20) + " MiB");
+            throw new IllegalStateException("one event wrote far more than the 8 MiB that a call may write and emit");
         }
     }
 

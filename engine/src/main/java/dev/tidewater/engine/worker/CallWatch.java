@@ -7,13 +7,13 @@ import dev.tidewater.engine.protocol.Exchange;
 import dev.tidewater.engine.protocol.HungCall;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.worker.call.JobFrames;
 import dev.tidewater.engine.worker.call.RunningCall;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,9 +29,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class CallWatch {
     private static final Logger LOG = LoggerFactory.getLogger(CallWatch.class);
-    private static final int MAX_FRAMES = 16;
-    private static final Pattern NOT_THE_JOBS =
-            Pattern.compile("(java|jdk|sun|dev\\.tidewater\\.(api|engine|adapters))\\..*");
 
     /** What another thread can see of a term. While the engine makes any progress, no two looks give the same for long. */
     record Glimpse(
@@ -138,20 +135,7 @@ public final class CallWatch {
                 exchange.address(),
                 glimpse.call()
                         .map(call -> new HungCall(
-                                call.site(), build, call.inTimestamp(), timeoutMillis, framesOfTheJob(frames))),
+                                call.site(), build, call.inTimestamp(), timeoutMillis, JobFrames.of(frames))),
                 glimpse.newestEpoch());
-    }
-
-    private static List<String> framesOfTheJob(List<StackTraceElement> frames) {
-        return frames.stream()
-                .filter(frame -> !NOT_THE_JOBS.matcher(frame.getClassName()).matches())
-                .limit(MAX_FRAMES)
-                .map(frame -> "%s.%s(%s:%d)"
-                        .formatted(
-                                frame.getClassName(),
-                                frame.getMethodName(),
-                                frame.getFileName(),
-                                frame.getLineNumber()))
-                .toList();
     }
 }

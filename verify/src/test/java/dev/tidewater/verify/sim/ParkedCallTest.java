@@ -45,6 +45,18 @@ class ParkedCallTest {
     }
 
     @Test
+    void aCallThatHasWaitedVeryOftenCanSayWhere() {
+        JobCall<?, ?> call = callOf(Continuations::of, this::readAll);
+        assertThat(start(call)).isInstanceOf(Outcome.Missed.class);
+        assertThat(call.placeOfManyWaits()).isEmpty();
+        call.abandon();
+
+        runToTheEnd(call);
+
+        assertThat(call.placeOfManyWaits().orElseThrow()).contains("ParkedCallTest.readAll(ParkedCallTest.java:");
+    }
+
+    @Test
     void aCallThatCannotBeParkedStartsAgainAndStillLoadsEachPageOnce() {
         runToTheEnd(callOf(Coroutine::plain, this::readAll));
 

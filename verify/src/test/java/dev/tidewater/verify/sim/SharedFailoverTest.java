@@ -6,19 +6,21 @@ import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.verify.sim.cluster.Scenario;
 import java.util.List;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 
 /** Who gets a dead worker's ranges when there are spares. */
 class SharedFailoverTest {
     @Nested
-    class WithMuchStateForItsCache extends Failing {
-        WithMuchStateForItsCache() {
-            super(10);
+    class WithMuchState extends Failing {
+        WithMuchState() {
+            super(2);
         }
 
         @Test
         void theSurvivorsShareItAndASpareJoinsOnceItHasLanded() {
+            startAndServeEveryKey();
             List<String> survivors = killOne();
 
             assertThat(active()).isEqualTo(survivors);
@@ -26,16 +28,30 @@ class SharedFailoverTest {
             await("a spare to join", () -> active().size() == scenario.workers());
             serveEveryKey();
         }
+
+        @Test
+        void aSurvivorThatLosesItsStoreIsReplacedWithoutWaitingForThat() {
+            startAndServeEveryKey();
+            snapshotUntil(() -> !cluster.store().runs().isEmpty());
+            String stranded = active().getLast();
+            var _ = cluster.store().mount(stranded, new TreeMap<>());
+            killOne();
+
+            world.timeline().runFor(scenario.settings().moveDeadline().toNanos() / 4);
+
+            assertThat(active()).hasSize(scenario.workers()).doesNotContain(stranded);
+        }
     }
 
     @Nested
     class WithLittleState extends Failing {
         WithLittleState() {
-            super(Settings.DEFAULTS.cacheBytes());
+            super(Settings.DEFAULTS.snapshotJournalBytes());
         }
 
         @Test
         void aSpareTakesOverAtOnce() {
+            startAndServeEveryKey();
             List<String> survivors = killOne();
 
             assertThat(active()).containsAll(survivors).hasSize(scenario.workers());
@@ -43,13 +59,12 @@ class SharedFailoverTest {
     }
 
     private abstract static class Failing extends StagedJob {
-        Failing(long cacheBytes) {
-            super(Scenario.ofFleet(8, withCache(cacheBytes)));
+        Failing(long journalBytes) {
+            super(Scenario.ofFleet(8, withSnapshotsEvery(journalBytes)));
         }
 
         /** Returns the other active workers, once the failover is planned. */
         List<String> killOne() {
-            startAndServeEveryKey();
             await(
                     "the ranges' sizes",
                     () -> status().ranges().stream()
@@ -73,13 +88,13 @@ class SharedFailoverTest {
             return operator.status().orElseThrow();
         }
 
-        private static Settings withCache(long cacheBytes) {
+        private static Settings withSnapshotsEvery(long journalBytes) {
             Settings usual = Settings.DEFAULTS;
             return new Settings(
                     usual.commitInterval(),
                     usual.commitBytes(),
-                    cacheBytes,
-                    usual.snapshotJournalBytes(),
+                    usual.cacheBytes(),
+                    journalBytes,
                     usual.snapshotAge(),
                     usual.blockBytes(),
                     usual.transferChunkBytes(),

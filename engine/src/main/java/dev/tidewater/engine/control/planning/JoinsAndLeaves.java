@@ -79,7 +79,7 @@ final class JoinsAndLeaves {
             }
         } else if (staying.size() > room()) {
             plans.enactWhenIntroduced(this::surplus);
-        } else if (vacancies && !sharedFailover.isUnderWay()) {
+        } else if (vacancies && !sharedFailover.isUnderWay(staying)) {
             fillVacancies(staying, allJoined || staying.size() + warm.size() >= room());
         }
     }

@@ -15,8 +15,8 @@ import java.util.List;
  * is not logged, so a new leader brings the spare in at once.
  */
 final class SharedFailover {
-    /** Less than this many times a worker's cache is soon copied. */
-    private static final int MIN_CACHES_OF_STATE = 2;
+    /** Less than this many full snapshots' worth, which is 128 MiB unless set otherwise, is soon copied. */
+    private static final int MIN_SNAPSHOTS_OF_STATE = 4;
 
     /** With fewer, each would get more load than it can be expected to have room for. */
     private static final int MIN_SURVIVORS_PER_FAILURE = 3;
@@ -24,6 +24,7 @@ final class SharedFailover {
     private final LeaderContext context;
     private final Roster roster;
     private final Holdings holdings;
+    private List<Term> sharers = List.of();
     private long untilNanos = Long.MIN_VALUE;
 
     SharedFailover(LeaderContext context, Roster roster, Holdings holdings) {
@@ -44,19 +45,24 @@ final class SharedFailover {
         // One that fails meanwhile counts with those that have not been replaced.
         long missing = Math.max(failed, context.state().plan().wantedWorkers() - survivors.size());
         boolean isWorthIt =
-                bytes > failed * MIN_CACHES_OF_STATE * context.settings().cacheBytes()
+                bytes > failed * MIN_SNAPSHOTS_OF_STATE * context.settings().snapshotJournalBytes()
                         && survivors.size() >= missing * MIN_SURVIVORS_PER_FAILURE;
         untilNanos =
                 isWorthIt ? context.nanos() + context.settings().moveDeadline().toNanos() : Long.MIN_VALUE;
+        sharers = survivors;
         if (isWorthIt) {
             context.ports().witness().saw(Rare.FAILOVER_SHARED);
         }
         return isWorthIt;
     }
 
-    boolean isUnderWay() {
+    /** It ends early if one of the survivors can no longer do its part, since then a spare is needed in its place. */
+    boolean isUnderWay(List<Term> staying) {
         if (context.nanos() < untilNanos
-                && context.state().tenures().stream().filter(Tenure::isCurrent).allMatch(roster::hasLanded)) {
+                && (!staying.containsAll(sharers)
+                        || context.state().tenures().stream()
+                                .filter(Tenure::isCurrent)
+                                .allMatch(roster::hasLanded))) {
             untilNanos = Long.MIN_VALUE;
         }
         return context.nanos() < untilNanos;

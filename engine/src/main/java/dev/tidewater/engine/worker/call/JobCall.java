@@ -142,6 +142,11 @@ public final class JobCall<K, V> implements Context {
         return parking.isParked();
     }
 
+    /** Where the job's code has lately waited, if it has done so very often. */
+    public Optional<String> placeOfManyWaits() {
+        return parking.placeOfManyWaits();
+    }
+
     public Outcome resume() {
         return parking.resume();
     }

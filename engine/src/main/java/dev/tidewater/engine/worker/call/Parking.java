@@ -1,7 +1,9 @@
 package dev.tidewater.engine.worker.call;
 
 import dev.tidewater.engine.port.Coroutine;
+import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,8 @@ final class Parking {
         }
     }
 
+    private static final int MANY_WAITS = 100;
+
     private final Function<Runnable, Coroutine> coroutines;
     private final Runnable body = this::runCode;
     private Supplier<Outcome> code = () -> Outcome.DONE;
@@ -27,6 +31,8 @@ final class Parking {
     private Outcome outcome = Outcome.DONE;
     private boolean parked;
     private boolean abandoned;
+    private long waitCount;
+    private String lastPlace = "";
 
     Parking(Function<Runnable, Coroutine> coroutines) {
         this.coroutines = coroutines;
@@ -35,6 +41,7 @@ final class Parking {
     Outcome start(Supplier<Outcome> newCode) {
         code = newCode;
         abandoned = false;
+        waitCount = 0;
         coroutine = coroutines.apply(body);
         return resume();
     }
@@ -47,6 +54,11 @@ final class Parking {
 
     boolean isParked() {
         return parked;
+    }
+
+    /** Where the job's code has lately waited, if it has done so very often. */
+    Optional<String> placeOfManyWaits() {
+        return waitCount >= MANY_WAITS ? Optional.of(lastPlace) : Optional.empty();
     }
 
     boolean isAbandoned() {
@@ -63,6 +75,11 @@ final class Parking {
 
     /** Called from within the code. Returns when the call is resumed. */
     void await(Outcome.Waits waits) {
+        if (++waitCount % MANY_WAITS == 0) {
+            lastPlace = JobFrames.of(List.of(new Throwable().getStackTrace())).stream()
+                    .findFirst()
+                    .orElse("?");
+        }
         if (!abandoned) {
             outcome = waits;
             parked = true;

@@ -91,14 +91,14 @@ final class CallRunner {
 
     /** Whether it has hung, or an operator has said not to run it. Then it is not run ahead either. */
     boolean isForbidden(PendingCall pending) {
-        if (workshop.skips().isEmpty()) {
-            return false;
-        }
-        CallSite site = switch (pending.work) {
+        return !workshop.skips().isEmpty() && workshop.skips().forbids(siteOf(pending));
+    }
+
+    CallSite siteOf(PendingCall pending) {
+        return switch (pending.work) {
             case OfEvent event -> stages.siteOf(partition, event.offset());
             case OfTimer timer -> stages.siteOf(partition, timer.timer());
         };
-        return workshop.skips().forbids(site);
     }
 
     /** Forgets what a call has done, but keeps its pages pinned for its next attempt. */

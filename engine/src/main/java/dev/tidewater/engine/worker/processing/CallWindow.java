@@ -5,6 +5,7 @@ import dev.tidewater.engine.input.InputBatch;
 import dev.tidewater.engine.input.InputQueue;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Rare;
+import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.state.CachedKey;
 import dev.tidewater.engine.state.RangeCache;
 import dev.tidewater.engine.time.KeyedTimer;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +60,7 @@ final class CallWindow {
     private JobCall<?, ?> spare;
 
     private @Nullable PendingCall head;
+    private long headSinceNanos;
     private long headWaitsSinceNanos;
     private int timerTurnsUntilSearch;
 
@@ -78,6 +81,18 @@ final class CallWindow {
     /** What the head waits for, if it does. */
     Outcome.@Nullable Waits awaited() {
         return head != null && head.phase == Phase.WAITING ? (Outcome.Waits) head.outcome : null;
+    }
+
+    /** The head, if it has been going from one wait to the next for longer than a call should take. */
+    Optional<LoopingCall> looping() {
+        if (head == null
+                || head.call == null
+                || loop.nanos() - headSinceNanos
+                        < workshop.facilities().settings().callTimeout().toNanos()) {
+            return Optional.empty();
+        }
+        CallSite site = runner.siteOf(head);
+        return head.call.placeOfManyWaits().map(place -> new LoopingCall(site, place));
     }
 
     /** Event-time timers up to this go before the next event. */
@@ -189,6 +204,7 @@ final class CallWindow {
         if (pending != head && pending.phase == Phase.DONE && !pending.isStale()) {
             workshop.facilities().ports().witness().saw(Rare.READY_EVENT_WAITED_ITS_TURN);
         }
+        headSinceNanos = pending == head ? headSinceNanos : loop.nanos();
         head = pending;
         advance(pending, hot);
         headWaitsSinceNanos = pending.phase == Phase.WAITING ? loop.nanos() : 0;
@@ -199,7 +215,8 @@ final class CallWindow {
         head = pending;
         runner.adopt(pending, spare, outcome);
         spare = workshop.stages().borrow(partition);
-        headWaitsSinceNanos = loop.nanos();
+        headSinceNanos = loop.nanos();
+        headWaitsSinceNanos = headSinceNanos;
         prefetchIfMissed(pending);
         return outcome;
     }

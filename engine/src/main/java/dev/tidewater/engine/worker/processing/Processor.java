@@ -170,6 +170,7 @@ public final class Processor {
     }
 
     RangeStatus status() {
+        Optional<LoopingCall> looping = window.looping();
         return new RangeStatus(
                 sealed.range(),
                 sealed.epoch(),
@@ -180,8 +181,8 @@ public final class Processor {
                 load.rates(),
                 state.lineage().bytes(),
                 state.bytesLeft(),
-                blockage.problem().or(input::problem).or(state::problem),
-                blockage.site(),
+                blockage.problem().or(input::problem).or(state::problem).or(() -> looping.map(LoopingCall::problem)),
+                blockage.site().or(() -> looping.map(LoopingCall::site)),
                 waitsFor(),
                 0,
                 input.reading());
