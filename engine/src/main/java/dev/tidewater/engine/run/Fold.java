@@ -10,6 +10,9 @@ import java.util.List;
 
 /** Sorts the groups of some sections by key, without moving their bytes, and writes them as a run. */
 final class Fold {
+    private static final int GROUPS_PER_TOUCH = 64;
+    private static final int CACHE_LINE_BYTES = 64;
+
     private final List<byte[]> sections;
 
     /** For each group, its hash in the high half and its number in the low half. */
@@ -20,6 +23,9 @@ final class Fold {
 
     private int count;
     private final List<OneGroup> sources = new ArrayList<>();
+
+    /** Only keeps the compiler from dropping the reads that {@link #touch} makes. */
+    int touched;
 
     Fold(List<byte[]> oldestFirst, Family family, Slice slice) {
         sections = List.copyOf(oldestFirst);
@@ -61,9 +67,21 @@ final class Fold {
         while (next < count) {
             int first = next;
             for (; next < count && high(order[next]) == high(order[first]); next++) {
+                if (next % GROUPS_PER_TOUCH == 0) {
+                    touch(next, Math.min(count, next + GROUPS_PER_TOUCH));
+                }
                 open(next - first, (int) order[next]);
             }
             writeOneHash(sources.subList(0, next - first), out);
+        }
+    }
+
+    /** In the order of keys, groups lie all over main memory. This lets the processor wait for many at once. */
+    private void touch(int from, int until) {
+        for (int i = from; i < until; i++) {
+            long place = places[(int) order[i]];
+            byte[] section = sections.get(high(place));
+            touched += section[(int) place] + section[Math.min((int) place + CACHE_LINE_BYTES, section.length - 1)];
         }
     }
 

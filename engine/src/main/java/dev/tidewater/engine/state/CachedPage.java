@@ -1,11 +1,14 @@
 package dev.tidewater.engine.state;
 
+import dev.tidewater.engine.cell.CellNames;
 import dev.tidewater.engine.cell.Page;
 
 /** A page in memory. Its cells belong to it alone, and a value may be overwritten in place. */
 final class CachedPage {
     /** The object, the header of its cells, and a share of its bounds. */
     private static final int OVERHEAD_BYTES = 80;
+
+    private static final int CACHE_LINE_BYTES = 64;
 
     final byte[] from;
     final byte[] until;
@@ -37,6 +40,19 @@ final class CachedPage {
         this.until = until;
         this.cells = cells;
         this.writtenIn = writtenIn;
+    }
+
+    boolean covers(byte[] name) {
+        return CellNames.compare(name, until) < 0 && CellNames.compare(from, name) <= 0;
+    }
+
+    /** Brings into the processor's cache the cells that a search for the last name would pass. The result means nothing. */
+    int touchCells() {
+        int sum = 0;
+        for (int at = 0; at < cells.length && at <= cursor + CACHE_LINE_BYTES; at += CACHE_LINE_BYTES) {
+            sum += cells[at];
+        }
+        return sum;
     }
 
     int footprint() {

@@ -56,10 +56,15 @@ final class KeyTable {
         }
         for (int i = 0; i < count; i++) {
             CachedKey key = keys[slots[i]];
-            sum += key == null ? 0 : key.key.length;
+            sum += key == null ? 0 : key.key.length + key.touchArray();
         }
         for (int i = 0; i < count; i++) {
             CachedKey key = keys[slots[i]];
+            sum += key == null ? 0 : key.touchRecent(false);
+        }
+        for (int i = 0; i < count; i++) {
+            CachedKey key = keys[slots[i]];
+            sum += key == null ? 0 : key.touchRecent(true);
             if (key != null && key.held != null) {
                 sum += key.held.touch();
             } else if (key != null) {

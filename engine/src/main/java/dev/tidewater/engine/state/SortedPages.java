@@ -23,6 +23,12 @@ class SortedPages {
     private @Nullable TreeMap<byte[], CachedPage> tree;
     private int count;
 
+    /**
+     * Where in the array the last four searches found their pages: a byte each, counted from 1, with the latest lowest. Those
+     * pages are tried first, since each step of a search waits for main memory. They are only guesses, so pages may move.
+     */
+    private int recentPlaces;
+
     final int pageCount() {
         return count;
     }
@@ -36,8 +42,39 @@ class SortedPages {
     }
 
     final @Nullable CachedPage covering(byte[] name) {
-        CachedPage page = tree == null ? at(countBefore(name, true) - 1) : valueOf(tree.floorEntry(name));
-        return page != null && CellNames.compare(name, page.until) < 0 ? page : null;
+        if (tree != null) {
+            CachedPage page = valueOf(tree.floorEntry(name));
+            return page != null && CellNames.compare(name, page.until) < 0 ? page : null;
+        }
+        for (int places = recentPlaces; places != 0; places >>>= Byte.SIZE) {
+            CachedPage page = at((places & 0xFF) - 1);
+            if (page != null && page.covers(name)) {
+                return page;
+            }
+        }
+        int place = countBefore(name, true);
+        if (place == 0 || CellNames.compare(name, array[place - 1].until) >= 0) {
+            return null;
+        }
+        recentPlaces = recentPlaces << Byte.SIZE | place;
+        return array[place - 1];
+    }
+
+    /** For {@link KeyTable#warm}. The result means nothing. */
+    final int touchArray() {
+        return array.length;
+    }
+
+    /** The same for the pages that were found lately. */
+    final int touchRecent(boolean withCells) {
+        int sum = 0;
+        for (int places = recentPlaces; places != 0; places >>>= Byte.SIZE) {
+            CachedPage page = at((places & 0xFF) - 1);
+            if (page != null) {
+                sum += withCells ? page.touchCells() : page.cursor;
+            }
+        }
+        return sum;
     }
 
     /** The first page that starts at a name or later. */
@@ -65,6 +102,7 @@ class SortedPages {
                 tree.put(array[i].from, array[i]);
             }
             array = new CachedPage[0];
+            recentPlaces = 0;
             growth += count * TREE_BYTES_PER_PAGE;
         }
         if (tree != null) {

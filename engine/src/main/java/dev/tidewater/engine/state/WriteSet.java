@@ -65,7 +65,7 @@ public final class WriteSet {
     }
 
     /** The length of the value if just one was set, and otherwise -1. */
-    public int soleValueLength() {
+    int soleValueLength() {
         byte[] value = values.size() == 1 && deletions.isEmpty() ? values.getFirst() : null;
         return value == null ? -1 : value.length;
     }

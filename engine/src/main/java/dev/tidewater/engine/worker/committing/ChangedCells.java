@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.committing;
 
+import dev.tidewater.engine.cell.CellReader;
 import dev.tidewater.engine.cell.CellWriter;
 import dev.tidewater.engine.cell.Groups;
 import dev.tidewater.engine.state.CachedKey;
@@ -10,9 +11,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Takes one epoch's writes into its cache, and into the groups that the next commit will hold. A key that only sets the
- * same value again overwrites its previous group, so a hot key costs the journal no more than a cold one; and if the
- * value came unencoded, the key just holds it until the commit is sealed.
+ * Takes one epoch's writes into its cache, and into the groups that the next commit will hold. A key that writes the
+ * same cells again overwrites its previous group, so a hot key costs the journal no more than a cold one; and if its only
+ * write is a value that came unencoded, the key just holds it until the commit is sealed.
  */
 public final class ChangedCells {
     private final RangeCache cache;
@@ -20,6 +21,9 @@ public final class ChangedCells {
     private final ByteWriter groups = new ByteWriter(256);
     private final CellWriter cells = new CellWriter();
     private final List<CachedKey> holders = new ArrayList<>();
+    private final Groups oldGroup = new Groups();
+    private final CellReader oldCell = new CellReader();
+    private final CellReader newCell = new CellReader();
 
     public ChangedCells(RangeCache cache, CommitDraft draft) {
         this.cache = cache;
@@ -61,11 +65,25 @@ public final class ChangedCells {
         cells.clear();
         writes.writeTo(cells);
         Groups.write(groups, key.hash(), key.bytes(), cells);
-        int valueLength = writes.soleValueLength();
-        if (previous >= 0 && valueLength >= 0 && groups.overwrite(previous, position, valueLength)) {
+        if (previous >= 0 && isSuperseded(previous) && groups.overwrite(previous, position, cells.size())) {
             return previous;
         }
         draft.grow(groups.size() - position);
         return position;
+    }
+
+    /** Whether the group at a position has the same names as {@link #cells}, and the same size. */
+    private boolean isSuperseded(int position) {
+        oldGroup.reset(groups.array(), position, groups.size() - position).next();
+        if (oldGroup.cellsLength() != cells.size()) {
+            return false;
+        }
+        newCell.reset(cells.array(), 0, cells.size());
+        for (oldCell.reset(oldGroup); oldCell.next(); ) {
+            if (!newCell.next() || oldCell.compareTo(newCell) != 0) {
+                return false;
+            }
+        }
+        return true;
     }
 }
