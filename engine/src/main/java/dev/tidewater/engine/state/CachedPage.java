@@ -5,6 +5,13 @@ import dev.tidewater.engine.cell.Page;
 
 /** A page in memory. Its cells belong to it alone, and a value may be overwritten in place. */
 final class CachedPage {
+    /** Where each of these lies is known only once the one before has been read. */
+    enum Depth {
+        PAGE,
+        FIRST_CELLS,
+        CELLS_UP_TO_CURSOR
+    }
+
     /** The object, the header of its cells, and a share of its bounds. */
     private static final int OVERHEAD_BYTES = 80;
 
@@ -46,8 +53,11 @@ final class CachedPage {
         return CellNames.compare(name, until) < 0 && CellNames.compare(from, name) <= 0;
     }
 
-    /** Brings into the processor's cache the cells that a search for the last name would pass. The result means nothing. */
-    int touchCells() {
+    /** Brings a part of it into the processor's cache. The result means nothing. */
+    int touch(Depth depth) {
+        if (depth != Depth.CELLS_UP_TO_CURSOR) {
+            return depth == Depth.PAGE ? cursor : cells.length;
+        }
         int sum = 0;
         for (int at = 0; at < cells.length && at <= cursor + CACHE_LINE_BYTES; at += CACHE_LINE_BYTES) {
             sum += cells[at];

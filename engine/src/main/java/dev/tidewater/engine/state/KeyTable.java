@@ -1,5 +1,6 @@
 package dev.tidewater.engine.state;
 
+import dev.tidewater.engine.state.CachedPage.Depth;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -58,13 +59,11 @@ final class KeyTable {
             CachedKey key = keys[slots[i]];
             sum += key == null ? 0 : key.key.length + key.touchArray();
         }
+        sum += touchPages(slots, count, Depth.PAGE);
+        sum += touchPages(slots, count, Depth.FIRST_CELLS);
+        sum += touchPages(slots, count, Depth.CELLS_UP_TO_CURSOR);
         for (int i = 0; i < count; i++) {
             CachedKey key = keys[slots[i]];
-            sum += key == null ? 0 : key.touchRecent(false);
-        }
-        for (int i = 0; i < count; i++) {
-            CachedKey key = keys[slots[i]];
-            sum += key == null ? 0 : key.touchRecent(true);
             if (key != null && key.held != null) {
                 sum += key.held.touch();
             } else if (key != null) {
@@ -73,6 +72,15 @@ final class KeyTable {
             }
         }
         touched = sum;
+    }
+
+    private int touchPages(int[] slots, int count, Depth depth) {
+        int sum = 0;
+        for (int i = 0; i < count; i++) {
+            CachedKey key = keys[slots[i]];
+            sum += key == null ? 0 : key.touchRecent(depth);
+        }
+        return sum;
     }
 
     void add(CachedKey key) {

@@ -66,12 +66,12 @@ class SortedPages {
     }
 
     /** The same for the pages that were found lately. */
-    final int touchRecent(boolean withCells) {
+    final int touchRecent(CachedPage.Depth depth) {
         int sum = 0;
         for (int places = recentPlaces; places != 0; places >>>= Byte.SIZE) {
             CachedPage page = at((places & 0xFF) - 1);
             if (page != null) {
-                sum += withCells ? page.touchCells() : page.cursor;
+                sum += page.touch(depth);
             }
         }
         return sum;
