@@ -96,3 +96,28 @@ overloaded machine; the two series ran at different times. Every answer was righ
 
 The noise is as large as any difference, though the last row deserves a quiet machine. But even a collector that cost nothing would give a factor of 1.4, and the
 target needs more than 2. A quarter of the profile is the job's own function, which the peers pay too. **The slabs were not built.**
+
+## The plain job
+The metering job was later rewritten plainly, so that every event reads two entries of a map and writes one. Its cost must stay within 10% of what 0.1's engine
+needs for the same job. At `88800f7` they were level, and at `c6a7fbff` ours was 17% dearer.
+
+We suspected the new machinery around a call. It was not that: in a profile, making and entering a continuation took 2% of the engine's thread, and noting which call
+is running under 1%. Run side by side on a busy machine, the two engines had much the same profile, and drained 76 and 77 thousand events a CPU-second. **We found no single
+cause**, and the runs below vary by as much as the gap did. The compiler's threads took over twice as long in the new engine, perhaps because a job's first workers no
+longer have samples of it to warm up on. We did not follow that up, and went for what was large in both engines.
+
+- **Every event was journaled.** Only a lone value overwrote its key's previous group in a commit. Now any group does that has the same size and writes all the
+  same cells, which leaves less to compress, collect and fold into snapshots.
+- **Finding a page took 15% of the engine's thread**, since each step of the binary search waits for main memory. A key now tries the last four pages that it found,
+  and those are fetched for 16 events at a time. Finding fell to 3%, and reading a page's first bytes also got cheaper, but fetching ahead takes 11%.
+- **A fifth of a snapshot's time was the wait for each group's first bytes.** They are now fetched 64 at a time.
+
+`bench throughput --history 96 --drain 10s --hold 0s`, taking turns on 32 idle cores. Every answer was right. The three changes were measured only together.
+
+| | 0.1's engine | with these changes |
+| --- | --- | --- |
+| thousand events a worker CPU-second | 168, 156, 143 | 165, 136, 183 |
+| thousand events a second, two workers | 579, 539, 489 | 450, 456, 506 |
+| broker bytes an event | 130, 133, 134 | 101, 102, 98 |
+
+So the engine's own thread, which limits the rate, is still slower than in 0.1, and the other threads make up for it.

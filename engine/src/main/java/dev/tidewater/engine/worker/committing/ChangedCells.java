@@ -72,7 +72,7 @@ public final class ChangedCells {
         return position;
     }
 
-    /** Whether the group at a position has the same names as {@link #cells}, and the same size. */
+    /** Whether the group at a position is as long as {@link #cells}, and those begin with all its names. */
     private boolean isSuperseded(int position) {
         oldGroup.reset(groups.array(), position, groups.size() - position).next();
         if (oldGroup.cellsLength() != cells.size()) {

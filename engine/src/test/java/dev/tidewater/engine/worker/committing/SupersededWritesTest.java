@@ -36,12 +36,12 @@ class SupersededWritesTest {
     }
 
     @Test
-    void norAreMoreOrFewerCellsOfTheSameSize() {
+    void aGroupOfTheSameSizeIsOverwrittenOnlyIfNoneOfItsCellsIsLost() {
         write("a=1", "b=1");
         write("a=222222");
         write("a=3", "b=3");
 
-        assertThat(journaled()).containsExactly("a=1", "b=1", "a=222222", "a=3", "b=3");
+        assertThat(journaled()).containsExactly("a=1", "b=1", "a=3", "b=3");
     }
 
     private void write(String... entries) {
