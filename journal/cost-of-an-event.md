@@ -116,8 +116,10 @@ longer have samples of it to warm up on. We did not follow that up, and went for
 
 | | 0.1's engine | with these changes |
 | --- | --- | --- |
-| thousand events a worker CPU-second | 168, 156, 143 | 165, 136, 183 |
-| thousand events a second, two workers | 579, 539, 489 | 450, 456, 506 |
-| broker bytes an event | 130, 133, 134 | 101, 102, 98 |
+| thousand events a worker CPU-second | 168, 156, 143; 133, 123, 163 | 165, 136, 183; 149, 201, 201 |
+| thousand events a second, two workers | 579, 539, 489; 445, 403, 565 | 450, 456, 506; 517, 558, 551 |
+| both workers' cores | 3.45, 3.46, 3.42; 3.34, 3.29, 3.47 | 2.72, 3.37, 2.76; 3.47, 2.78, 2.74 |
+| broker bytes an event | 130, 133, 134; 130, 130, 132 | 101, 102, 98; 100, 97, 97 |
 
-So the engine's own thread, which limits the rate, is still slower than in 0.1, and the other threads make up for it.
+Each cell has two series of three, the second at `094df9af`. In 0.1's slowest run the host was short of processors. By the medians of all six, an event costs 14% less and
+the rate is the same, so the saving is in the background threads. Two of our runs used 0.7 cores more than the other four, and we do not know on what.
