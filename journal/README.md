@@ -39,6 +39,7 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [Cold workers](cold-workers.md), [warming up on real input](warm-up-on-real-input.md) and [the JVM's collector](collector.md)
 - [What a first touch brings](first-touch.md)
 - [Pacing](pacing.md)
+- [Moves and failovers of the plain job, on two cores](two-cores-in-a-move.md)
 - [NEXMark and a large key in a rescale](nexmark.md)
 - [Commit interval, journal size and the JVM's collector](cost-of-a-commit.md)
 - [What an event costs](cost-of-an-event.md)

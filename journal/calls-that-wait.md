@@ -84,7 +84,6 @@ The plain job, with 10 GB a worker on 2-core machines. [docs/benchmarks.md](../d
 - We expected less work to shorten recovery on two cores. With parked calls alone it took longer: see [two-cores.md](two-cores.md).
 
 ## What is left
-The aims for rescales and failovers are missed, by a wide margin. The worst seconds are the first three of a move, when a new owner has a cold cache. Profiles of
-the old owners show no pause for garbage or locks of that length. We have not found the cause.
+Parking alone missed the aims for rescales and failovers by a wide margin. [A later page](two-cores-in-a-move.md) has the causes.
 
 A call that hangs in the job's own code still holds its worker's thread. [A later page](calls-that-hang.md) says how that is contained.

@@ -25,14 +25,11 @@ few round trips. And a large scan passes the cache by, so a billing run does not
 Read-ahead follows a miss, so the very first quarter hour of a job finds every key cold at once. With 10 GB a worker, results then fell 20.6 s behind and
 caught up within a minute. Later quarter hours added 9, 55, 203 and 808 ms. [docs/benchmarks.md](../docs/benchmarks.md#a-job-that-nobody-tuned) reports the two apart.
 
-## A failover still goes to the store
-The saved run did not do what it was built for. After a kill at a quarter hour, the dead worker's keys waited 29, 21 and 46 s, where the tuned job's waited under 3.
+## A failover still went to the store
+The saved run did not at first do what it was built for. After a kill at a quarter hour, the dead worker's keys waited 29, 21 and 46 s, where the tuned job's waited under 3.
 
 A dump of the new owner's threads showed 21 reads waiting for the block cache's one lock, which a thread of low priority held. We took that for the cause, and
 removed the lock (`BlockCache` now uses a concurrent map and second chances). The next two kills had that change, and were no better.
 
-A profile of the third shows where the time goes. Once the saved run had arrived, the new owner served about 450 misses a second, with both cores full. Most of its reading threads' time went
-on large runs in the store, and not on the saved run. So many of the pages that events wanted were not in it. We have not checked why, and have three guesses:
-- The run is saved at most once a minute, and this benchmark's quarter hours come faster than that.
-- A miss that the saved run does not answer reads an index and a block from every large run that might hold the entry.
-- Bills, which read a whole history from the store, hold up their ranges' results meanwhile.
+We then logged a sample of the queries that went to the store, beside the pages that were saved for their keys. The file was five quarter hours old. Pages that a key had left behind
+had also passed for places of work, and taken half of its share. [The next page](two-cores-in-a-move.md) has what we did about it.
