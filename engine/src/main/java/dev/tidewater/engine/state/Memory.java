@@ -10,6 +10,12 @@ public final class Memory {
 
     private static final int STEPS_PER_VISIT = 128;
 
+    /**
+     * What waiting calls hold must die young. With much more, a worker that falls behind spends its time in the collector, and
+     * so falls further behind.
+     */
+    private static final long MAX_RUN_AHEAD_BYTES = 16 << 20;
+
     private final long budgetBytes;
     private final Deque<RangeCache> caches = new ArrayDeque<>();
     private long usedBytes;
@@ -21,7 +27,7 @@ public final class Memory {
 
     public Memory(long budgetBytes) {
         this.budgetBytes = budgetBytes;
-        this.runAhead = new RunAheadBudget(budgetBytes / 2);
+        this.runAhead = new RunAheadBudget(Math.min(budgetBytes / 2, MAX_RUN_AHEAD_BYTES));
     }
 
     public RunAheadBudget runAhead() {
