@@ -1,8 +1,10 @@
 package dev.tidewater.node.importing;
 
 import dev.tidewater.api.Codecs;
+import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.Timer;
 import dev.tidewater.engine.cell.CellNames;
+import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.wire.ByteWriter;
 import java.util.OptionalLong;
@@ -24,14 +26,22 @@ public record Cell(byte[] state, byte[] subKey, byte[] value, long origin) {
 
     static final byte[] NONE = {};
 
-    /** @throws IllegalArgumentException unless it expires exactly if its state has a time to live */
+    /** @throws IllegalArgumentException if it is too large, or unless it expires exactly if its state has a time to live */
     public static Cell of(
-            StageLayout.State state, byte[] subKey, byte[] value, OptionalLong expiresMillis, long origin) {
+            byte[] key, StageLayout.State state, byte[] subKey, byte[] value, OptionalLong expiresMillis, long origin) {
         if (state.expiry().isPresent() != expiresMillis.isPresent()) {
             throw new IllegalArgumentException("the state '" + state.spec().name() + "' has "
                     + (expiresMillis.isPresent()
                             ? "no time to live, so it cannot expire"
                             : "a time to live, so say when this expires"));
+        }
+        if (isTooLarge(key, subKey, value)) {
+            throw tooLarge("in the state '%s', the key has %d bytes,%s and the value %d"
+                    .formatted(
+                            state.spec().name(),
+                            key.length,
+                            state.spec() instanceof MapSpec<?, ?> ? " the map key " + subKey.length + "," : "",
+                            value.length));
         }
         byte[] stamped = expiresMillis.isEmpty()
                 ? value
@@ -42,7 +52,22 @@ public record Cell(byte[] state, byte[] subKey, byte[] value, long origin) {
         return new Cell(state.start(), subKey, stamped, origin);
     }
 
+    /** @throws IllegalArgumentException if it is too large */
     public static Cell of(byte[] key, Timer timer, long origin) {
+        byte[] tag = Codecs.STRING.encode(timer.tag());
+        if (isTooLarge(key, NONE, tag)) {
+            throw tooLarge("the key has %d bytes, and the timer's tag %d".formatted(key.length, tag.length));
+        }
         return new Cell(TIMER, new KeyedTimer(key, timer).name(), NONE, origin);
+    }
+
+    /** Commits and the messages of a move are sized for what one call can write, and a cell is never split. */
+    private static boolean isTooLarge(byte[] key, byte[] subKey, byte[] value) {
+        return (long) key.length + subKey.length + value.length > Settings.MOST_EVENT_BYTES;
+    }
+
+    private static IllegalArgumentException tooLarge(String sizes) {
+        return new IllegalArgumentException(sizes + "; that is more than the " + Settings.MOST_EVENT_BYTES
+                + " bytes that one call of a job may write");
     }
 }

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The state that a job's own {@link StateGenerator} makes. A cell's origin is the number of the call that gave its key. */
 public final class GeneratedState implements Import.Source {
+    private static final int MAX_SHOWN_KEY_LENGTH = 200;
+
     private final StateGenerator generator;
     private final Map<String, String> arguments;
     private final AtomicLong calls = new AtomicLong();
@@ -93,16 +95,21 @@ public final class GeneratedState implements Import.Source {
                         state.accept(
                                 new OneKey(writer, stage, partition, key, call, new HashMap<>(), OptionalLong.empty()));
                     } catch (RuntimeException e) {
-                        throw failure(" at the key '" + typedKey + "'", e);
+                        throw failure(at(typedKey), e);
                     }
                 });
             }
         } catch (RuntimeException e) {
-            ProblemException problem =
-                    e instanceof ProblemException earlier ? earlier : failure(" at the key '" + typedKey + "'", e);
+            ProblemException problem = e instanceof ProblemException earlier ? earlier : failure(at(typedKey), e);
             refusal = problem;
             throw problem;
         }
+    }
+
+    private static String at(Object key) {
+        String text = String.valueOf(key);
+        return " at the key '"
+                + (text.length() > MAX_SHOWN_KEY_LENGTH ? text.substring(0, MAX_SHOWN_KEY_LENGTH) + "..." : text) + "'";
     }
 
     /** Names the line of the generator's own code that was running. */
@@ -167,7 +174,7 @@ public final class GeneratedState implements Import.Source {
         }
 
         private void write(StageLayout.State state, byte[] subKey, @Nullable Object value) {
-            Cell cell = Cell.of(state, subKey, encode(state.valueCodec(), value), expiresMillis, call);
+            Cell cell = Cell.of(key, state, subKey, encode(state.valueCodec(), value), expiresMillis, call);
             if (state.hasBookkeeping()) {
                 writer.stage(partition, key, cell);
             } else {

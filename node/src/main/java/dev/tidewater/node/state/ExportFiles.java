@@ -158,7 +158,7 @@ public final class ExportFiles implements Import.Source {
                 if (into.has(partition)) {
                     Optional<Cell> cell = type.equals("timer")
                             ? readTimer(stage, key, line, origin)
-                            : readState(stage, type.equals("entry"), line, origin);
+                            : readState(stage, key, type.equals("entry"), line, origin);
                     return cell.map(it -> new Placed(partition, key, it));
                 }
             }
@@ -196,7 +196,7 @@ public final class ExportFiles implements Import.Source {
         return Optional.of(Cell.of(key, timer, origin));
     }
 
-    private Optional<Cell> readState(StageLayout stage, boolean isEntry, ExportLine line, long origin) {
+    private Optional<Cell> readState(StageLayout stage, byte[] key, boolean isEntry, ExportLine line, long origin) {
         String name = line.text("state");
         Object value = line.fields().get("value");
         boolean isRaw = !stage.declares(name) && JsonBinder.bytesOf(value).isPresent();
@@ -218,7 +218,12 @@ public final class ExportFiles implements Import.Source {
             default -> WHOLE;
         };
         return Optional.of(Cell.of(
-                state, subKey, bytesOf(line, "value", state.valueCodec()), line.optionalNumber("expires"), origin));
+                key,
+                state,
+                subKey,
+                bytesOf(line, "value", state.valueCodec()),
+                line.optionalNumber("expires"),
+                origin));
     }
 
     private static byte[] positionOf(ExportLine line) {

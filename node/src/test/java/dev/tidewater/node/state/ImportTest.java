@@ -25,6 +25,7 @@ import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.TopicId;
+import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.run.Family;
 import dev.tidewater.engine.run.Layer;
 import dev.tidewater.engine.savepoint.RunSorter;
@@ -360,6 +361,45 @@ class ImportTest {
                         "bad", (_, savepoint) -> savepoint.write("users", "u1", state -> state.set(TOTAL, 1L))))
                 .hasMessageContainingAll("at the key 'u1' (ImportTest.java:", "declares no state 'total'");
         assertThat(store.list("savepoint.")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            'type':'entry','key':'HUGE','state':'prices','at':'p','value':1             | the key has 8388608 bytes
+            'type':'entry','key':'u','state':'prices','at':'HUGE','value':1             | the map key 8388608
+            'type':'entry','key':'u','state':'trail','at':0,'value':'HUGE','expires':1  | 'trail', the key has 1 bytes, and the value 8388608
+            'type':'timer','key':'u','domain':'processing_time','at':1,'tag':'HUGE'     | the timer's tag 8388608
+            """)
+    void aLineThatNoCallCouldWriteIsRefused(String fields, String reason) throws IOException {
+        String line = ("{'stage':'users'," + fields + "}").replace('\'', '"');
+        Path file = file("a", List.of(line.replace("HUGE", "x".repeat(Settings.MOST_EVENT_BYTES))));
+
+        assertThatThrownBy(() -> write("bad", new ExportFiles(List.of(file)), OFFSETS))
+                .hasMessageStartingWith(file + ":1: ")
+                .hasMessageContainingAll(reason, "one call of a job may write");
+        assertThat(store.list("savepoint.")).isEmpty();
+    }
+
+    @Test
+    void aGeneratorMayWriteAsMuchInOneValueAsACallMay() throws IOException {
+        String largest = "x".repeat(Settings.MOST_EVENT_BYTES - "u1".length());
+
+        assertThatThrownBy(() -> generate(
+                        "bad",
+                        (_, savepoint) ->
+                                savepoint.write("users", "u1", state -> state.set(SECRET, new Secret(largest + "x")))))
+                .hasMessageContainingAll("at the key 'u1'", "in the state 'secret'", "the value 8388607");
+        assertThatThrownBy(() -> generate(
+                        "bad",
+                        (_, savepoint) -> savepoint.write("users", largest, state -> state.put(PRICES, "p", 1.0))))
+                .hasMessageContainingAll("xxx...'", "the key has 8388606 bytes");
+        assertThat(store.list("savepoint.")).isEmpty();
+        assertThat(generate(
+                                "good",
+                                (_, savepoint) ->
+                                        savepoint.write("users", "u1", state -> state.set(SECRET, new Secret(largest))))
+                        .runs())
+                .hasSize(1);
     }
 
     private Savepoint generate(String id, StateGenerator generator) throws IOException {
