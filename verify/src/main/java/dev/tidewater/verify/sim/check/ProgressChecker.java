@@ -45,28 +45,46 @@ public final class ProgressChecker {
 
     /** Lets time pass until nothing is in the way of a goal. */
     public void await(String goal, Supplier<Optional<String>> obstacle) {
-        Optional<JobStatus> before = status.get();
-        Optional<String> left = patience.outwait(obstacle);
-        if (left.isPresent() && before.filter(this::hasBeenAtItsFlushLimitSince).isPresent()) {
-            left = patience.outwait(obstacle);
-        }
-        if (left.isPresent()) {
-            throw new Violation("P5", "waiting for " + goal + ": " + left.get() + "\n" + status.get());
-        }
+        patience.outwait(obstacle).ifPresent(left -> {
+            throw violation(goal, left);
+        });
     }
 
-    private boolean hasBeenAtItsFlushLimitSince(JobStatus before) {
+    /**
+     * Waits for the job to be at rest with every result out. It gets a second minute if all that keeps it from rest is the input of
+     * workers that are at their {@link FlushLimit}. No other goal does.
+     */
+    public void awaitCatchUp(Supplier<Optional<String>> missingResult) {
+        String goal = "the job to catch up";
+        Supplier<Optional<String>> obstacle = () -> unrest().or(missingResult);
+        Optional<JobStatus> before = status.get();
+        patience.outwait(obstacle).ifPresent(left -> {
+            if (before.filter(this::waitsOnlyForFlushesSince).isEmpty()) {
+                throw violation(goal, left);
+            }
+            await(goal, obstacle);
+        });
+    }
+
+    private boolean waitsOnlyForFlushesSince(JobStatus before) {
         return status.get()
-                .filter(now -> flushLimit.explainsLag(before, now, PATIENCE_NANOS))
+                .filter(now -> {
+                    List<RangeStatus> behind = flushLimit.rangesHeldBack(before, now, PATIENCE_NANOS);
+                    return !behind.isEmpty() && unrest(now, behind).isEmpty();
+                })
                 .isPresent();
+    }
+
+    private Violation violation(String goal, String obstacle) {
+        return new Violation("P5", "waiting for " + goal + ": " + obstacle + "\n" + status.get());
     }
 
     /** Says how the job differs from one at rest, if it does. */
     public Optional<String> unrest() {
-        return status.get().map(this::unrest).orElse(Optional.of("no controller answers"));
+        return status.get().map(job -> unrest(job, List.of())).orElse(Optional.of("no controller answers"));
     }
 
-    private Optional<String> unrest(JobStatus job) {
+    private Optional<String> unrest(JobStatus job, List<RangeStatus> mayLag) {
         List<RangeStatus> ranges = job.workers().stream()
                 .flatMap(worker -> worker.ranges().stream())
                 .toList();
@@ -90,18 +108,19 @@ public final class ProgressChecker {
             return Optional.of("the job reports a problem");
         }
         return ranges.stream()
-                .filter(range -> !atRest(range))
+                .filter(range -> !isSound(range) || !(hasCaughtUp(range) || mayLag.contains(range)))
                 .map(range -> "a range is not at rest: " + range)
                 .findFirst();
     }
 
-    private boolean atRest(RangeStatus range) {
+    private static boolean isSound(RangeStatus range) {
+        return range.phase() == RangeStatus.Phase.SETTLED && range.problem().isEmpty();
+    }
+
+    private boolean hasCaughtUp(RangeStatus range) {
         SimPartition input =
                 cluster.kafka().partitions(Ledger.INPUT).get(range.range().partition());
-        return range.phase() == RangeStatus.Phase.SETTLED
-                && range.problem().isEmpty()
-                && range.lag() == 0
-                && range.offset() == input.extent().end();
+        return range.lag() == 0 && range.offset() == input.extent().end();
     }
 
     private static long countIn(JobStatus job, JobStatus.Role role) {
