@@ -12,6 +12,7 @@ public final class RunAheadBudget {
     private int users;
     private int calls;
     private long bytes;
+    private long keyBytes;
 
     RunAheadBudget(long maxBytes) {
         this.maxBytes = maxBytes;
@@ -25,6 +26,7 @@ public final class RunAheadBudget {
     public final class Share {
         private int ownCalls;
         private long ownBytes;
+        private long ownKeyBytes;
 
         public void add(int moreCalls, long moreBytes) {
             users -= Integer.signum(ownCalls);
@@ -33,6 +35,20 @@ public final class RunAheadBudget {
             ownBytes += moreBytes;
             calls += moreCalls;
             bytes += moreBytes;
+        }
+
+        /**
+         * A key stays in the cache while it has a call, even one that has not started, and no flush frees it. Keys are counted
+         * apart, or those that wait would leave no room for any to start.
+         */
+        public void retain(CachedKey key) {
+            ownKeyBytes += key.footprint();
+            keyBytes += key.footprint();
+        }
+
+        public void release(CachedKey key) {
+            ownKeyBytes -= key.footprint();
+            keyBytes -= key.footprint();
         }
 
         /** @param expectedBytes of loads that are on their way */
@@ -51,7 +67,10 @@ public final class RunAheadBudget {
         }
 
         public boolean hasRoomForCall() {
-            return ownCalls < MAX_CALLS / Math.max(MIN_SHARES, users) && calls < 2 * MAX_CALLS;
+            return ownCalls < MAX_CALLS / Math.max(MIN_SHARES, users)
+                    && calls < 2 * MAX_CALLS
+                    && ownKeyBytes < fairBytes()
+                    && keyBytes < maxBytes;
         }
     }
 }

@@ -16,6 +16,9 @@ import java.util.stream.Stream;
 final class Snapshots {
     private static final int MOST_AT_ONCE = 2;
 
+    /** Flushing no more than this costs only round trips, so ranges that wait for their flushes need not take turns. */
+    private static final int TINY_BYTES = 4096;
+
     private final Facilities facilities;
     private final Collection<HeldRange> ranges;
     private long recentBytes;
@@ -43,9 +46,10 @@ final class Snapshots {
         facilities.shelf().uploadPace().tick(mostLayers, urgent);
         long running =
                 open.stream().filter(state -> state.upkeep().isSnapshotting()).count();
+        int mostAtOnce = pressure() > 2 && recentBytes <= TINY_BYTES ? open.size() : MOST_AT_ONCE;
         for (RangeState state : open) {
             boolean early = urgent || (running == 0 && turnIsDue(open));
-            if (running < MOST_AT_ONCE && state.upkeep().snapshotIfDue(countedCommit, early, urgent)) {
+            if (running < mostAtOnce && state.upkeep().snapshotIfDue(countedCommit, early, urgent)) {
                 running++;
                 journalBytesAtLastStart = facilities.tally().journalBytes;
             }

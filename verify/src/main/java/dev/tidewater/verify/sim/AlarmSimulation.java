@@ -81,16 +81,22 @@ final class AlarmSimulation extends Simulation {
                             () -> nemesis.strikeNow(Fault.DEPOSE_BROKER));
         }
         twins.start();
-        Runnable speedUp =
-                world.weather().raise(Mishap.SERVICE_SLOW, world.dice().chance(0.2) ? 0.8 : 0);
+        if (world.dice().chance(0.1)) {
+            overloadTheServices();
+        }
         timeline().runFor(scenario.stormNanos());
-        speedUp.run();
         senders.stop();
         if (timing.idleMillis() == 0 && world.dice().chance(0.5)) {
             // All that is pending falls due at once, among moves and faults.
             senders.endTime();
             timeline().runFor(scenario.stormNanos() / 4);
         }
+    }
+
+    /** Requests are then waiting for their places when a range is released. */
+    private void overloadTheServices() {
+        timeline().after(scenario.stormNanos(), world.weather().raise(Mishap.SERVICE_SLOW, 1));
+        senders.rush(scenario.stormNanos() / 2);
     }
 
     private void calm() {

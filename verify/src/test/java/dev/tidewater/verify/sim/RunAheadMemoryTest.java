@@ -32,22 +32,21 @@ class RunAheadMemoryTest {
     /** Calls that run ahead may hold half of the cache, and one range's a quarter of that. */
     private static final long SHARE_BYTES = Settings.DEFAULTS.cacheBytes() / 8;
 
+    /** Begins the keys whose calls hold no state. */
+    private static final String IDLER = "idler";
+
     private static final int VALUE_BYTES = 500_000;
     private static final int CALLS_IN_A_SHARE = (int) Math.ceilDiv(SHARE_BYTES, VALUE_BYTES);
 
-    private final Scenario scenario = Scenario.ofFleet(1);
     private final World world = World.create(new Dice(1).fork());
-    private final Cluster cluster = new Cluster(world, scenario, _ -> job());
     private final Set<String> started = new HashSet<>();
+    private Cluster cluster;
+    private Operator operator;
     private boolean headMayEnd;
 
     @Test
     void callsBehindOneThatWaitsStopAtTheirShareOfMemoryAndGoOnWhenItEnds() {
-        Trace.silence();
-        cluster.start();
-        world.timeline().runFor(5 * Timeline.SECONDS);
-        new Operator(world, scenario, cluster, Optional::empty).client().command(new Command.Rescale(1), _ -> {});
-        world.timeline().runFor(10 * Timeline.SECONDS);
+        start(Settings.DEFAULTS);
         int events = CALLS_IN_A_SHARE + 20;
         send("head");
         IntStream.range(0, events).forEach(n -> send("k" + n));
@@ -58,6 +57,44 @@ class RunAheadMemoryTest {
         headMayEnd = true;
         world.timeline().runUntil(() -> started.size() == events, 30 * Timeline.SECONDS);
         assertThat(started.size()).isEqualTo(events);
+    }
+
+    /** A cache that they filled would hold every range of the worker to one commit for each flush. */
+    @Test
+    void theKeysOfCallsBehindOneThatWaitsLeaveRoomInTheCache() {
+        int cacheBytes = 100_000;
+        Settings usual = Settings.DEFAULTS;
+        start(new Settings(
+                usual.commitInterval(),
+                usual.commitBytes(),
+                cacheBytes,
+                usual.snapshotJournalBytes(),
+                usual.snapshotAge(),
+                usual.blockBytes(),
+                usual.transferChunkBytes(),
+                usual.transferBytesPerSecond(),
+                usual.moveDeadline(),
+                usual.failureTimeout(),
+                usual.collectionInterval(),
+                usual.callTimeout()));
+        send("head");
+        IntStream.range(0, 3000).forEach(n -> send(IDLER + n));
+
+        world.timeline().runFor(5 * Timeline.SECONDS);
+        assertThat(operator.status().orElseThrow().workers())
+                .allSatisfy(worker -> assertThat(worker.counters().cacheBytes()).isLessThan(cacheBytes));
+    }
+
+    private void start(Settings settings) {
+        Trace.silence();
+        Scenario scenario = Scenario.ofFleet(1, settings);
+        cluster = new Cluster(world, scenario, _ -> job());
+        operator = new Operator(world, scenario, cluster, Optional::empty);
+        cluster.start();
+        operator.watch();
+        world.timeline().runFor(5 * Timeline.SECONDS);
+        operator.client().command(new Command.Rescale(1), _ -> {});
+        world.timeline().runFor(10 * Timeline.SECONDS);
     }
 
     private void send(String key) {
@@ -75,6 +112,9 @@ class RunAheadMemoryTest {
         Service<String, Boolean> gate =
                 Service.<String, Boolean>of("gate", _ -> headMayEnd).withTimeout(Duration.ofMillis(50));
         return Job.reading("in", Codecs.STRING, Codecs.STRING).keeping(VALUE).process((key, _, context) -> {
+            if (key.startsWith(IDLER)) {
+                return;
+            }
             if (!key.equals("head")) {
                 started.add(key);
                 context.state(VALUE).set(new byte[VALUE_BYTES]);

@@ -46,6 +46,9 @@ final class PendingCall {
     static final class Key {
         final CachedKey cached;
 
+        /** That of its first call, which is charged for keeping it in the cache. */
+        final RunAheadBudget.Share share;
+
         /** In log order. */
         final Deque<PendingCall> events = new ArrayDeque<>(2);
 
@@ -57,8 +60,9 @@ final class PendingCall {
         /** Whether one of its calls has missed, so that later ones are worth running just to load what they read. */
         boolean misses;
 
-        Key(CachedKey cached) {
+        Key(CachedKey cached, RunAheadBudget.Share share) {
             this.cached = cached;
+            this.share = share;
         }
     }
 

@@ -141,7 +141,9 @@ final class PendingCalls {
             }
         }
         if (--pending.key.calls == 0) {
-            keys.remove(pending.key.cached);
+            if (keys.remove(pending.key.cached) != null) {
+                pending.key.share.release(pending.key.cached);
+            }
             pending.key.cached.setRetained(false);
         }
     }
@@ -174,7 +176,14 @@ final class PendingCalls {
 
     /** A stage without keys has no state, so none of its calls depends on another. */
     private PendingCall add(CachedKey key, PendingCall.Work work, long watermark, RunAheadBudget.Share share) {
-        PendingCall.Key shared = isKeyed ? keys.computeIfAbsent(key, PendingCall.Key::new) : new PendingCall.Key(key);
+        PendingCall.Key shared = keys.get(key);
+        if (shared == null) {
+            shared = new PendingCall.Key(key, share);
+            if (isKeyed) {
+                keys.put(key, shared);
+                share.retain(key);
+            }
+        }
         shared.calls++;
         key.setRetained(true);
         share.add(1, 0);

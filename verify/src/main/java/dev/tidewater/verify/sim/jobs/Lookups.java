@@ -28,7 +28,9 @@ public final class Lookups {
 
     /** Where a request goes. */
     public static Service<Request, Request> serviceFor(Request request) {
-        return Math.floorMod(request.call().hashCode() + request.step(), 4) == 0 ? NARROW : WIDE;
+        return Math.floorMod(request.key().hashCode() + request.call().hashCode() + request.step(), 4) == 0
+                ? NARROW
+                : WIDE;
     }
 
     /** Asks until it has an answer, so that results do not depend on failures. Returns the step that is next. */
