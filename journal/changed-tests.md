@@ -51,6 +51,8 @@ One later change has not had this check. `SavepointsIT` expected `--fresh-input`
 [a refusal](changing-inputs.md#a-savepoint-that-retention-has-passed). `ChangingInputIT` covers that option on another topic.
 
 `BlockedJobIT` expected a record that hangs to get both its workers stuck. It now expects [one to exit](calls-that-hang.md) and the other to block that range. This has not had the check either.
+A later reader found that two checks went with it: that `status` does not say "start more" while workers are stuck, and that a record can be skipped meanwhile.
+`StuckWorkersTest` has both again, in the simulator, where the test sends the workers' reports.
 
 ## A second reader, on the later changes
 | change | verdict |
@@ -65,10 +67,13 @@ These came with that reading, and nobody else has checked them yet.
 - **`ProgressChecker` waits a second minute for a worker that is at its `FlushLimit`.** Seed 2005281 at `c7c3d43` drew 2 KB of memory, a flood of 6,000 events of about 1 KB each, and one worker.
   That takes 1,500 flushes in a row at 42 ms each, and the job caught up a few seconds late. The second minute is given only if a worker that still has lag has flushed back to back for the whole
   first one, with its full allowance of bytes in each flush. A worker that idles, flushes too eagerly or makes no progress fails as before.
+  A reviewer found that any such worker excused any goal. Now only `LEDGER`'s wait to catch up gets the second minute, and only if the plan is finished, no range has a problem or is
+  landing, and the ranges of every other worker have committed all their input. Two gaps remain. A missing result is not traced to its worker, so one that another worker
+  is slow to publish gets that minute too. And the bytes of a flush are those of the journal, which include the commits' own lists of files.
 - **`recoverFromStorm` accepts a log that starts just at the floor**, if the job says that the leader has changed. The job [must now block there](late-outputs.md#what-it-costs).
 - **The `INPUTS` run sends its last events again if an operator's reset gives them up.** In seed 3005147 at `99bf804`, a late `reset-input --to latest` skipped the events that
   were to close the last windows. Every window must still close, within the same time.
-- **A rush of events was added to `ALARMS` and taken out again**, after [two seeds](planted-bugs.md#parked-calls-checked-against-their-model) caught up too late under it.
+- **A rush of events was added to `ALARMS` and taken out again**, after two seeds caught up too late under it. It is back, with the same minute, and [the engine is fixed](late-under-a-rush.md).
 - **Two tests of the `Log` port no longer expect the same `Position` after a reassignment**, since it now has a leader epoch. They expect the same topic and offset.
 - **The simulated operator and the harm to outputs are harsher**, and thirteen planted bugs are hunted in the new `OUTPUTS` job, with the same checkers.
 

@@ -66,9 +66,9 @@ Two bugs survived 300 seeds, so the simulator was changed:
 ## Parked calls, checked against their model
 We set the safeguards of [the model of calls](../verify/model/calls.pml) beside the planted bugs. Two had none, and the simulator could hardly see either.
 
-- **A release drops its requests.** `RequestChecker` allowed any request after a move. It now follows each worker's assignments, and fails a request for a key that the worker has been told to give up. That took 571 seeds, since requests seldom queued, and 758 once services were sometimes slow, so this hunt is long and could miss.
+- **A release drops its requests.** `RequestChecker` allowed any request after a move. It now follows each worker's assignments, and fails a request for a key that the worker has been told to give up. That took 571 seeds, since requests seldom queued, and 758 once services were sometimes slow.
   Rushing the events of one seed in ten (`8bce8c08`) brought that down to 156. But two of 1,746 seeds (5002707 and 5008592) then needed 7 and 17 s more than their minute to catch up, at a steady 35 events a second and with right answers.
-  We took the rush out again, and have not found what held them to that rate.
+  That was [a fault of the engine](late-under-a-rush.md), which is fixed, and the rush stays.
 - **A cancelled timer is discarded.** Only event-time timers were ever cancelled, and one of those that is kept merely leaks. Each reminder now cancels a processing-time timer that is due just after it.
 
 A third new bug loses a service's place when a request fails. We also tried giving a call the answer to its own earlier attempt. About a thousand seeds did not notice, and we did not keep it:
