@@ -29,8 +29,8 @@ import org.junit.jupiter.api.Test;
 class RunAheadMemoryTest {
     private static final ValueSpec<byte[]> VALUE = new ValueSpec<>("value", Codecs.BYTES);
 
-    /** Calls that run ahead may hold half of the cache, and one range's a quarter of that. */
-    private static final long SHARE_BYTES = Settings.DEFAULTS.cacheBytes() / 8;
+    /** With the usual cache, calls that run ahead may hold 16 MiB, and one range's a quarter of that. */
+    private static final long SHARE_BYTES = 4 << 20;
 
     /** Begins the keys whose calls hold no state. */
     private static final String IDLER = "idler";
