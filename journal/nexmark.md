@@ -39,3 +39,19 @@ partitions than there are workers, or when one key would overload its worker; a 
 - **A closing window** takes about 100 µs a timer here when its state is not cached. The profile is flat but for the search for timers to run ahead, which is a fifth.
   Meanwhile the transfer stands aside, so 3 MB once took 9 s to land.
 - **A keyed stage without state still adds each key to the cache.** Workers that had only such stages filled all 8 MiB with them.
+
+## The first runs
+One shortened run each at `4f6d4d14`, on 12 cores of a machine that other work kept busy.
+
+| query | added p99, ms | no rescale, ms | steady p99, ms | live entries a worker | stored a worker, MB | cache, MB | moved, MB | results, all right | load average |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 3 | **117 / 176** | 51 | 302 | 487,000 | 15 | 8.4 | 32 / 34 | 917,414 | 45 to 69 |
+| 5 | -308 / -408 | -582 | 1,612 | 21,000 | 0.8 | 2.1 | 1 / 9 | 61 | 26 to 36 |
+| 8 | -469 / -10 | -594 | 2,585 | 21,000 | 1.1 | 2.1 | 3 / 4 | 119,174 | 36 to 45 |
+| 11 | **308 / 179** | -61 | 300 | 186,000 | 16 | 8.4 | 26 / 25 | 621,842 | 26 to 45 |
+
+Queries 5 and 8 give results only when a window closes, so their steady p99 is nearly that of the slowest of a few closings, which flatters the added figure. Against the stretch
+with no rescale they added 274 / 174 and 125 / 584 ms. Their state outgrows the cache only as it lies in memory, and they missed the cache 16,000 to 22,000 times a second.
+
+One more run each at `75599094`, under a load average of 60 to 74, added 9 / 32 ms in query 3 and -370 / -369 ms in query 11. We do not count those as met, since stalls had raised their
+steady p99 to 354 and 979 ms. Against the stretch with no rescale they added 52 / 75 and 123 / 123 ms.
