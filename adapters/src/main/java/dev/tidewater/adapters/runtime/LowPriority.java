@@ -25,36 +25,22 @@ public final class LowPriority {
     /** About a fifth. */
     private static final int COMPILER_NICENESS = 6;
 
-    private static final int READER_NICENESS = 5;
     private static final int LOWEST_NICENESS = 19;
 
     private LowPriority() {}
 
     static ThreadFactory of(ThreadFactory threads) {
-        return at(NICENESS, threads);
-    }
-
-    /** For threads that events wait for. They must get their share, but not push the engine's one thread off its core. */
-    static ThreadFactory justBelowTheLoop(ThreadFactory threads) {
-        return at(READER_NICENESS, threads);
-    }
-
-    private static ThreadFactory at(int niceness, ThreadFactory threads) {
         return work -> threads.newThread(() -> {
-            lowerThisThread(niceness);
+            forThisThread();
             work.run();
         });
     }
 
     /** The threads that it starts afterwards inherit this. */
     public static void forThisThread() {
-        lowerThisThread(NICENESS);
-    }
-
-    private static void lowerThisThread(int niceness) {
         // Elsewhere the call would slow the whole process: only Linux keeps a niceness for each thread.
         if ("Linux".equals(System.getProperty("os.name"))) {
-            lower(CALLER, niceness);
+            lower(CALLER, NICENESS);
         }
     }
 

@@ -40,7 +40,7 @@ public final class TaskPools implements Tasks, AutoCloseable {
 
     public TaskPools(Executor loop, String threadPrefix) {
         this.loop = loop;
-        this.localReads = new GrowingPool(32, LowPriority.justBelowTheLoop(threads(threadPrefix + "local-read-")));
+        this.localReads = new GrowingPool(32, threads(threadPrefix + "local-read-"));
         // At normal priority, so many threads would starve the loop of a small machine until it missed its heartbeats.
         this.remoteReads = new GrowingPool(REMOTE_READERS, LowPriority.of(threads(threadPrefix + "remote-read-")));
         this.recovery = new GrowingPool(16, threads(threadPrefix + "recovery-"));
