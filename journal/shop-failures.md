@@ -67,3 +67,12 @@ The last failure is open. The storm left one worker with 140 s of input. No rang
 and a few seconds too late. The drills that follow a storm were therefore left out of that run. The profile of the next run was flat, so we know of no one thing that makes the join slow.
 
 Under `default-compaction` the brokers roll a segment a second in every partition. One failed run went on for 13 minutes after that, and its brokers ran out of their 20,000 file descriptors.
+
+## One range had each slow commit to itself
+Seed 5 on 3.9.2 failed again at `094df9af`, in another place: under `slow-follower`, 4 results had not come after 120 s. No answer was wrong. We first suspected the savepoint that was being taken, but it had paused nothing.
+
+Commits took about 6 s, and the check limits them to 128 KiB, so the job ran at a third of its input's rate. That alone would have cleared the backlog in time. But one range's turn can fill such a commit, and a worker had
+a dozen ranges. Each waited many commits for its turn, in each of three stages, and whole topics were silent for 10 to 40 s at a time.
+
+While commits take over half a second, a range of a job with several stages may now add only an equal share in a turn. In `BacklogTest`, all eight partitions then have results after five commits, where one had.
+We did not put later stages first, since a worker whose later stages are fed by others could then starve its own input for good.

@@ -14,6 +14,7 @@ import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.memory.MemoryDisk;
 import dev.tidewater.engine.memory.MemoryStore;
 import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
@@ -24,12 +25,14 @@ import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.protocol.WorkerInfo;
 import dev.tidewater.engine.worker.Worker;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -73,6 +76,8 @@ class BacklogTest {
     /** The time that calls have taken, which only the worker's clock shows. */
     private long spentNanos;
 
+    private Duration commitTime = Duration.ZERO;
+
     @Test
     void aWorkerThatWaitsForSnapshotsDoesNotWaitForTicksToo() {
         // The backlog is sixteen times the cache.
@@ -114,8 +119,8 @@ class BacklogTest {
     @Test
     void aRangeThatIsFarBehindIsNotStarvedByOneThatJustKeepsUp() {
         log = new WatchedLog(loop, TOPICS, JOB.outputTopics(), 2);
-        String busy = keyIn(0);
-        String behind = keyIn(1);
+        String busy = keyIn(0, 2);
+        String behind = keyIn(1, 2);
         Job job = Job.reading("in", Codecs.STRING, Codecs.BYTES).writing(OUT).process((key, value, context) -> {
             spentNanos += 100_000;
             context.emit(OUT, key, "");
@@ -136,10 +141,39 @@ class BacklogTest {
                 .isGreaterThan(5_000);
     }
 
-    private static String keyIn(int partition) {
+    @Test
+    void whileCommitsAreSlowEveryRangeOfAJobWithStagesHasAShareOfEach() {
+        int partitions = 8;
+        log = new WatchedLog(loop, TOPICS, JOB.outputTopics(), partitions);
+        Output<String, byte[]> between = Output.internal("between", Codecs.STRING, Codecs.BYTES);
+        Job job = Job.reading("in", Codecs.STRING, Codecs.BYTES)
+                .writing(between)
+                .process((key, _, context) -> context.emit(between, key, new byte[100]))
+                .then(Job.reading(between).writing(OUT).process((key, _, context) -> context.emit(OUT, key, "")));
+        start(job, 0, 0, withCache(4 << 20));
+        send(0, keyIn(0, partitions), 1);
+        nanosAtOutput(1);
+        commitTime = Duration.ofSeconds(2);
+        send(0, keyIn(0, partitions), 1);
+        long slowNanos = nanosAtOutput(2);
+
+        IntStream.range(0, partitions).forEach(partition -> send(partition, keyIn(partition, partitions), 2_000));
+        while (loop.nanos() < slowNanos + 5 * commitTime.toNanos()) {
+            step();
+        }
+
+        assertThat(log.published("out").stream()
+                        .map(record -> Arrays.toString(record.key()))
+                        .distinct())
+                .as("the keys with results after five commits, where each has a backlog that would fill ten")
+                .hasSize(partitions);
+    }
+
+    private static String keyIn(int partition, int partitions) {
         return Stream.iterate("k", key -> key + "k")
                 .filter(key ->
-                        Keys.partition(Partitioner.MURMUR2, Codecs.STRING.encode(key), 0, key.length(), 2) == partition)
+                        Keys.partition(Partitioner.MURMUR2, Codecs.STRING.encode(key), 0, key.length(), partitions)
+                                == partition)
                 .findFirst()
                 .orElseThrow();
     }
@@ -189,9 +223,32 @@ class BacklogTest {
         long deadlineNanos = loop.nanos() + Duration.ofMinutes(5).toNanos();
         while (log.published("out").size() < count) {
             assertThat(loop.nanos()).isLessThan(deadlineNanos);
-            loop.step();
+            step();
         }
         return loop.nanos();
+    }
+
+    /** A time of day that stood still through a slow commit would look like a suspended machine. */
+    private void step() {
+        if (!commitTime.isZero()) {
+            loop.setWallMillis(Duration.ofNanos(loop.nanos()).toMillis());
+        }
+        loop.step();
+    }
+
+    private Log withCommitTime() {
+        return (Log) Proxy.newProxyInstance(
+                Log.class.getClassLoader(), new Class<?>[] {Log.class}, (_, method, arguments) -> {
+                    if (!commitTime.isZero()
+                            && method.getName().equals("append")
+                            && ((Partition) arguments[0]).topic().equals(TOPICS.journal())) {
+                        @SuppressWarnings("unchecked") // That is the type of append's last parameter.
+                        Consumer<Result<Long>> then = (Consumer<Result<Long>>) arguments[2];
+                        Consumer<Result<Long>> late = result -> loop.schedule(commitTime, () -> then.accept(result));
+                        return method.invoke(log, arguments[0], arguments[1], late);
+                    }
+                    return method.invoke(log, arguments);
+                });
     }
 
     private Ports portsAt(Address address) {
@@ -223,6 +280,13 @@ class BacklogTest {
             }
         };
         return new Ports(
-                working, log, network.join(address), tasks, new MemoryDisk(), store, new SplittableRandom(0), _ -> {});
+                working,
+                withCommitTime(),
+                network.join(address),
+                tasks,
+                new MemoryDisk(),
+                store,
+                new SplittableRandom(0),
+                _ -> {});
     }
 }

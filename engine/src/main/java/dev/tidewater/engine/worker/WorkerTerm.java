@@ -297,8 +297,12 @@ final class WorkerTerm implements Exchange.Handler {
         Collections.rotate(inTurn, -firstToRun++);
         inTurn.sort(Comparator.comparingLong(range -> range.placeInBacklog(startNanos, firstToRun)));
         snapshots.startIfPressed(workshop.committer().counted());
+        // A result waits for a turn in every stage, so there no range may have a slow commit to itself.
+        boolean sharesCommits = workshop.committer().isSlow()
+                && workshop.inputs().layout().inputs().size() > 1;
         boolean more = false;
         for (HeldRange range : inTurn) {
+            workshop.committer().beginTurn(sharesCommits ? inTurn.size() : 1);
             if (workshop.committer().hasRoom() && snapshots.hasRoomFor(range) && !cuts.isPaused(range)) {
                 more |= range.process(startNanos, deadlineNanos);
             }

@@ -37,6 +37,8 @@ public final class Committer {
     /** Processing waits when this many full commits' worth of outputs are unpublished. */
     private static final int MOST_UNPUBLISHED_COMMITS = 4;
 
+    private static final Duration SLOW_COMMIT = Duration.ofMillis(500);
+
     private static final int MAX_SHRINKAGE = 32;
     private static final int TIMEOUTS_PER_OUTPUT_SURVEY = 10;
     private static final int PART_OVERHEAD_BYTES = 64;
@@ -64,6 +66,8 @@ public final class Committer {
     private long restatedNanos;
     private long publishedNanos;
     private int roomBytes;
+    private long turnEndBytes = Long.MAX_VALUE;
+    private boolean slow;
 
     private long counted;
     private Restatement restatement = Restatement.NONE;
@@ -114,6 +118,20 @@ public final class Committer {
                 && outputs.isReady()
                 && draft.bytes() < roomBytes
                 && publisher.backlogBytes() < (long) MOST_UNPUBLISHED_COMMITS * roomBytes;
+    }
+
+    /** Whether commits take so long that a range which is left out of a few would stand still for seconds. */
+    public boolean isSlow() {
+        return slow;
+    }
+
+    /** Lets the next range add only an equal share of a commit in its turn; or with one share, all that there is room for. */
+    public void beginTurn(int shares) {
+        turnEndBytes = shares == 1 ? Long.MAX_VALUE : (long) draft.bytes() + Math.ceilDiv(roomBytes, shares);
+    }
+
+    public boolean isTurnOver() {
+        return draft.bytes() >= turnEndBytes;
     }
 
     /** The journal is lost, so from now on a commit counts as soon as it is sealed, and nothing more is processed. */
@@ -294,6 +312,7 @@ public final class Committer {
         publishedNanos = loop.nanos();
         Duration took = Duration.ofNanos(publishedNanos - sealedNanos);
         patience.waited(took.toMillis());
+        slow = took.compareTo(SLOW_COMMIT) > 0;
         // Kafka pauses for as long as a write's excess takes at the quota's rate, and pauses all who share the quota.
         boolean tooLarge = took.compareTo(settings.failureTimeout()) > 0 && isThrottled();
         roomBytes = Math.clamp(

@@ -225,7 +225,9 @@ public final class Processor {
             }
             // Also after the first, so that a run of slow calls gives the loop back after each.
             boolean readsClock = events == 1 || events % EVENTS_PER_CLOCK_READING == 0;
-            boolean turnIsOver = events == EVENTS_PER_TURN || (readsClock && loop.nanos() > deadlineNanos);
+            boolean turnIsOver = events == EVENTS_PER_TURN
+                    || workshop.committer().isTurnOver()
+                    || (readsClock && loop.nanos() > deadlineNanos);
             if (turnIsOver || !workshop.committer().hasRoom()) {
                 leftOut = turnIsOver && events == 0;
                 return turnIsOver;
