@@ -127,7 +127,7 @@ public final class Committer {
 
     /** Lets the next range add only an equal share of a commit in its turn; or with one share, all that there is room for. */
     public void beginTurn(int shares) {
-        turnEndBytes = shares == 1 ? Long.MAX_VALUE : (long) draft.bytes() + Math.ceilDiv(roomBytes, shares);
+        turnEndBytes = shares == 1 ? Long.MAX_VALUE : draft.bytes() + Math.ceilDiv(roomBytes, shares);
     }
 
     public boolean isTurnOver() {
