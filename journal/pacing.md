@@ -8,7 +8,7 @@ slow and released workers cannot be switched off. The right rate differs from on
 Each node has one budget for what it sends and receives. Every 100 ms it looks at its *quickest* commit, since chance slows
 some commits and a standing queue slows all, and at how long input has waited for the loop. It raises the rate by 12% or cuts it
 by a fifth or more, and never goes below what the move's deadline needs. Two things were added later: a limit on
-[bytes in flight](#a-limit-on-bytes-in-flight), and runs stand aside altogether, for 7.5 s at most, while events are 200 ms behind.
+[bytes in flight](#a-limit-on-bytes-in-flight), and runs stand aside altogether, for a fifth of the deadline (30 s) at most, while events are 100 ms behind.
 
 ## Measured
 `bench everyday --meters 60000 --traffic zipf:0.8`, shortened, at 75,000 events/s. Eight 2-core workers on separate machines, each

@@ -7,6 +7,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The test plays a link with one queue that pieces and commits share. */
 class PacerTest {
@@ -44,6 +45,21 @@ class PacerTest {
         pacer.answer(Pacer.RUNS, PIECE_BYTES, () -> movedBytes++);
         loop.runFor(1000 * MILLI);
         assertThat(movedBytes).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void runsStandAsideForEventsThatAreFarBehindForAFifthOfTheDeadlineAtMost(boolean couldRun) {
+        pacer.tick(1 << 30, 0);
+        pacer.onQueueing(1000 * MILLI, couldRun);
+        pull(120, 1);
+        while (movedBytes == 0) {
+            loop.runFor(Settings.DEFAULTS.tickInterval().toNanos());
+            pacer.onQueueing(1000 * MILLI, couldRun);
+            pacer.tick(1 << 30, 0);
+            assertThat(loop.nanos()).isLessThan(Settings.DEFAULTS.moveDeadline().toNanos() / 5 + 1000 * MILLI);
+        }
+        assertThat(loop.nanos()).isGreaterThan(5000 * MILLI);
     }
 
     @Test
