@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 class RunAheadBudgetTest {
     private static final int CACHE_BYTES = 40_000;
     private static final int CALL_BYTES = 1_000;
+    private static final CachedKey KEY = new CachedKey(new byte[8], 0);
 
     private final RunAheadBudget budget = new Memory(CACHE_BYTES).runAhead();
 
@@ -41,6 +42,34 @@ class RunAheadBudgetTest {
 
         share.add(0, (long) calls * CALL_BYTES);
         assertThat(share.hasRoomToResume()).isFalse();
+    }
+
+    @Test
+    void theKeysOfOneRangeStopAtItsShareAndMakeRoomAsTheyAreReleased() {
+        Share share = budget.newShare();
+        assertThat(retainKeys(share)).isEqualTo(Math.ceilDiv(CACHE_BYTES / 8, KEY.footprint()));
+        assertThat(share.hasRoomToStart(0)).isTrue();
+
+        share.release(KEY);
+        assertThat(share.hasRoomForCall()).isTrue();
+    }
+
+    @Test
+    void theKeysOfAllRangesHoldOnlyHalfOfTheCache() {
+        int keys = 0;
+        for (int range = 0; range < 100; range++) {
+            keys += retainKeys(budget.newShare());
+        }
+        assertThat(keys).isEqualTo(Math.ceilDiv(CACHE_BYTES / 2, KEY.footprint()));
+    }
+
+    private static int retainKeys(Share share) {
+        int keys = 0;
+        while (share.hasRoomForCall() && keys < CACHE_BYTES / KEY.footprint()) {
+            share.retain(KEY);
+            keys++;
+        }
+        return keys;
     }
 
     /** Starts calls until there is no room, or they would fill the cache, and returns how many. */

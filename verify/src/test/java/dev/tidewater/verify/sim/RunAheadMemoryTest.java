@@ -43,20 +43,30 @@ class RunAheadMemoryTest {
     private Cluster cluster;
     private Operator operator;
     private boolean headMayEnd;
+    private int sent;
 
     @Test
     void callsBehindOneThatWaitsStopAtTheirShareOfMemoryAndGoOnWhenItEnds() {
         start(Settings.DEFAULTS);
-        int events = CALLS_IN_A_SHARE + 20;
-        send("head");
-        IntStream.range(0, events).forEach(n -> send("k" + n));
+        runAShareAhead();
+    }
 
-        world.timeline().runFor(Timeline.SECONDS);
-        assertThat(started.size()).isBetween(CALLS_IN_A_SHARE - 1, CALLS_IN_A_SHARE);
+    /** A charge that outlived its call would leave every answer right, and the range unable to run ahead. */
+    @Test
+    void callsThatHaveEndedGiveBackWhatTheyAndTheirKeysHeld() {
+        start(Settings.DEFAULTS);
+        String padding = "-".repeat(10_000);
+        for (long keyBytes = 0; keyBytes < 2 * SHARE_BYTES; keyBytes += 50L * padding.length()) {
+            headMayEnd = false;
+            send("head");
+            IntStream.range(0, 50).forEach(_ -> send(IDLER + sent++ + padding));
+            world.timeline().runFor(Timeline.SECONDS / 2);
+            headMayEnd = true;
+            world.timeline().runFor(Timeline.SECONDS / 2);
+        }
 
-        headMayEnd = true;
-        world.timeline().runUntil(() -> started.size() == events, 30 * Timeline.SECONDS);
-        assertThat(started.size()).isEqualTo(events);
+        runAShareAhead();
+        runAShareAhead();
     }
 
     /** A cache that they filled would hold every range of the worker to one commit for each flush. */
@@ -83,6 +93,22 @@ class RunAheadMemoryTest {
         world.timeline().runFor(5 * Timeline.SECONDS);
         assertThat(operator.status().orElseThrow().workers())
                 .allSatisfy(worker -> assertThat(worker.counters().cacheBytes()).isLessThan(cacheBytes));
+    }
+
+    private void runAShareAhead() {
+        started.clear();
+        headMayEnd = false;
+        int events = CALLS_IN_A_SHARE + 20;
+        send("head");
+        IntStream.range(0, events).forEach(_ -> send("k" + sent++));
+
+        world.timeline().runFor(Timeline.SECONDS);
+        assertThat(started.size()).isBetween(CALLS_IN_A_SHARE - 1, CALLS_IN_A_SHARE);
+
+        headMayEnd = true;
+        world.timeline().runUntil(() -> started.size() == events, 30 * Timeline.SECONDS);
+        assertThat(started.size()).isEqualTo(events);
+        world.timeline().runFor(Timeline.SECONDS);
     }
 
     private void start(Settings settings) {
