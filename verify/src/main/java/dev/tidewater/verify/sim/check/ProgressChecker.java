@@ -51,28 +51,37 @@ public final class ProgressChecker {
     }
 
     /**
-     * Waits for the job to be at rest with every result out. It gets a second minute if all that keeps it from rest is the input of
-     * workers that are at their {@link FlushLimit}. No other goal does.
+     * Waits for the job to be at rest with every result out. If all that keeps it from rest is the input of workers that are at
+     * their {@link FlushLimit}, it gets the time which that input needs, up to a second minute. No other goal does.
      */
     public void awaitCatchUp(Supplier<Optional<String>> missingResult) {
-        String goal = "the job to catch up";
         Supplier<Optional<String>> obstacle = () -> unrest().or(missingResult);
         Optional<JobStatus> before = status.get();
-        patience.outwait(obstacle).ifPresent(left -> {
-            if (before.filter(this::waitsOnlyForFlushesSince).isEmpty()) {
-                throw violation(goal, left);
-            }
-            await(goal, obstacle);
-        });
+        Optional<String> left = patience.outwait(obstacle);
+        if (left.isPresent() && before.isPresent()) {
+            long extraNanos = Math.min(nanosNeededForFlushes(before.get()), PATIENCE_NANOS);
+            left = new Patience(patience.world(), cluster, extraNanos, POLL_NANOS).outwait(obstacle);
+        }
+        if (left.isPresent()) {
+            throw violation("the job to catch up", left.get());
+        }
     }
 
-    private boolean waitsOnlyForFlushesSince(JobStatus before) {
-        return status.get()
-                .filter(now -> {
-                    List<RangeStatus> behind = flushLimit.rangesHeldBack(before, now, PATIENCE_NANOS);
-                    return !behind.isEmpty() && unrest(now, behind).isEmpty();
-                })
-                .isPresent();
+    /** Zero if the job waits for anything else. */
+    private long nanosNeededForFlushes(JobStatus before) {
+        if (status.get().isEmpty()) {
+            return 0;
+        }
+        JobStatus now = status.get().get();
+        List<FlushLimit.HeldBack> workers = flushLimit.workersHeldBack(before, now, PATIENCE_NANOS);
+        List<RangeStatus> behind =
+                workers.stream().flatMap(worker -> worker.ranges().stream()).toList();
+        return unrest(now, behind).isPresent()
+                ? 0
+                : workers.stream()
+                        .mapToLong(FlushLimit.HeldBack::nanosNeeded)
+                        .max()
+                        .orElse(0);
     }
 
     private Violation violation(String goal, String obstacle) {
