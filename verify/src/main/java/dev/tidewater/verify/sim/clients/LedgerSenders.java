@@ -40,6 +40,7 @@ public final class LedgerSenders {
     private int hottest;
     private int quarterHours;
     private boolean quarterHourDue;
+    private boolean floodDue;
     private boolean stopped;
 
     public LedgerSenders(World world, Scenario scenario, SimKafka kafka, LedgerOracle oracle) {
@@ -73,9 +74,17 @@ public final class LedgerSenders {
             }
         }
         if (dice.chance(0.02)) {
-            world.timeline().after(dice.uniform(0, scenario.stormNanos()), () -> sendMany(stopped ? 0 : FLOOD_EVENTS));
+            floodDue = true;
+            world.timeline().after(dice.uniform(0, scenario.stormNanos()), this::floodIfDue);
         }
         sendBursts();
+    }
+
+    private void floodIfDue() {
+        if (floodDue) {
+            floodDue = false;
+            sendMany(FLOOD_EVENTS);
+        }
     }
 
     public void sendMany(int events) {
@@ -96,7 +105,9 @@ public final class LedgerSenders {
         world.timeline().after(dice.uniform(0, dice.chance(0.005) ? Timeline.SECONDS : 2 * meanGap), this::sendBursts);
     }
 
+    /** A storm that is cut short still gets its flood. */
     public void stop() {
+        floodIfDue();
         stopped = true;
     }
 
