@@ -47,10 +47,10 @@ which made the fault milder, so the default is back. But the quota also rose, fr
 After a storm that lost outputs, the fault check used to demand recovery with no operator, and two of four full runs failed there: the job blocked, and named `resume-output`.
 That is right if Kafka no longer knows the producer. The check now resends, but only once Kafka confirms that both the producer and the records are gone.
 
-One later change has not had this check. `SavepointsIT` expected `--fresh-input` on the saved topic to count every record twice, and now expects
+One later change was checked only by the third reader. `SavepointsIT` expected `--fresh-input` on the saved topic to count every record twice, and now expects
 [a refusal](changing-inputs.md#a-savepoint-that-retention-has-passed). `ChangingInputIT` covers that option on another topic.
 
-`BlockedJobIT` expected a record that hangs to get both its workers stuck. It now expects [one to exit](calls-that-hang.md) and the other to block that range. This has not had the check either.
+`BlockedJobIT` expected a record that hangs to get both its workers stuck. It now expects [one to exit](calls-that-hang.md) and the other to block that range.
 A later reader found that two checks went with it: that `status` does not say "start more" while workers are stuck, and that a record can be skipped meanwhile.
 `StuckWorkersTest` has both again, in the simulator, where the test sends the workers' reports.
 
@@ -62,7 +62,7 @@ A later reader found that two checks went with it: that `status` does not say "s
 | `RunAheadBudgetTest` | Looser than the test that it replaced, which loaded real pages. It checks only the arithmetic, and would pass if no call were charged or the limit were never consulted. `RunAheadMemoryTest` now holds a running worker to the same share. |
 | `Upgrader` no longer heard of a refused worker that had been admitted before (`564ba46`) | Restored in `234aa84`, which takes refusals from the wire. The planted bug `refuse-a-worker-that-comes-back` keeps it so. |
 
-These came with that reading, and nobody else has checked them yet.
+These came with that reading. [A third reader](#a-third-reader-with-planted-bugs) has since checked most of them.
 
 - **`ProgressChecker` waits a second minute for a worker that is at its `FlushLimit`.** Seed 2005281 at `c7c3d43` drew 2 KB of memory, a flood of 6,000 events of about 1 KB each, and one worker.
   That takes 1,500 flushes in a row at 42 ms each, and the job caught up a few seconds late. The second minute is given only if a worker that still has lag has flushed back to back for the whole
@@ -76,6 +76,36 @@ These came with that reading, and nobody else has checked them yet.
 - **A rush of events was added to `ALARMS` and taken out again**, after two seeds caught up too late under it. It is back, with the same minute, and [the engine is fixed](late-under-a-rush.md).
 - **Two tests of the `Log` port no longer expect the same `Position` after a reassignment**, since it now has a leader epoch. They expect the same topic and offset.
 - **The simulated operator and the harm to outputs are harsher**, and thirteen planted bugs are hunted in the new `OUTPUTS` job, with the same checkers.
+
+## A third reader, with planted bugs
+This reader took the 120 commits up to `40240f7`. For the first four rows, bugs were planted in the engine to see whether the check would notice.
+
+| change | verdict |
+| --- | --- |
+| `ProgressChecker`'s second minute | **Weaker but justified, and now narrower.** See [below](#the-second-minute). |
+| `PacerTest` (`2724629`) | **Weaker, now tightened.** Runs may now stand aside for 30 s, not 12.5, and the test's bound of 15 s was dropped, not moved. It passed with 75 s, and with no standing aside for events that wait for the transfer. The old test is back beside the new one, with a bound of 31 s. |
+| `RunAheadMemoryTest` (`d328d7c`) | **As strict.** Its share fell from 64 MiB to 4, with the engine's. It catches a lost cap, calls or keys that are not charged, and a limit that is not consulted. It never caught a charge that is not given back, and now does. Nothing shows yet that a worker obeys the limit on resuming a call. |
+| `RunAheadBudgetTest` | **Unchanged**, but either of the two new bounds on keys could be removed with both tests passing. Each now has a case. |
+| `LedgerSenders` dropped a flood that was due after the senders had stopped (`d9e978f`) | **Weaker, now tightened.** Nobody had recorded this, and it took most floods out of `OUTPUTS`, whose storm lasts a second. Such a flood now comes as the storm ends. |
+| `Losses` expects no report of a lost working set | **Weaker but justified.** The protocol calls that run a copy. The excuse goes by the run's family, and the job must come to rest without it. |
+| `WorkingSetChecker` chooses among sightings | **As strict.** It changes when a working set is compared, and not what must match. |
+| `INPUTS` sends its last events again | **As strict.** Only events that a reset gave up are made good, within the same time. |
+| The rush in `ALARMS` | **As strict.** The job, its senders and its faults are as they were before the rush was taken out. |
+| `SavepointsIT` and `BlockedJobIT` | **As strict**, for behaviour that was changed on purpose. |
+
+### The second minute
+It cannot simply go. We ran 324 seeds that have a flood, one partition and under 2.6 KB for unflushed writes, picked from the first 30 million. With no bug
+planted, four missed the first minute. Each had one range that flushed back to back, every 42 to 46 ms, which is what a simulated flush takes.
+
+But a worker that qualified got the whole minute, whatever it did then. Seed 5413075 needs 3 s more, and still passed with an engine that fell to one flush a second.
+The extra time is now what the remaining input needs at half the pace so far, plus 5 s, and that bug fails. A worker with several ranges behind must also have kept two flushes running.
+
+Two faults of the check remain.
+
+- **It still hides an engine that is a little slower.** Seed 1062030 takes 57 s. It takes 61 s if flushes wait for the next tick, or if waiting keys are not charged,
+  and is excused where `v0.1.0` would have failed it.
+- **Seeds 5581589, 7779150 and 10611728 fail at `40240f7`, with no wrong answer.** They are held back in the same way, but their range failed over early in the
+  minute, so there is no whole minute of flushes to show. We did not widen the excuse. A better check would work out each seed's limit from its backlog and its memory.
 
 ## The ways out, against each other
 Each way out had been tested alone. Reading them in pairs found five faults, each of which now has a test that fails without its fix.
