@@ -52,6 +52,7 @@ class EverydayIT {
         assertThat(recording.at("/answers/reads").asLong()).isPositive();
         assertThat(recording.at("/answers/bad_records").asLong()).isPositive();
         assertThat(recording.at("/stretches/2/counters/moved bytes").asLong()).isPositive();
+        assertThat(printed).contains("of a plain relay").doesNotContain("the relay failed", "never came back");
         assertThat(cluster).doesNotExist();
     }
 }

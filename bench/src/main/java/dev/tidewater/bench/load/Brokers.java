@@ -18,7 +18,9 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.TopicExistsException;
 
 /** What the bench asks of Kafka's admin API. */
@@ -30,15 +32,37 @@ final class Brokers {
     }
 
     int partitionCount(String topic) throws InterruptedException {
-        var topics = Kafka.await(admin.describeTopics(List.of(topic)).allTopicNames());
-        return topics.values().iterator().next().partitions().size();
+        return partitions(topic).size();
     }
 
     /** With one partition, and the brokers' usual number of replicas. */
     void createIfMissing(String topic) throws InterruptedException {
+        createIfMissing(new NewTopic(topic, Optional.of(1), Optional.empty()));
+    }
+
+    /** With each partition on the same brokers as the model's, and as many in sync. Returns how many partitions that is. */
+    int createLike(String model, String topic) throws InterruptedException {
+        Map<Integer, List<Integer>> replicas = new HashMap<>();
+        for (TopicPartitionInfo partition : partitions(model)) {
+            replicas.put(
+                    partition.partition(),
+                    partition.replicas().stream().map(Node::id).toList());
+        }
+        var settings = Kafka.await(admin.describeConfigs(List.of(new ConfigResource(ConfigResource.Type.TOPIC, model)))
+                .all());
+        ConfigEntry inSync = settings.values().iterator().next().get(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG);
+        createIfMissing(new NewTopic(topic, replicas).configs(Map.of(inSync.name(), inSync.value())));
+        return replicas.size();
+    }
+
+    private List<TopicPartitionInfo> partitions(String topic) throws InterruptedException {
+        var topics = Kafka.await(admin.describeTopics(List.of(topic)).allTopicNames());
+        return topics.values().iterator().next().partitions();
+    }
+
+    private void createIfMissing(NewTopic topic) throws InterruptedException {
         try {
-            Kafka.await(admin.createTopics(List.of(new NewTopic(topic, Optional.of(1), Optional.empty())))
-                    .all());
+            Kafka.await(admin.createTopics(List.of(topic)).all());
         } catch (KafkaException e) {
             if (!(e.getCause() instanceof ExecutionException failed
                     && failed.getCause() instanceof TopicExistsException)) {
@@ -75,7 +99,7 @@ final class Brokers {
         Kafka.await(admin.deleteRecords(request).all());
     }
 
-    /** The size of one replica of every partition of every topic, the engine's own included. */
+    /** The size of one replica of every partition of every topic, the engine's own included and the relay's left out. */
     Map<TopicPartition, Long> sizes() throws InterruptedException {
         List<Integer> brokers = Kafka.await(admin.describeCluster().nodes()).stream()
                 .map(Node::id)
@@ -86,6 +110,7 @@ final class Brokers {
                 .forEach(directory -> directory
                         .replicaInfos()
                         .forEach((partition, replica) -> sizes.merge(partition, replica.size(), Math::max)));
+        sizes.keySet().removeIf(partition -> Relay.TOPICS.contains(partition.topic()));
         return sizes;
     }
 

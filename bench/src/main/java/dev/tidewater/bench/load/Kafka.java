@@ -59,6 +59,20 @@ record Kafka(String bootstrap, Credentials credentials) {
         return new KafkaProducer<>(credentials.addedTo(config), new ByteArraySerializer(), new ByteArraySerializer());
     }
 
+    /** For a trickle of records. It has Kafka's defaults, idempotence and acks=all among them, but does not give up. */
+    KafkaProducer<byte[], byte[]> lightProducer(Duration linger) {
+        Map<String, Object> config = Map.of(
+                ProducerConfig.BOOTSTRAP_SERVERS_CONFIG,
+                bootstrap,
+                ProducerConfig.LINGER_MS_CONFIG,
+                linger.toMillis(),
+                ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG,
+                DELIVERY_TIMEOUT_MILLIS,
+                ProducerConfig.MAX_BLOCK_MS_CONFIG,
+                DELIVERY_TIMEOUT_MILLIS);
+        return new KafkaProducer<>(credentials.addedTo(config), new ByteArraySerializer(), new ByteArraySerializer());
+    }
+
     /** Reads committed records from offset 0, and fails rather than skip any that were deleted. */
     KafkaConsumer<byte[], byte[]> consumer(List<TopicPartition> partitions) {
         Map<String, Object> config = Map.of(

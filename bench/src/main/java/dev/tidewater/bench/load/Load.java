@@ -77,6 +77,16 @@ public final class Load implements Workload {
     }
 
     @Override
+    public String inputTopic() {
+        return Kafka.READINGS;
+    }
+
+    @Override
+    public String outputTopic() {
+        return Kafka.USAGE;
+    }
+
+    @Override
     public Findings findings() {
         return findings;
     }

@@ -109,6 +109,16 @@ public final class QueryLoad implements Workload {
     }
 
     @Override
+    public String inputTopic() {
+        return query.inputs().getFirst();
+    }
+
+    @Override
+    public String outputTopic() {
+        return outputs.getFirst().topic();
+    }
+
+    @Override
     public Findings findings() {
         return findings;
     }

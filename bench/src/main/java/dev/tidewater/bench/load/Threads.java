@@ -4,6 +4,7 @@ import dev.tidewater.bench.engine.BenchException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,10 @@ final class Threads {
         if (!stopping) {
             failure.compareAndSet(null, cause);
         }
+    }
+
+    Optional<Throwable> failure() {
+        return Optional.ofNullable(failure.get());
     }
 
     void requireHealthy() {

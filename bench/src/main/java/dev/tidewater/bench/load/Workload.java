@@ -8,6 +8,12 @@ import java.util.function.BooleanSupplier;
 
 /** A job's load and the checking of its answers. One thread gives the orders, which return at once. */
 public interface Workload {
+    /** One of the topics that the job reads. */
+    String inputTopic();
+
+    /** The topic of the job's main results. */
+    String outputTopic();
+
     Findings findings();
 
     List<Timeline> timelines();

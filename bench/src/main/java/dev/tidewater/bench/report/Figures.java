@@ -5,7 +5,6 @@ import static dev.tidewater.bench.report.Words.format;
 import dev.tidewater.bench.check.Answers;
 import dev.tidewater.bench.report.Stretch.Kind;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -33,6 +32,7 @@ public final class Figures {
     public Figures(Recording recording) {
         this.recording = recording;
         lines.add(recording.title());
+        lines.addAll(BesideRelay.lines(recording));
         recording.stretches(Kind.STEADY).forEach(this::addAgainst);
         recording.stretches(Kind.BACKLOG, Kind.HOLD).forEach(this::addThroughput);
         lines.addAll(recording.notes());
@@ -104,8 +104,7 @@ public final class Figures {
 
     private void describe(Stretch stretch, double steadyP99) {
         long worstSecond = recording
-                .secondsOf(stretch)
-                .max(Comparator.comparingDouble(second -> second.millisAt(99)))
+                .worstSecond(stretch)
                 .map(second -> second.epochSecond() - stretch.fromSecond())
                 .orElse(0L);
         lines.add(format(

@@ -12,8 +12,11 @@ import dev.tidewater.bench.check.Answers;
 import dev.tidewater.bench.check.Timeline;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import java.util.zip.DataFormatException;
@@ -32,6 +35,7 @@ public record Recording(
      *
      * @param answered the answers that came in this second, which under a backlog are those of other events
      * @param longestMillis by input partition
+     * @param relay the latencies of the relay's probes; empty if it did not run
      */
     public record Second(
             long epochSecond,
@@ -41,7 +45,24 @@ public record Recording(
             @JsonSerialize(using = Packer.class) @JsonDeserialize(using = Unpacker.class)
             Histogram latencies,
 
-            Map<Integer, Integer> longestMillis) {
+            Map<Integer, Integer> longestMillis,
+
+            @JsonSerialize(using = Packer.class) @JsonDeserialize(using = Unpacker.class)
+            Histogram relay) {
+
+        public Second {
+            // Reports from before there was a relay lack it.
+            relay = Objects.requireNonNullElseGet(relay, Timeline::newHistogram);
+        }
+
+        Second(
+                long epochSecond,
+                long senderLagMicros,
+                long answered,
+                Histogram latencies,
+                Map<Integer, Integer> longestMillis) {
+            this(epochSecond, senderLagMicros, answered, latencies, longestMillis, Timeline.newHistogram());
+        }
 
         public static Second of(List<Timeline> timelines, long epochSecond) {
             Histogram latencies = Timeline.newHistogram();
@@ -60,19 +81,36 @@ public record Recording(
             return latencies.getValueAtPercentile(percentile) / 1000.0;
         }
 
+        public Second withRelay(Histogram probes) {
+            return new Second(epochSecond, senderLagMicros, answered, latencies, longestMillis, probes);
+        }
+
+        public boolean hasProbes() {
+            return relay.getTotalCount() > 0;
+        }
+
+        public double relayMillisAt(double percentile) {
+            return relay.getValueAtPercentile(percentile) / 1000.0;
+        }
+
         /** Both as one, under this one's second. */
         public Second plus(Second other) {
-            Histogram sum = Timeline.newHistogram();
-            sum.add(latencies);
-            sum.add(other.latencies);
             Map<Integer, Integer> longest = new TreeMap<>(longestMillis);
             other.longestMillis.forEach((partition, millis) -> longest.merge(partition, millis, Math::max));
             return new Second(
                     epochSecond,
                     Math.max(senderLagMicros, other.senderLagMicros),
                     answered + other.answered,
-                    sum,
-                    longest);
+                    sum(latencies, other.latencies),
+                    longest,
+                    sum(relay, other.relay));
+        }
+
+        private static Histogram sum(Histogram one, Histogram other) {
+            Histogram sum = Timeline.newHistogram();
+            sum.add(one);
+            sum.add(other);
+            return sum;
         }
     }
 
@@ -118,12 +156,14 @@ public record Recording(
                         second.epochSecond() >= stretch.fromSecond() && second.epochSecond() < stretch.untilSecond());
     }
 
+    /** The one with the highest p99. */
+    Optional<Second> worstSecond(Stretch stretch) {
+        return secondsOf(stretch).max(Comparator.comparingDouble(second -> second.millisAt(99)));
+    }
+
     /** Of the stretch's worst second, in milliseconds. */
     double worstP99(Stretch stretch) {
-        return secondsOf(stretch)
-                .mapToDouble(second -> second.millisAt(99))
-                .max()
-                .orElse(0);
+        return worstSecond(stretch).map(second -> second.millisAt(99)).orElse(0.0);
     }
 
     /** All the events of these stretches as one. */

@@ -19,7 +19,7 @@ public final class ReportFiles {
 
     private ReportFiles() {}
 
-    record Report(Map<String, Double> figures, List<String> summary, Recording recording) {}
+    record Report(Map<String, Double> figures, List<String> summary, List<BesideRelay> relay, Recording recording) {}
 
     public static void write(Path directory, Recording recording) {
         Figures figures = new Figures(recording);
@@ -28,7 +28,7 @@ public final class ReportFiles {
             JSON.writerWithDefaultPrettyPrinter()
                     .writeValue(
                             directory.resolve(REPORT).toFile(),
-                            new Report(figures.numbers(), figures.lines(), recording));
+                            new Report(figures.numbers(), figures.lines(), BesideRelay.all(recording), recording));
             Files.write(directory.resolve("seconds.csv"), csv(recording));
             Files.writeString(directory.resolve("latency.svg"), new LatencyChart(recording).svg());
         } catch (IOException e) {
@@ -54,11 +54,11 @@ public final class ReportFiles {
         for (Stretch stretch : recording.stretches()) {
             recording.secondsOf(stretch).forEach(second -> names.put(second.epochSecond(), stretch.name()));
         }
-        List<String> rows =
-                new ArrayList<>(List.of("second,epoch_second,stretch,events,p50_ms,p99_ms,max_ms,sender_lag_ms"));
+        List<String> rows = new ArrayList<>(
+                List.of("second,epoch_second,stretch,events,p50_ms,p99_ms,max_ms,sender_lag_ms,relay_p99_ms"));
         for (Recording.Second second : recording.seconds()) {
             rows.add(Words.format(
-                    "%d,%d,\"%s\",%d,%.2f,%.2f,%.2f,%.2f",
+                    "%d,%d,\"%s\",%d,%.2f,%.2f,%.2f,%.2f,%s",
                     second.epochSecond() - recording.seconds().getFirst().epochSecond(),
                     second.epochSecond(),
                     names.getOrDefault(second.epochSecond(), ""),
@@ -66,7 +66,8 @@ public final class ReportFiles {
                     second.millisAt(50),
                     second.millisAt(99),
                     second.millisAt(100),
-                    second.senderLagMicros() / 1000.0));
+                    second.senderLagMicros() / 1000.0,
+                    second.hasProbes() ? Words.format("%.2f", second.relayMillisAt(99)) : ""));
         }
         return rows;
     }

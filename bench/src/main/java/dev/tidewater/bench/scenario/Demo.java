@@ -22,6 +22,7 @@ final class Demo extends Everyday {
                 Map.entry("--tail", "5s"),
                 Map.entry("--control", "0s"),
                 Map.entry("--bill", "1000"),
+                Map.entry("--relay", "false"),
                 Map.entry("--progress", "2s"));
     }
 

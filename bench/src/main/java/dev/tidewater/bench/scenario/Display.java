@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 
 /** Prints a line of progress now and then, and each new problem or wrong answer at once. */
@@ -23,6 +24,7 @@ final class Display {
     private static final int MOST_PROBLEMS = 3;
 
     private final Workload load;
+    private final LongFunction<Recording.Second> seconds;
     private final long intervalSeconds;
     private final long startSecond = WallClock.second();
     private final Set<String> said = new HashSet<>();
@@ -31,8 +33,9 @@ final class Display {
     private long printedMicros = WallClock.micros();
     private long historyEvents;
 
-    Display(Workload load, Duration interval) {
+    Display(Workload load, LongFunction<Recording.Second> seconds, Duration interval) {
         this.load = load;
+        this.seconds = seconds;
         this.intervalSeconds = Math.max(1, interval.toSeconds());
     }
 
@@ -70,12 +73,15 @@ final class Display {
     /** Of the worst second since the last line. The second that has just ended is left to be answered first. */
     private String latency() {
         return LongStream.range(Math.max(load.firstLiveSecond(), printedSecond - 1), WallClock.second() - 1)
-                .mapToObj(second -> Recording.Second.of(load.timelines(), second))
+                .mapToObj(seconds)
                 .filter(second -> second.latencies().getTotalCount() > 0)
                 .max(Comparator.comparingDouble(second -> second.millisAt(99)))
                 .map(worst -> format(
-                        "p50 %6.1f ms  p99 %6.1f ms %s",
-                        worst.millisAt(50), worst.millisAt(99), bar(worst.millisAt(99) / Figures.PROMISE_MILLIS)))
+                        "p50 %6.1f ms  p99 %6.1f ms %s%s",
+                        worst.millisAt(50),
+                        worst.millisAt(99),
+                        bar(worst.millisAt(99) / Figures.PROMISE_MILLIS),
+                        worst.hasProbes() ? format("  relay %5.1f ms", worst.relayMillisAt(99)) : ""))
                 .orElse("");
     }
 

@@ -178,6 +178,14 @@ final class Options {
     Duration linger;
 
     @Option(
+            names = "--relay",
+            negatable = true,
+            defaultValue = "true",
+            fallbackValue = "true",
+            description = "Also time a plain relay on the same brokers, and report it beside the job.")
+    boolean relay;
+
+    @Option(
             names = "--shard",
             paramLabel = "I/N",
             defaultValue = "0/1",

@@ -8,6 +8,7 @@ import dev.tidewater.bench.engine.Engine;
 import dev.tidewater.bench.engine.Processes;
 import dev.tidewater.bench.engine.Progress;
 import dev.tidewater.bench.load.Cue;
+import dev.tidewater.bench.load.Relay;
 import dev.tidewater.bench.load.WallClock;
 import dev.tidewater.bench.load.Workload;
 import dev.tidewater.bench.report.Cost;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -32,6 +34,7 @@ final class Run {
     private final Engine engine;
     private final Narrator narrator;
     private final Workload load;
+    private final Optional<Relay> relay;
     private final Display display;
     private final Observer observer;
     private final List<Stretch> stretches = new ArrayList<>();
@@ -49,7 +52,10 @@ final class Run {
         this.options = options;
         this.engine = engine;
         this.load = load;
-        this.display = new Display(load, options.progressInterval);
+        this.relay = options.relay
+                ? Optional.of(new Relay(load, options.shard, engine.bootstrap(), engine.credentials(), options.linger))
+                : Optional.empty();
+        this.display = new Display(load, this::second, options.progressInterval);
         this.observer = new Observer(engine, load, display, options.patience, options.shard.leads());
     }
 
@@ -246,8 +252,12 @@ final class Run {
             note("workers that were fenced or restarted, and joined again: " + rejoins);
         }
         Answers answers = load.finish();
+        long endSecond = WallClock.second();
+        if (relay.isPresent()) {
+            relay.get().stop().ifPresent(this::note);
+        }
         List<Recording.Second> seconds =
-                seconds(load.firstLiveSecond(), WallClock.second()).toList();
+                seconds(load.firstLiveSecond(), endSecond).toList();
         return new Recording(title, completed ? stretches : List.of(), seconds, answers, notes);
     }
 
@@ -289,6 +299,12 @@ final class Run {
     }
 
     private Stream<Recording.Second> seconds(long from, long until) {
-        return LongStream.range(from, until).mapToObj(second -> Recording.Second.of(load.timelines(), second));
+        return LongStream.range(from, until).mapToObj(this::second);
+    }
+
+    private Recording.Second second(long epochSecond) {
+        Recording.Second job = Recording.Second.of(load.timelines(), epochSecond);
+        return relay.map(control -> job.withRelay(control.latencies(epochSecond)))
+                .orElse(job);
     }
 }

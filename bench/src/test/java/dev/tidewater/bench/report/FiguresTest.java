@@ -3,9 +3,14 @@ package dev.tidewater.bench.report;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tidewater.bench.check.Answers;
 import dev.tidewater.bench.check.Timeline;
 import dev.tidewater.bench.report.Stretch.Kind;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -120,6 +125,51 @@ class FiguresTest {
                 .isFalse();
         assertThat(recording(0).hasTrafficThroughout(List.of(stretch(Kind.HOLD, 0, 10))))
                 .isFalse();
+    }
+
+    @Test
+    void theRelayIsShownForTheJobsWorstSecondAndChangesNoFigure() {
+        slow(75, 20, 900);
+        Figures alone = new Figures(recording(0));
+        assertThat(alone.lines()).noneMatch(line -> line.contains("relay"));
+
+        seconds.forEach(second -> second.relay().recordValueWithCount(5_000, 200));
+        seconds.get(75).relay().recordValueWithCount(800_000, 10);
+        seconds.get(80).relay().recordValueWithCount(3_000_000, 10);
+        Figures beside = new Figures(recording(0));
+        assertThat(beside.numbers()).isEqualTo(alone.numbers());
+        assertThat(beside.lines())
+                .containsSubsequence(alone.lines())
+                .anyMatch(line -> line.matches("  RESCALE +20.0 / 5.0 +900.. / 800.. in  5 +300\\d.."));
+    }
+
+    @Test
+    void theRelaysOfAllShardsAreMerged(@TempDir Path files) throws IOException {
+        seconds.get(75).relay().recordValueWithCount(8_000, 200);
+        ReportFiles.write(files, recording(0));
+        Recording other =
+                new Recording("other", List.of(), calmSeconds(), recording(0).answers(), List.of());
+        other.seconds().get(75).relay().recordValueWithCount(5_000, 200);
+
+        Recording whole = other.plus(ReportFiles.read(files));
+        assertThat(whole.seconds().get(75).relay().getTotalCount()).isEqualTo(400);
+        ReportFiles.write(files, whole);
+        List<String> rows = Files.readAllLines(files.resolve("seconds.csv"));
+        assertThat(rows.getFirst()).endsWith(",relay_p99_ms");
+        assertThat(rows.get(1 + 75)).endsWith(",8.01");
+        assertThat(rows.get(1 + 76)).endsWith(",");
+    }
+
+    @Test
+    void aReportFromBeforeTheRelayCanStillBeMerged(@TempDir Path files) throws IOException {
+        ReportFiles.write(files, recording(0));
+        JsonNode report =
+                new ObjectMapper().readTree(files.resolve("report.json").toFile());
+        report.at("/recording/seconds").forEach(second -> ((ObjectNode) second).remove("relay"));
+        Files.writeString(
+                files.resolve("report.json"),
+                ((ObjectNode) report).without("relay").toString());
+        assertThat(new Figures(ReportFiles.read(files)).lines()).isEqualTo(new Figures(recording(0)).lines());
     }
 
     private void slow(int second, int events, long millis) {
