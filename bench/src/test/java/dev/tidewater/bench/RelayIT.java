@@ -56,7 +56,7 @@ class RelayIT {
         assertThat(frozenWorker.get("relay_then_p99_ms").asDouble())
                 .isPositive()
                 .isLessThan(frozenWorker.get("worst_p99_ms").asDouble() / 2);
-        assertThat(printed).containsPattern("events/s .* relay +\\d+\\.\\d ms");
+        assertThat(printed).containsPattern("events/s .* relay p99 +\\d+\\.\\d ms");
     }
 
     private static void freezeBroker(Path cluster) throws IOException, InterruptedException {

@@ -74,15 +74,21 @@ final class Display {
     private String latency() {
         return LongStream.range(Math.max(load.firstLiveSecond(), printedSecond - 1), WallClock.second() - 1)
                 .mapToObj(seconds)
-                .filter(second -> second.latencies().getTotalCount() > 0)
                 .max(Comparator.comparingDouble(second -> second.millisAt(99)))
-                .map(worst -> format(
-                        "p50 %6.1f ms  p99 %6.1f ms %s%s",
-                        worst.millisAt(50),
-                        worst.millisAt(99),
-                        bar(worst.millisAt(99) / Figures.PROMISE_MILLIS),
-                        worst.hasProbes() ? format("  relay %5.1f ms", worst.relayMillisAt(99)) : ""))
+                .map(worst -> job(worst) + relay(worst))
                 .orElse("");
+    }
+
+    private static String job(Recording.Second second) {
+        double p99 = second.millisAt(99);
+        return second.latencies().getTotalCount() == 0
+                ? ""
+                : format("p50 %6.1f ms  p99 %6.1f ms %s", second.millisAt(50), p99, bar(p99 / Figures.PROMISE_MILLIS));
+    }
+
+    /** Shown even when the job has answered nothing, which is when it tells most. */
+    private static String relay(Recording.Second second) {
+        return second.hasProbes() ? format("  relay p99 %5.1f ms", second.relayMillisAt(99)) : "";
     }
 
     private String backlog(double rate) {
