@@ -20,5 +20,11 @@ memory are the likely cause; it was not proved. The report always gives the send
 **What it can do.** Against that stand-in, on 32 shared cores: 1.4 million events/s sent and checked on four lanes,
 with the stand-in as the limit; 1.1 million a second took 7 cores, and 75,000 about one. More takes more lanes or shards.
 
+**A relay as a control.** When a broker was sick, nothing showed how much of a stall any client would have had. So the load generator now also
+times [a plain relay](../bench/README.md#the-relay). It runs in the same process, which needs no new role on separate machines and works for every engine.
+The price is that it does not share the workers' network. Its five threads took 0.033 and 0.035 cores in two runs at 75,000 events/s with 40 partitions, on a busy
+machine. Alone on a broker it raised that broker from 0.03 cores to 0.09 or 0.10. Its bytes are left out: at 20 events/s, where they would
+double the figure, broker bytes an event were 1,055 with the relay and 1,087 without.
+
 **Deleting consumed records** keeps the disk small. Records go only 15 s after everything scheduled up to then has been
 answered, since a recovering engine may look a little way back in both its input and its outputs.
