@@ -18,11 +18,14 @@ import java.util.stream.IntStream;
 /**
  * Passes a term's watermarks on to later stages, in one record for each partition of each internal topic. A mark is an
  * output like any other, so it is published exactly once, behind all that its range has emitted.
+ *
+ * <p>A later stage's timers wait for the marks, so where there are timers the marks ride on every commit that can afford them.
+ * Other topics, and a term that has nothing else to commit, get a round every few commit intervals.
  */
 final class Marks {
     private static final int COMMITS_PER_ROUND = 4;
 
-    /** Rounds are further apart for wide topics, so that a worker writes at most a thousand records a second to each. */
+    /** Rounds are further apart for wide topics, so that marks cost a worker at most a thousand batches a second in each. */
     private static final long NANOS_PER_PARTITION = 1_000_000;
 
     private final Workshop workshop;
@@ -37,13 +40,18 @@ final class Marks {
         final BitSet senders = new BitSet();
 
         final Layout.Input input;
+
+        /** Whether its stage or a later one has timers. */
+        final boolean isAwaited;
+
         List<Mark> sent = List.of();
         long sentNanos;
         long sentInCommit;
 
-        Feed(IntStream senders, Layout.Input input, long nowNanos) {
+        Feed(IntStream senders, Layout.Input input, boolean isAwaited, long nowNanos) {
             senders.forEach(this.senders::set);
             this.input = input;
+            this.isAwaited = isAwaited;
             this.sentNanos = nowNanos;
         }
     }
@@ -56,25 +64,36 @@ final class Marks {
         for (int i = 0; i < job.stages().size(); i++) {
             Stage<?, ?> stage = job.stages().get(i);
             if (stage.isInternal() && job.hasEventTime(stage)) {
-                feeds.add(new Feed(
-                        workshop.stages().sendersTo(stage), layout.inputs().get(i), nanos()));
+                boolean isAwaited = layout.inputs().stream().skip(i).anyMatch(Layout.Input::timers);
+                feeds.add(new Feed(workshop.stages().sendersTo(stage), layout.inputs().get(i), isAwaited, nanos()));
             }
         }
     }
 
     void sendIfDue() {
         for (Feed feed : feeds) {
-            long sinceNanos = nanos() - feed.sentNanos;
-            // When commits are slow, a round every tenth of a second would take up much of each.
-            boolean isInDraft = feed.sentInCommit == workshop.draft().number();
-            if (sinceNanos >= roundNanos(feed)
-                    && !isInDraft
-                    && workshop.committer().hasRoom()) {
-                List<Mark> marks = marksFor(feed);
-                // A reader that has just moved knows nothing, so even marks that have not changed are repeated.
-                if (!marks.isEmpty() && (sinceNanos >= repeatNanos || !marks.equals(feed.sent))) {
-                    send(feed, marks);
-                }
+            sendAfter(roundNanos(feed), feed);
+        }
+    }
+
+    /** For a commit that is about to be sealed. A mark in a batch that is sent anyway costs the brokers next to nothing. */
+    void addToCommit() {
+        for (Feed feed : feeds) {
+            if (feed.isAwaited) {
+                sendAfter(NANOS_PER_PARTITION * workshop.draft().countUnwrittenPartitions(feed.input.topic()), feed);
+            }
+        }
+    }
+
+    private void sendAfter(long pauseNanos, Feed feed) {
+        long sinceNanos = nanos() - feed.sentNanos;
+        // When commits are slow, a round every tenth of a second would take up much of each.
+        boolean isInDraft = feed.sentInCommit == workshop.draft().number();
+        if (sinceNanos >= pauseNanos && !isInDraft && workshop.committer().hasRoom()) {
+            List<Mark> marks = marksFor(feed);
+            // A reader that has just moved knows nothing, so even marks that have not changed are repeated.
+            if (!marks.isEmpty() && (sinceNanos >= repeatNanos || !marks.equals(feed.sent))) {
+                send(feed, marks);
             }
         }
     }

@@ -310,7 +310,8 @@ final class WorkerTerm implements Exchange.Handler {
         cuts.takeDue();
         marks.sendIfDue();
         Inputs inputs = workshop.inputs();
-        workshop.committer().sealIfDue(new Cadence.Intake(inputs.isRoundUnfinished(), more ? inputs.lag() : 0));
+        Cadence.Intake intake = new Cadence.Intake(inputs.isRoundUnfinished(), more ? inputs.lag() : 0);
+        workshop.committer().sealIfDue(intake, marks::addToCommit);
         inputs.refill();
         facilities.memory().sweep();
         if (more) {

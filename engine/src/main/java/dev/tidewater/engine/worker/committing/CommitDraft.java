@@ -119,6 +119,15 @@ public final class CommitDraft {
                 letter.fitting(topic.known().maxRecordBytes()));
     }
 
+    /** How many of a topic's partitions this commit has no record for. */
+    public int countUnwrittenPartitions(String topicName) {
+        int count = 0;
+        for (OutputBuffer buffer : topic(topicName).buffers()) {
+            count += buffer == null || buffer.isEmpty() ? 1 : 0;
+        }
+        return count;
+    }
+
     public void addToEveryPartition(String topicName, byte[] value) {
         Topic topic = topic(topicName);
         for (int partition = 0; partition < topic.buffers().length; partition++) {

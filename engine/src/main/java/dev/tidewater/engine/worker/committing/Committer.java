@@ -187,7 +187,8 @@ public final class Committer {
         publisher.whenPublished(action);
     }
 
-    public void sealIfDue(Cadence.Intake intake) {
+    /** @param beforeSealing may add to the draft */
+    public void sealIfDue(Cadence.Intake intake, Runnable beforeSealing) {
         long now = loop.nanos();
         // Even an idle term commits now and then, which is how it would find that it cannot.
         boolean overdue = now - restatedNanos >= 2 * settings.failureTimeout().toNanos();
@@ -196,6 +197,7 @@ public final class Committer {
         }
         long dueNanos = cadence.dueNanos(intake, facilities.tally().events);
         if (dueNanos <= now || urgent || draft.bytes() >= settings.commitBytes()) {
+            beforeSealing.run();
             seal(now);
         } else if (dueNanos < timerNanos) {
             timerNanos = dueNanos;
