@@ -10,12 +10,14 @@ import java.util.concurrent.TimeUnit;
  * Tells whether a coroutine is inside {@code synchronized}, as it is in {@code ConcurrentHashMap.computeIfAbsent}. The JVM
  * would suspend it with the monitor still locked, and the next call that wanted that monitor would block the loop for good.
  *
- * <p>Looking takes about 20 µs, thirty times as long as suspending. So it looks every time only while suspensions are few, or
+ * <p>Looking takes 20 to 50 µs, over thirty times as long as suspending. So it looks every time only while suspensions are few, or
  * once it has found a monitor. Otherwise it takes samples, and a rare path through {@code synchronized} can escape it.
  */
 final class HeldMonitors {
     private static final long NANOS_PER_LOOK = TimeUnit.MILLISECONDS.toNanos(2);
-    private static final long MAX_SAVED_LOOKS = 2_000;
+
+    /** They are all spent at once when a move or a burst of misses begins, and events wait for that. */
+    private static final long MAX_SAVED_LOOKS = 200;
 
     private final StackWalker walker;
     private final Method monitorsOfFrame;
