@@ -75,8 +75,9 @@ public final class RunLoads {
 
     private List<List<Page>> readNearby(List<Load> loads) throws IOException {
         List<List<Page>> pages = new ArrayList<>();
+        RunFiles.LoadBatch batch = files.newBatch();
         for (Load load : loads) {
-            pages.add(files.load(load.layers(), load.query(), true));
+            pages.add(batch.load(load.layers(), load.query()));
         }
         return pages;
     }

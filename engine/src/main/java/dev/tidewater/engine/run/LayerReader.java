@@ -7,13 +7,13 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a layer's root, indexes and data blocks, from the cache or from whichever copy is good.
- *
- * @param cachedOnly whether to throw {@link NotCached} rather than read
+ * It remembers the last of each, since neighbouring keys lie in the same blocks. It is for one thread at a time.
  */
-record LayerReader(Layer layer, Copies copies, BlockCache cache, boolean cachedOnly) {
+final class LayerReader {
     /** Ends a lookup that would have to wait for the store. */
     static final class NotCached extends RuntimeException {
         NotCached() {
@@ -24,7 +24,44 @@ record LayerReader(Layer layer, Copies copies, BlockCache cache, boolean cachedO
     /** Adjacent data blocks; at least one. */
     private record Batch(List<Block> blocks) {}
 
+    private final Layer layer;
+    private final Copies copies;
+    private final BlockCache cache;
+    private final boolean cachedOnly;
+    private @Nullable Root knownRoot;
+    private @Nullable Index lastIndex;
+    private int lastSegment;
+    private Extent lastExtent = new Extent(-1, 0);
+    private List<Block> lastBlocks = List.of();
+
+    /** @param cachedOnly whether to throw {@link NotCached} rather than read */
+    LayerReader(Layer layer, Copies copies, BlockCache cache, boolean cachedOnly) {
+        this.layer = layer;
+        this.copies = copies;
+        this.cache = cache;
+        this.cachedOnly = cachedOnly;
+    }
+
+    Layer layer() {
+        return layer;
+    }
+
     Root root() throws IOException {
+        if (knownRoot == null) {
+            knownRoot = findRoot();
+        }
+        return knownRoot;
+    }
+
+    Index index(Root root, int segment) throws IOException {
+        if (lastIndex == null || segment != lastSegment) {
+            lastIndex = findIndex(root, segment);
+            lastSegment = segment;
+        }
+        return lastIndex;
+    }
+
+    private Root findRoot() throws IOException {
         Run run = layer.run();
         Extent extent = RunFiles.rootOf(run);
         Place<Root> place = placeOf(extent.position(), Root.class);
@@ -35,7 +72,7 @@ record LayerReader(Layer layer, Copies copies, BlockCache cache, boolean cachedO
         });
     }
 
-    Index index(Root root, int segment) throws IOException {
+    private Index findIndex(Root root, int segment) throws IOException {
         Place<Index> place = placeOf(root.indexOf(segment).position(), Index.class);
         return cached(place, () -> {
             Index index = uncachedIndex(root, segment);
@@ -59,6 +96,14 @@ record LayerReader(Layer layer, Copies copies, BlockCache cache, boolean cachedO
     List<Block> blocks(Directory directory, Parts parts, int wantedBytes) throws IOException {
         Parts batch = limit(directory, parts, wantedBytes);
         Extent extent = extentOf(directory, batch);
+        if (extent.position() != lastExtent.position() || extent.length() != lastExtent.length()) {
+            lastBlocks = findBlocks(directory, batch, extent);
+            lastExtent = extent;
+        }
+        return lastBlocks;
+    }
+
+    private List<Block> findBlocks(Directory directory, Parts batch, Extent extent) throws IOException {
         Optional<List<Block>> local = copies.readLocal(layer, extent, bytes -> split(bytes, directory, batch));
         if (local.isPresent()) {
             return local.get();

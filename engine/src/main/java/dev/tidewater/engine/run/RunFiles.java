@@ -10,7 +10,9 @@ import dev.tidewater.engine.run.Directory.Parts;
 import dev.tidewater.engine.wire.MalformedException;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
@@ -87,7 +89,7 @@ public final class RunFiles {
      * that cell or its deletion. The page always ends after the query's start.
      */
     public Page read(List<Layer> newestFirst, PageQuery query) throws IOException {
-        return read(newestFirst, query, false);
+        return readFrom(readersOf(newestFirst, false), query);
     }
 
     /**
@@ -97,16 +99,43 @@ public final class RunFiles {
      * @param nearby whether to give no pages rather than read a block that is neither on the disk nor in the cache
      */
     public List<Page> load(List<Layer> newestFirst, PageQuery query, boolean nearby) throws IOException {
+        return loadFrom(readersOf(newestFirst, nearby), query);
+    }
+
+    /** Loads that one thread makes in a row. Those of neighbouring keys share their reads. */
+    public final class LoadBatch {
+        private final Map<Layer, LayerReader> readers = new IdentityHashMap<>();
+
+        /** As {@link RunFiles#load}, from what is nearby. */
+        public List<Page> load(List<Layer> newestFirst, PageQuery query) throws IOException {
+            List<LayerReader> used = new ArrayList<>(newestFirst.size());
+            for (Layer layer : newestFirst) {
+                LayerReader reader = readers.get(layer);
+                if (reader == null) {
+                    reader = readerOf(layer, true);
+                    readers.put(layer, reader);
+                }
+                used.add(reader);
+            }
+            return loadFrom(used, query);
+        }
+    }
+
+    public LoadBatch newBatch() {
+        return new LoadBatch();
+    }
+
+    private List<Page> loadFrom(List<LayerReader> readers, PageQuery query) throws IOException {
         try {
             List<Page> pages = new ArrayList<>();
-            if (!newestFirst.stream().allMatch(copies::isLocal)) {
-                pages.addAll(savedPages(newestFirst, query.key(), nearby));
+            if (!areLocal(readers)) {
+                pages.addAll(savedPages(readers, query.key()));
             }
             Optional<Page> saved = pages.stream()
                     .filter(page -> query.isAnsweredBy(page.from(), page.until()))
                     .findFirst();
             saved.ifPresent(pages::remove);
-            Page answer = saved.isPresent() ? saved.get() : read(newestFirst, query, nearby);
+            Page answer = saved.isPresent() ? saved.get() : readFrom(readers, query);
             boolean isScan = saved.isEmpty() && !query.backward();
             pages.addAll(0, isScan ? answer.cut(SCAN_PAGE_BYTES) : List.of(answer));
             return pages;
@@ -115,22 +144,32 @@ public final class RunFiles {
         }
     }
 
+    private boolean areLocal(List<LayerReader> readers) {
+        for (LayerReader reader : readers) {
+            if (!copies.isLocal(reader.layer())) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** The other layers have all that a working set has, so one that cannot be read holds nothing up. */
-    private List<Page> savedPages(List<Layer> newestFirst, byte[] key, boolean nearby) {
+    private static List<Page> savedPages(List<LayerReader> readers, byte[] key) {
         try {
-            return WorkingSetFile.read(readersOf(newestFirst, nearby), key);
+            return WorkingSetFile.read(readers, key);
         } catch (IOException | MalformedException e) {
             return List.of();
         }
     }
 
-    private Page read(List<Layer> newestFirst, PageQuery query, boolean nearby) throws IOException {
-        List<LayerReader> readers = readersOf(newestFirst, nearby);
+    /** Takes the working sets out of the list. */
+    private static Page readFrom(List<LayerReader> readers, PageQuery query) throws IOException {
         readers.removeIf(reader -> reader.layer().run().family() == Family.WORKING_SET);
         try {
             return LayeredRead.read(readers, query);
         } catch (MalformedException e) {
-            List<String> names = newestFirst.stream().map(it -> it.run().name()).toList();
+            List<String> names =
+                    readers.stream().map(it -> it.layer().run().name()).toList();
             throw new IOException("one of the runs " + names + " was written malformed: " + e.getMessage(), e);
         }
     }
@@ -225,8 +264,12 @@ public final class RunFiles {
     private List<LayerReader> readersOf(List<Layer> layers, boolean nearby) {
         List<LayerReader> readers = new ArrayList<>(layers.size());
         for (Layer layer : layers) {
-            readers.add(new LayerReader(layer, copies, cache, nearby && !copies.isLocal(layer)));
+            readers.add(readerOf(layer, nearby));
         }
         return readers;
+    }
+
+    private LayerReader readerOf(Layer layer, boolean nearby) {
+        return new LayerReader(layer, copies, cache, nearby && !copies.isLocal(layer));
     }
 }
