@@ -3,6 +3,7 @@ package dev.tidewater.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
+import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.Partitioner;
@@ -71,12 +72,14 @@ class BacklogTest {
     private final ManualLoop loop = new ManualLoop();
     private final MemoryNetwork network = new MemoryNetwork(loop);
     private final MemoryStore store = new MemoryStore();
+    private final MemoryDisk disk = new MemoryDisk();
     private WatchedLog log = new WatchedLog(loop, TOPICS, JOB.outputTopics(), 1);
 
     /** The time that calls have taken, which only the worker's clock shows. */
     private long spentNanos;
 
     private Duration commitTime = Duration.ZERO;
+    private long journalBytes;
 
     @Test
     void aWorkerThatWaitsForSnapshotsDoesNotWaitForTicksToo() {
@@ -113,7 +116,55 @@ class BacklogTest {
         long firstNanos = nanosAtOutput(timers + 1);
         assertThat(Duration.ofNanos(nanosAtOutput(2 * timers) - firstNanos))
                 .as("the time to fire them, if hundreds share each wait")
-                .isLessThan(READ_TIME.multipliedBy(timers / 50));
+                .isLessThan(READ_TIME.multipliedBy(timers / 100));
+    }
+
+    @Test
+    void timersOfTheSameTimeShareTheirBlocksAndTheirDeletions() {
+        int timers = 20_000;
+        start(TIMED_JOB, timers, 8, withCache(1 << 20));
+        nanosAtOutput(timers);
+        int readsBefore = disk.reads();
+        long journalBytesBefore = journalBytes;
+
+        loop.setWallMillis(1);
+        nanosAtOutput(2 * timers);
+
+        assertThat(disk.reads() - readsBefore)
+                .as("reads, for three values each")
+                .isLessThan(timers);
+        assertThat((journalBytes - journalBytesBefore) / timers)
+                .as("bytes for each, where its output and a deletion of its own would take 50")
+                .isLessThan(30);
+    }
+
+    @Test
+    void aLaterStagesTimerDoesNotWaitForARoundOfMarks() {
+        Output<String, Long> between = Output.internal("between", Codecs.STRING, Codecs.LONG);
+        Job job = Job.reading("in", Codecs.STRING, Codecs.LONG)
+                .eventTime(EventTime.<Long>of(millis -> millis, Duration.ZERO).lateTo("late"))
+                .writing(between)
+                .process((key, millis, context) -> context.emit(between, key, millis))
+                .then(Job.reading(between)
+                        .writing(OUT)
+                        .onTimer((key, _, context) -> context.emit(OUT, key, "fired"))
+                        .process((_, millis, context) -> context.timers().set(Timer.inEventTime(millis))));
+        log = new WatchedLog(loop, TOPICS, job.outputTopics(), 1);
+        Settings settings = withCache(4 << 20);
+        start(job, 0, 0, settings);
+        sendTime(0);
+        sendTime(1);
+        long startNanos = nanosAtOutput(1);
+
+        int rounds = 20;
+        for (int millis = 2; millis < 2 + rounds; millis++) {
+            sendTime(millis);
+            nanosAtOutput(millis);
+        }
+
+        assertThat(Duration.ofNanos(loop.nanos() - startNanos).dividedBy(rounds))
+                .as("from an event to the timer that it makes due, which is one round of reading in each stage")
+                .isLessThan(settings.commitInterval().multipliedBy(3));
     }
 
     @Test
@@ -178,6 +229,10 @@ class BacklogTest {
                 .orElseThrow();
     }
 
+    private void sendTime(long millis) {
+        log.add(new Partition("in", 0), Codecs.STRING.encode("key"), Codecs.LONG.encode(millis));
+    }
+
     private void send(int partition, String key, int events) {
         for (int event = 0; event < events; event++) {
             log.add(new Partition("in", partition), Codecs.STRING.encode(key), new byte[1]);
@@ -239,9 +294,10 @@ class BacklogTest {
     private Log withCommitTime() {
         return (Log) Proxy.newProxyInstance(
                 Log.class.getClassLoader(), new Class<?>[] {Log.class}, (_, method, arguments) -> {
-                    if (!commitTime.isZero()
-                            && method.getName().equals("append")
-                            && ((Partition) arguments[0]).topic().equals(TOPICS.journal())) {
+                    boolean isCommit = method.getName().equals("append")
+                            && ((Partition) arguments[0]).topic().equals(TOPICS.journal());
+                    journalBytes += isCommit ? ((byte[]) arguments[1]).length : 0;
+                    if (isCommit && !commitTime.isZero()) {
                         @SuppressWarnings("unchecked") // That is the type of append's last parameter.
                         Consumer<Result<Long>> then = (Consumer<Result<Long>>) arguments[2];
                         Consumer<Result<Long>> late = result -> loop.schedule(commitTime, () -> then.accept(result));
@@ -284,7 +340,7 @@ class BacklogTest {
                 withCommitTime(),
                 network.join(address),
                 tasks,
-                new MemoryDisk(),
+                CONTROLLERS.contains(address) ? new MemoryDisk() : disk,
                 store,
                 new SplittableRandom(0),
                 _ -> {});

@@ -1,43 +1,33 @@
 package dev.tidewater.engine.time;
 
 import dev.tidewater.api.Timer;
-import dev.tidewater.engine.cell.CellNames;
 import dev.tidewater.engine.keyspace.Grains;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.state.CachedKey;
 import dev.tidewater.engine.state.RangeCache;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
-import java.util.Iterator;
-import java.util.List;
 import java.util.Optional;
-import java.util.PriorityQueue;
-import java.util.Queue;
-import java.util.TreeSet;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
-/** One range's timers of one domain, earliest first. It must hear of every change to their cells. */
+/**
+ * One range's timers of one domain, earliest first. It must hear of every change to their cells.
+ *
+ * <p>Timers of the same time go grain by grain. When a window closes, neighbours in that order then have their state in the same
+ * blocks of a run, and their own cells side by side.
+ */
 public final class Agenda {
-    /** What each grain is to know before a look ahead, which ends where the first of them knows no more. */
+    /** How many timers a grain is to know beyond those that it has shown, so that a look ahead seldom waits for it. */
     private static final int TIMERS_AHEAD = GrainTimers.MOST_NEAR / 2;
 
-    /** A grain with its bound, as it was when it last changed. */
-    private record Place(byte[] bound, int grain, long millis) implements Comparable<Place> {
-        @Override
-        public int compareTo(Place other) {
-            int order = CellNames.compare(bound, other.bound);
-            return order != 0 ? order : Integer.compare(grain, other.grain);
-        }
-    }
-
     private final int firstGrain;
-    private final List<GrainTimers> grains;
-    private final List<Place> places = new ArrayList<>();
-    private final TreeSet<Place> order = new TreeSet<>();
+    private final GrainTimers[] grains;
     private final Runnable wake;
-    private Place first;
+
+    /** For each grain, a time before which it has no timer; and one before which it has none that it has not shown. */
+    private final long[] earliestMillis;
+
+    private final long[] unshownMillis;
+    private int first;
 
     /** @param wake runs when timers that were not in memory have come */
     public Agenda(RangeCache cache, Slice slice, Timer.Domain domain, Runnable wake) {
@@ -47,16 +37,16 @@ public final class Agenda {
         this.firstGrain = Grains.of(slice.from());
         this.grains = IntStream.range(firstGrain, Grains.of(slice.until()))
                 .mapToObj(grain -> new GrainTimers(cache, grain, domain))
-                .toList();
+                .toArray(GrainTimers[]::new);
         this.wake = wake;
-        grains.forEach(grain -> places.add(new Place(grain.bound(), places.size(), grain.earliestMillis())));
-        order.addAll(places);
-        this.first = order.first();
+        this.earliestMillis = new long[grains.length];
+        this.unshownMillis = new long[grains.length];
+        IntStream.range(0, grains.length).forEach(this::reorder);
     }
 
     /** No timer is before this time. It may be far too early, until {@link #firstDue} has looked. */
     public long earliestMillis() {
-        return first.millis;
+        return earliestMillis[first];
     }
 
     /**
@@ -64,77 +54,91 @@ public final class Agenda {
      * timers are being loaded.
      */
     public Optional<KeyedTimer> firstDue(long limitMillis) {
-        if (first.millis <= limitMillis && !grains.get(first.grain).knowsFirst()) {
-            readOn(limitMillis, 1);
+        if (earliestMillis() <= limitMillis && !grains[first].knowsFirst()) {
+            readOnIfDue(limitMillis);
         }
-        return first.millis <= limitMillis && grains.get(first.grain).knowsFirst()
-                ? Optional.of(KeyedTimer.named(first.bound))
+        return earliestMillis() <= limitMillis && grains[first].knowsFirst()
+                ? Optional.of(KeyedTimer.named(grains[first].first()))
                 : Optional.empty();
     }
 
     public void onSet(int grain, byte[] name) {
-        grains.get(grain - firstGrain).onSet(name);
-        reorder(grain - firstGrain);
+        if (grains[grain - firstGrain].onSet(name)) {
+            reorder(grain - firstGrain);
+        }
     }
 
     public void onRemoved(int grain, byte[] name) {
-        grains.get(grain - firstGrain).onRemoved(name);
-        reorder(grain - firstGrain);
+        if (grains[grain - firstGrain].onRemoved(name)) {
+            reorder(grain - firstGrain);
+        }
     }
 
     /** Whether a key may have a timer whose name is before a bound. False only if that is known without a load. */
     public boolean mayHaveBefore(CachedKey key, byte[] bound) {
-        return grains.get(Grains.of(key.hash()) - firstGrain).mayHaveBefore(key.bytes(), bound);
+        return grains[Grains.of(key.hash()) - firstGrain].mayHaveBefore(key.bytes(), bound);
     }
 
-    /** The next timers up to a time, in order and with none left out, as far as they are known without a load. */
-    public List<KeyedTimer> upcoming(long limitMillis, int most) {
-        record Cursor(byte[] name, Iterator<byte[]> rest) {}
-        Queue<Cursor> cursors = new PriorityQueue<>(Comparator.comparing(Cursor::name, CellNames::compare));
-        Consumer<Iterator<byte[]>> advance = names -> {
-            if (names.hasNext()) {
-                cursors.add(new Cursor(names.next(), names));
+    /**
+     * Shows the timers up to a time that it has not shown yet, in order and with none left out, as far as they are known without a
+     * load. A timer is shown again only if an earlier one has been set in its grain since.
+     *
+     * @param taker returns whether it has taken the timer; if not, the next look begins with that one
+     */
+    public void lookAhead(long limitMillis, Predicate<KeyedTimer> taker) {
+        readOnIfDue(limitMillis);
+        int next = indexOfLeast(unshownMillis);
+        while (unshownMillis[next] <= limitMillis) {
+            GrainTimers grain = grains[next];
+            long millis = unshownMillis[next];
+            if (grain.unshownCount() == 0) {
+                readOn(next);
+                if (grain.unshownCount() == 0 && unshownMillis[next] == millis) {
+                    return;
+                }
+            } else if (taker.test(KeyedTimer.named(grain.firstUnshown()))) {
+                grain.onShown();
+                unshownMillis[next] = grain.unshownMillis();
+            } else {
+                return;
             }
-        };
-        readOn(limitMillis, TIMERS_AHEAD);
-        grains.forEach(grain -> advance.accept(grain.known()));
-        byte[] horizon = grains.stream()
-                .map(GrainTimers::horizon)
-                .min(CellNames::compare)
-                .orElseThrow();
-        List<KeyedTimer> timers = new ArrayList<>();
-        while (timers.size() < most && !cursors.isEmpty()) {
-            Cursor next = cursors.remove();
-            if (KeyedTimer.timeOf(next.name) > limitMillis || CellNames.compare(next.name, horizon) >= 0) {
-                break;
-            }
-            timers.add(KeyedTimer.named(next.name));
-            advance.accept(next.rest);
+            next = unshownMillis[next] == millis ? next : indexOfLeast(unshownMillis);
         }
-        return timers;
     }
 
     /** For every grain that may have something due, so that their loads go together. */
-    private void readOn(long limitMillis, int timersEach) {
-        for (int i = 0; i < grains.size(); i++) {
-            int index = i;
-            if (places.get(index).millis <= limitMillis) {
-                grains.get(index).readOn(timersEach, () -> {
-                    reorder(index);
-                    wake.run();
-                });
-                reorder(index);
+    private void readOnIfDue(long limitMillis) {
+        for (int index = 0; index < grains.length; index++) {
+            if (unshownMillis[index] <= limitMillis) {
+                readOn(index);
             }
+        }
+    }
+
+    private void readOn(int index) {
+        if (grains[index].unshownCount() < TIMERS_AHEAD) {
+            grains[index].readOn(TIMERS_AHEAD, () -> {
+                reorder(index);
+                wake.run();
+            });
+            reorder(index);
         }
     }
 
     private void reorder(int index) {
-        GrainTimers grain = grains.get(index);
-        if (!Arrays.equals(grain.bound(), places.get(index).bound)) {
-            order.remove(places.get(index));
-            places.set(index, new Place(grain.bound(), index, grain.earliestMillis()));
-            order.add(places.get(index));
-            first = order.first();
+        unshownMillis[index] = grains[index].unshownMillis();
+        long millis = grains[index].earliestMillis();
+        if (millis != earliestMillis[index]) {
+            earliestMillis[index] = millis;
+            first = indexOfLeast(earliestMillis);
         }
+    }
+
+    private static int indexOfLeast(long[] millis) {
+        int least = 0;
+        for (int index = 1; index < millis.length; index++) {
+            least = millis[index] < millis[least] ? index : least;
+        }
+        return least;
     }
 }

@@ -9,9 +9,10 @@ import dev.tidewater.engine.keyspace.Grains;
 import dev.tidewater.engine.state.CachedKey;
 import dev.tidewater.engine.state.LoadedPages;
 import dev.tidewater.engine.state.RangeCache;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Iterator;
-import java.util.TreeSet;
+import java.util.Collections;
+import java.util.List;
 
 /**
  * The first few timers of one grain and domain, copied from its cells.
@@ -19,6 +20,7 @@ import java.util.TreeSet;
  * <p>{@code near} holds exactly the timers whose names are before {@code horizon}. Of the rest it knows nothing.
  */
 final class GrainTimers {
+    /** Not counting those that have been shown to a look ahead, which bounds them itself. */
     static final int MOST_NEAR = 64;
 
     private static final int READ_BYTES = 512;
@@ -27,48 +29,72 @@ final class GrainTimers {
     private final RangeCache cache;
     private final byte[] key;
     private final byte[] end;
-    private final TreeSet<byte[]> near = new TreeSet<>(CellNames::compare);
+    private final List<byte[]> near = new ArrayList<>();
     private byte[] horizon;
     private boolean loading;
+
+    /** How many of the first have been shown. */
+    private int shown;
 
     GrainTimers(RangeCache cache, int grain, Timer.Domain domain) {
         this.cache = cache;
         this.key = Grains.keyOf(grain);
-        this.horizon = KeyedTimer.startOf(domain);
+        this.horizon = KeyedTimer.boundBefore(domain);
         this.end = CellNames.endOfState(horizon);
     }
 
-    /** No timer's name is before this. If {@link #knowsFirst}, it is the first timer's. */
-    byte[] bound() {
-        return near.isEmpty() ? horizon : near.first();
-    }
-
-    byte[] horizon() {
-        return horizon;
-    }
-
     long earliestMillis() {
-        return near.isEmpty() && isAtEnd() ? Long.MAX_VALUE : KeyedTimer.timeOf(bound());
+        return millisAt(0);
     }
 
     boolean knowsFirst() {
         return !near.isEmpty();
     }
 
-    void onSet(byte[] name) {
-        if (CellNames.compare(name, horizon) < 0) {
-            near.add(name);
+    byte[] first() {
+        return near.getFirst();
+    }
+
+    long unshownMillis() {
+        return millisAt(shown);
+    }
+
+    int unshownCount() {
+        return near.size() - shown;
+    }
+
+    byte[] firstUnshown() {
+        return near.get(shown);
+    }
+
+    void onShown() {
+        shown++;
+    }
+
+    /** Returns whether that changes what it knows. */
+    boolean onSet(byte[] name) {
+        int found = CellNames.compare(name, horizon) < 0 ? find(name) : 0;
+        if (found < 0) {
+            near.add(-1 - found, name);
+            shown = Math.min(shown, -1 - found);
             trim();
         }
+        return found < 0;
     }
 
-    void onRemoved(byte[] name) {
-        near.remove(name);
+    /** Returns whether that changes what it knows. */
+    boolean onRemoved(byte[] name) {
+        int found = find(name);
+        if (found >= 0) {
+            near.remove(found);
+            shown -= found < shown ? 1 : 0;
+        }
+        return found >= 0;
     }
 
-    /** Moves the horizon on until it has passed so many timers. If that needs a load, it goes on after that. */
+    /** Moves the horizon on until it has passed so many timers that are not shown yet. If that needs a load, it goes on after that. */
     void readOn(int timers, Runnable onLoaded) {
-        while (near.size() < timers && !isAtEnd()) {
+        while (unshownCount() < timers && !isAtEnd()) {
             CachedKey cached = cache.key(key);
             PageQuery query = new PageQuery(key, horizon, end, READ_BYTES);
             if (!cache.knows(cached, LoadedPages.NONE, query)) {
@@ -84,13 +110,23 @@ final class GrainTimers {
         if (!isAtEnd() && CellNames.compare(horizon, bound) < 0) {
             return true;
         }
-        return near.headSet(bound).stream()
+        int found = find(bound);
+        return near.subList(0, found < 0 ? -1 - found : found).stream()
                 .anyMatch(name -> Arrays.equals(KeyedTimer.named(name).key(), timerKey));
     }
 
-    /** The names of the timers that it knows of, in order. */
-    Iterator<byte[]> known() {
-        return near.iterator();
+    /** As {@link Collections#binarySearch}. The timer that fires is the first. */
+    @SuppressWarnings("ReferenceEquality")
+    private int find(byte[] name) {
+        return knowsFirst() && first() == name ? 0 : Collections.binarySearch(near, name, CellNames::compare);
+    }
+
+    /** No timer from this place on is before that time. */
+    private long millisAt(int index) {
+        if (index < near.size()) {
+            return KeyedTimer.timeOf(near.get(index));
+        }
+        return isAtEnd() ? Long.MAX_VALUE : KeyedTimer.timeOf(horizon);
     }
 
     private void load(CachedKey cached, int timers, Runnable onLoaded) {
@@ -119,7 +155,7 @@ final class GrainTimers {
     }
 
     private void trim() {
-        while (near.size() > MOST_NEAR) {
+        while (unshownCount() > MOST_NEAR) {
             horizon = near.removeLast();
         }
     }

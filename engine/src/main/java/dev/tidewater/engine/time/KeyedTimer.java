@@ -7,16 +7,21 @@ import dev.tidewater.engine.wire.ByteReader;
 import dev.tidewater.engine.wire.ByteWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One key's timer, and the name of its cell: {@code domain's state, time, key length, key, tag}. Names sort by time.
  * The cell's value is empty.
  */
-public record KeyedTimer(byte[] key, Timer timer) {
+public record KeyedTimer(byte[] key, Timer timer, byte[] name) {
     private static final byte[] EVENT_TIME = CellNames.startOf("\u0001e");
     private static final byte[] PROCESSING_TIME = CellNames.startOf("\u0001p");
     private static final int TIME_AT = EVENT_TIME.length;
     private static final int KEY_AT = TIME_AT + Long.BYTES;
+
+    public KeyedTimer(byte[] key, Timer timer) {
+        this(key, timer, nameOf(key, timer));
+    }
 
     /** Whether a cell is a timer, and not part of its key's state. */
     public static boolean isTimer(byte[] name) {
@@ -28,16 +33,31 @@ public record KeyedTimer(byte[] key, Timer timer) {
         byte[] key = in.readSized();
         String tag = new String(name, in.position(), in.remaining(), StandardCharsets.UTF_8);
         Timer.Domain domain = isIn(EVENT_TIME, name) ? Timer.Domain.EVENT_TIME : Timer.Domain.PROCESSING_TIME;
-        return new KeyedTimer(key, new Timer(domain, timeOf(name), tag));
+        return new KeyedTimer(key, new Timer(domain, timeOf(name), tag), name);
     }
 
-    public byte[] name() {
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof KeyedTimer that && Arrays.equals(name, that.name);
+    }
+
+    @Override
+    public int hashCode() {
+        return Arrays.hashCode(name);
+    }
+
+    private static byte[] nameOf(byte[] key, Timer timer) {
         return new ByteWriter(KEY_AT + key.length + 8)
                 .write(startOf(timer.domain()))
                 .write(Codecs.LONG.encode(timer.atMillis()))
                 .writeSized(key)
                 .write(timer.tag().getBytes(StandardCharsets.UTF_8))
                 .toArray();
+    }
+
+    /** A bound that comes before the names of all timers, and at which a range deletion may begin. */
+    public static byte[] boundBefore(Timer.Domain domain) {
+        return CellNames.after(startOf(domain));
     }
 
     /** A bound that follows the names of all timers up to a time. */

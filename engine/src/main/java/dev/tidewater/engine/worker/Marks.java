@@ -65,7 +65,8 @@ final class Marks {
             Stage<?, ?> stage = job.stages().get(i);
             if (stage.isInternal() && job.hasEventTime(stage)) {
                 boolean isAwaited = layout.inputs().stream().skip(i).anyMatch(Layout.Input::timers);
-                feeds.add(new Feed(workshop.stages().sendersTo(stage), layout.inputs().get(i), isAwaited, nanos()));
+                feeds.add(new Feed(
+                        workshop.stages().sendersTo(stage), layout.inputs().get(i), isAwaited, nanos()));
             }
         }
     }

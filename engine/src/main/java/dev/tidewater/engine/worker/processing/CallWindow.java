@@ -34,8 +34,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A request to a service cannot be taken back, so it is made only by a call that can no longer become stale.
  */
 final class CallWindow {
-    private static final int MAX_TIMERS_PER_SEARCH = 512;
-    private static final int MAX_NEW_TIMERS_PER_SEARCH = 128;
+    private static final int MAX_PENDING_TIMERS = 512;
     private static final int EVENTS_PER_SEARCH = 16;
 
     /** A busy key makes its later calls stale all the time. This keeps what they cost linear in what they read. */
@@ -306,27 +305,27 @@ final class CallWindow {
             return;
         }
         long nowMillis = nowMillis(loop.wallMillis());
-        int most = Math.min(MAX_TIMERS_PER_SEARCH, calls.timerCount() + MAX_NEW_TIMERS_PER_SEARCH);
-        List<KeyedTimer> upcoming = calls.hasProcessingTimers()
-                ? timers.upcoming(Timer.Domain.PROCESSING_TIME, nowMillis, most)
-                : timers.upcoming(Timer.Domain.EVENT_TIME, input.readWatermark(), most);
+        Timer.Domain domain = calls.hasProcessingTimers() ? Timer.Domain.PROCESSING_TIME : Timer.Domain.EVENT_TIME;
+        long limitMillis = calls.hasProcessingTimers() ? nowMillis : input.readWatermark();
+        timers.lookAhead(domain, limitMillis, timer -> calls.of(timer) != null || addTimer(timer, nowMillis));
         // Timers that were set since the last search can be due before those that it left waiting for room.
         timersToStart.forEach(left -> left.isQueued = false);
         timersToStart.clear();
-        for (KeyedTimer timer : upcoming) {
-            PendingCall pending = calls.of(timer);
-            if (pending == null && calls.timerShare.hasRoomForCall()) {
-                CachedKey key = cache.key(timer.key());
-                long watermark = PendingCalls.isInProcessingTime(timer)
-                        ? watermark()
-                        : input.watermarkReaching(timer.timer().atMillis());
-                pending = calls.addTimer(key, timer, Math.max(watermark, keys.leastWatermarkOf(key)), nowMillis);
-            }
-            if (pending != null && pending.phase == Phase.IDLE) {
-                enqueue(pending, timersToStart);
-            }
+        calls.idleTimers(domain).forEach(pending -> enqueue(pending, timersToStart));
+        timerTurnsUntilSearch = calls.timerCount() / 4;
+    }
+
+    /** Returns whether there was room for it. */
+    private boolean addTimer(KeyedTimer timer, long nowMillis) {
+        if (calls.timerCount() >= MAX_PENDING_TIMERS || !calls.timerShare.hasRoomForCall()) {
+            return false;
         }
-        timerTurnsUntilSearch = upcoming.size() == most && most < MAX_TIMERS_PER_SEARCH ? 1 : upcoming.size() / 4;
+        CachedKey key = cache.key(timer.key());
+        long watermark = PendingCalls.isInProcessingTime(timer)
+                ? watermark()
+                : input.watermarkReaching(timer.timer().atMillis());
+        calls.addTimer(key, timer, Math.max(watermark, keys.leastWatermarkOf(key)), nowMillis);
+        return true;
     }
 
     private List<PendingCall> cancelledByHead(CachedKey key) {

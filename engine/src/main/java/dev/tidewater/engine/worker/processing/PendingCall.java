@@ -40,7 +40,7 @@ final class PendingCall {
         }
     }
 
-    record OfTimer(KeyedTimer timer, byte[] name, long nowMillis) implements Work {}
+    record OfTimer(KeyedTimer timer, long nowMillis) implements Work {}
 
     /** What the pending calls of one key share. */
     static final class Key {

@@ -1,9 +1,9 @@
 package dev.tidewater.engine.worker.processing;
 
 import dev.tidewater.api.Timer;
-import dev.tidewater.engine.cell.CellNames;
 import dev.tidewater.engine.input.InputBatch;
 import dev.tidewater.engine.input.InputQueue;
+import dev.tidewater.engine.keyspace.Grains;
 import dev.tidewater.engine.state.CachedKey;
 import dev.tidewater.engine.state.RunAheadBudget;
 import dev.tidewater.engine.time.KeyedTimer;
@@ -11,12 +11,14 @@ import dev.tidewater.engine.worker.call.ServiceRequests;
 import dev.tidewater.engine.worker.processing.PendingCall.OfEvent;
 import dev.tidewater.engine.worker.processing.PendingCall.OfTimer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,10 @@ import org.jspecify.annotations.Nullable;
  * class also holds the clocks still wherever their moving would put a timer before a call that is already under way.
  */
 final class PendingCalls {
+    private static final Comparator<PendingCall> TIMERS_IN_TURN = Comparator.<PendingCall>comparingLong(
+                    pending -> ((OfTimer) pending.work).timer().timer().atMillis())
+            .thenComparingInt(pending -> Grains.of(pending.key.cached.hash()));
+
     private final InputQueue input;
     private final @Nullable RangeTimers timers;
     private final ServiceRequests services;
@@ -38,7 +44,7 @@ final class PendingCalls {
     final RunAheadBudget.Share timerShare;
 
     private final Deque<PendingCall> events = new ArrayDeque<>();
-    private final Map<byte[], PendingCall> timersByName = new TreeMap<>(CellNames::compare);
+    private final Map<KeyedTimer, PendingCall> byTimer = new LinkedHashMap<>();
     private final IdentityHashMap<CachedKey, PendingCall.Key> keys = new IdentityHashMap<>();
     private long lastEventOffset = -1;
     private long latestNowMillis;
@@ -59,11 +65,11 @@ final class PendingCalls {
     }
 
     boolean isEmpty() {
-        return events.isEmpty() && timersByName.isEmpty();
+        return events.isEmpty() && byTimer.isEmpty();
     }
 
     int timerCount() {
-        return timersByName.size();
+        return byTimer.size();
     }
 
     boolean hasProcessingTimers() {
@@ -96,11 +102,23 @@ final class PendingCalls {
 
     @Nullable
     PendingCall of(KeyedTimer timer) {
-        return timersByName.isEmpty() ? null : timersByName.get(timer.name());
+        return byTimer.isEmpty() ? null : byTimer.get(timer);
     }
 
     List<PendingCall> all() {
-        return Stream.concat(events.stream(), timersByName.values().stream()).toList();
+        return Stream.concat(events.stream(), byTimer.values().stream()).toList();
+    }
+
+    /** The timers of one domain that are not under way, about in the order of their turns. */
+    List<PendingCall> idleTimers(Timer.Domain domain) {
+        List<PendingCall> idle = new ArrayList<>();
+        byTimer.forEach((timer, pending) -> {
+            if (pending.phase == PendingCall.Phase.IDLE && timer.timer().domain() == domain) {
+                idle.add(pending);
+            }
+        });
+        idle.sort(TIMERS_IN_TURN);
+        return idle;
     }
 
     /** Events must be added in order. */
@@ -122,9 +140,8 @@ final class PendingCalls {
             frozenNowMillis = nowMillis(nowMillis);
             processingTimers++;
         }
-        OfTimer work = new OfTimer(timer, timer.name(), nowMillis);
-        PendingCall pending = add(key, work, watermark, timerShare);
-        timersByName.put(work.name(), pending);
+        PendingCall pending = add(key, new OfTimer(timer, nowMillis), watermark, timerShare);
+        byTimer.put(timer, pending);
         return pending;
     }
 
@@ -136,7 +153,7 @@ final class PendingCalls {
                 pending.key.events.removeFirst();
             }
             case OfTimer timer -> {
-                timersByName.remove(timer.name());
+                byTimer.remove(timer.timer());
                 processingTimers -= isInProcessingTime(timer.timer()) ? 1 : 0;
             }
         }

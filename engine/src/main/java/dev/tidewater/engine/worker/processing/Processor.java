@@ -103,6 +103,9 @@ public final class Processor {
             workshop.pulse().waited(Pulse.Stage.QUEUE, loop.nanos() - batch.readNanos());
         }
         boolean more = applyEvents(deadlineNanos);
+        if (timers != null) {
+            timers.deleteFired();
+        }
         if (input.position() != sealed.offset() || !changes.isEmpty()) {
             workshop.committer().commitSoon();
         }
@@ -307,7 +310,7 @@ public final class Processor {
         switch (window.fire(key, due.get(), nowMillis)) {
             case Outcome.Done _, Outcome.Late _ -> {
                 // First, since the call may have set the same timer again.
-                own.onFired(key, timer);
+                own.onFired(key, due.get());
                 accept(key);
             }
             case Outcome.Waits _ -> {
@@ -320,7 +323,7 @@ public final class Processor {
                             timer + " failed (" + reason + ") and no dead-letter topic can take it",
                             null);
                 }
-                own.onFired(key, timer);
+                own.onFired(key, due.get());
             }
             case Outcome.Failed(Throwable error) -> {
                 return block(siteOf(due.get()), "for " + timer + " the function threw " + error, error);
@@ -341,7 +344,7 @@ public final class Processor {
             return block(site, "no dead-letter topic can take " + due.timer(), null);
         }
         window.skip(due);
-        Objects.requireNonNull(timers).onFired(key, due.timer());
+        Objects.requireNonNull(timers).onFired(key, due);
         workshop.skips().onTimerSkipped(site, workshop.committer());
         return true;
     }

@@ -13,15 +13,13 @@ import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.call.TimerChanges;
 import dev.tidewater.engine.worker.committing.ChangedCells;
 import dev.tidewater.engine.worker.committing.CommitDraft;
-import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** One epoch's timers: writes their cells, and says which is to fire next. */
 final class RangeTimers {
     private static final byte[] EMPTY = {};
-
-    /** After this many of a grain's timers have fired, their deletions are replaced by one. */
-    private static final int FIRINGS_PER_RANGE_DELETION = 64;
 
     private final RangeCache cache;
     private final ChangedCells changes;
@@ -29,7 +27,11 @@ final class RangeTimers {
     private final Agenda eventTime;
     private final Agenda processingTime;
     private final WriteSet writes = new WriteSet();
-    private final int[][] firings = new int[Timer.Domain.values().length][Grains.COUNT];
+
+    /** The last of a row of timers of one grain and domain that have fired, and whose cells are yet to be deleted. */
+    private @Nullable KeyedTimer lastFired;
+
+    private int lastFiredGrain;
 
     RangeTimers(Workshop workshop, Slice slice, RangeCache cache, ChangedCells changes) {
         this.cache = cache;
@@ -72,9 +74,12 @@ final class RangeTimers {
         return itsDomainIsNext && !agendaOf(domain).mayHaveBefore(key, timer.name());
     }
 
-    List<KeyedTimer> upcoming(Timer.Domain domain, long limitMillis, int most) {
+    /** See {@link Agenda#lookAhead}. */
+    void lookAhead(Timer.Domain domain, long limitMillis, Predicate<KeyedTimer> taker) {
         Agenda agenda = agendaOf(domain);
-        return agenda.earliestMillis() > limitMillis ? List.of() : agenda.upcoming(limitMillis, most);
+        if (agenda.earliestMillis() <= limitMillis) {
+            agenda.lookAhead(limitMillis, taker);
+        }
     }
 
     void write(CachedKey key, TimerChanges ofOneCall) {
@@ -83,16 +88,26 @@ final class RangeTimers {
         }
     }
 
-    /** Deletes the timer that was first. Without range deletions, each new owner would read past all that ever fired. */
-    void onFired(CachedKey key, Timer timer) {
-        write(key, timer, false);
+    /** Takes the timer that was first off the agenda. {@link #deleteFired} must follow before the next commit is sealed. */
+    void onFired(CachedKey key, KeyedTimer timer) {
         int grain = Grains.of(key.hash());
-        if (++firings[timer.domain().ordinal()][grain] % FIRINGS_PER_RANGE_DELETION == 0) {
+        Timer.Domain domain = timer.timer().domain();
+        if (lastFired != null
+                && (grain != lastFiredGrain || domain != lastFired.timer().domain())) {
+            deleteFired();
+        }
+        lastFired = timer;
+        lastFiredGrain = grain;
+        agendaOf(domain).onRemoved(grain, timer.name());
+    }
+
+    /** One range deletion serves for a whole row of timers, and spares each new owner reading past all that ever fired. */
+    void deleteFired() {
+        if (lastFired != null) {
             writes.clear();
-            writes.deleteRange(
-                    CellNames.after(KeyedTimer.startOf(timer.domain())),
-                    CellNames.after(new KeyedTimer(key.bytes(), timer).name()));
-            addWrites(grain);
+            writes.deleteRange(KeyedTimer.boundBefore(lastFired.timer().domain()), CellNames.after(lastFired.name()));
+            addWrites(lastFiredGrain);
+            lastFired = null;
         }
     }
 
@@ -104,6 +119,10 @@ final class RangeTimers {
     private void write(CachedKey key, Timer timer, boolean set) {
         byte[] name = new KeyedTimer(key.bytes(), timer).name();
         int grain = Grains.of(key.hash());
+        if (lastFired != null && CellNames.compare(name, lastFired.name()) <= 0) {
+            // Left until later, the deletion might take this timer too.
+            deleteFired();
+        }
         writes.clear();
         writes.put(name, set ? EMPTY : null);
         addWrites(grain);
