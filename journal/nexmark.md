@@ -32,6 +32,12 @@ the stages that read the inputs. Query 11 on two workers was worse: ranges are d
 `StageBalancer` now plans each stage by itself. That needs no estimate of what a stage's events cost. It falls back on the joint plan when a stage has fewer
 partitions than there are workers, or when one key would overload its worker; a failover always uses the joint plan. Both faults remain possible there.
 
+## A JVM option makes every lambda a native call
+Workers run with `-XX:PerMethodTrapLimit=0`, so that the compiler [compiles every branch](cold-workers.md). With it, the profiles show `Unsafe.allocateInstance` as a
+native call wherever a lambda captures a value, so the compiler evidently gives up that intrinsic too. It is 6 to 8% of the engine's thread and 10% of the readers'.
+With the two trap limits at their defaults that frame was gone, and query 5 took 17.6 s of the engine's thread where it had taken 23.4, and 8.2 s of the readers' where it had taken 11.2.
+That is one run each, at rest. It says nothing of a move, which is what the options are for.
+
 ## What is still slow
 - **The first second of a move** is the worst in queries 3 and 11. We have not found why.
   A range with timers can do nothing until all its 64 grains have loaded, so we guessed that loads of 16 KB were too large. With 512 bytes at first, its timers were known after 86 to 109 ms,
