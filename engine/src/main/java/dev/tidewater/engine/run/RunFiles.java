@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
@@ -104,7 +103,7 @@ public final class RunFiles {
 
     /** Loads that one thread makes in a row. Those of neighbouring keys share their reads. */
     public final class LoadBatch {
-        private final Map<Layer, LayerReader> readers = new IdentityHashMap<>();
+        private final IdentityHashMap<Layer, LayerReader> readers = new IdentityHashMap<>();
 
         /** As {@link RunFiles#load}, from what is nearby. */
         public List<Page> load(List<Layer> newestFirst, PageQuery query) throws IOException {
