@@ -8,7 +8,8 @@ import java.util.function.Predicate;
 /** Waits for a job whose nodes somebody else is starting, in whatever order they come up. */
 final class Awaiting {
     private static final Duration PAUSE = Duration.ofSeconds(1);
-    private static final Duration PATIENCE = Duration.ofMinutes(5);
+    /** A controller starts only when the import of a history has ended. */
+    private static final Duration PATIENCE = Duration.ofMinutes(30);
 
     private Awaiting() {}
 
