@@ -117,6 +117,7 @@ public final class Node {
         var _ = granted.thenRunAsync(() -> {
             drill.ifPresent(WarmUp::stop);
             LowPriority.forJvmBackgroundWork();
+            EarlyCollections.start(loop);
         });
         BooleanSupplier warm = () -> drill.map(WarmUp::isWarm).orElse(true);
         run(() -> warm.getAsBoolean() && monitor.hasJoined(), () -> {
