@@ -80,9 +80,12 @@ abstract sealed class CellCursor {
     }
 
     final void standOn(byte[] newName, int newNameLength, byte[] newValue, int start, int length) {
-        name = newName;
+        // They seldom change, and storing a reference costs a barrier.
+        if (name != newName || value != newValue) {
+            name = newName;
+            value = newValue;
+        }
         nameLength = newNameLength;
-        value = newValue;
         valueStart = start;
         valueLength = length;
         access.onCellRead(length);
@@ -124,22 +127,30 @@ abstract sealed class CellCursor {
 
         @Override
         boolean next() {
+            // The usual step of a long walk, kept small enough to be compiled into its caller.
+            if (inPage && !hasStored && !pageGoesOn && write >= writes.size()) {
+                if (reader.next()) {
+                    return standOnStored();
+                }
+                inPage = false;
+            }
+            return nextOfBoth();
+        }
+
+        private boolean standOnStored() {
+            standOn(reader.name(), reader.nameLength(), reader.array(), reader.valueStart(), reader.valueLength());
+            return true;
+        }
+
+        private boolean nextOfBoth() {
             while (true) {
                 hasStored = hasStored || findStored();
                 boolean hasWrite = write < writes.size() && CellNames.compare(writes.name(write), until) < 0;
                 int order = !hasWrite ? -1 : !hasStored ? 1 : reader.compareTo(writes.name(write));
                 if (order < 0) {
                     boolean found = hasStored;
-                    if (found) {
-                        standOn(
-                                reader.name(),
-                                reader.nameLength(),
-                                reader.array(),
-                                reader.valueStart(),
-                                reader.valueLength());
-                    }
                     hasStored = false;
-                    return found;
+                    return found && standOnStored();
                 }
                 hasStored &= order > 0;
                 if (standOnWrite(write++)) {
