@@ -42,6 +42,7 @@ public final class EventLoop implements Loop, Executor, AutoCloseable {
     private final Thread thread;
     private long timersScheduled;
     private long actionStartNanos;
+    private volatile long idleNanos;
     private volatile boolean parked;
     private volatile boolean stopped;
 
@@ -55,6 +56,11 @@ public final class EventLoop implements Loop, Executor, AutoCloseable {
     @Override
     public long nanos() {
         return System.nanoTime() - originNanos;
+    }
+
+    @Override
+    public long idleNanos() {
+        return idleNanos;
     }
 
     @Override
@@ -159,10 +165,11 @@ public final class EventLoop implements Loop, Executor, AutoCloseable {
         }
     }
 
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Only this thread writes.
     private void parkIfIdle() {
         Timer next = timers.peek();
-        long idleNanos = next == null ? LONGEST_DELAY_NANOS : next.dueNanos() - actionStartNanos;
-        if (idleNanos <= 0) {
+        long parkNanos = next == null ? LONGEST_DELAY_NANOS : next.dueNanos() - actionStartNanos;
+        if (parkNanos <= 0) {
             return;
         }
         // A poster adds mail and then reads the flag. We do the reverse, so one of us sees the other.
@@ -170,7 +177,9 @@ public final class EventLoop implements Loop, Executor, AutoCloseable {
         if (mail.isEmpty() && !stopped) {
             // An interrupt left by a job's function would turn every park into a spin.
             Thread.interrupted();
-            LockSupport.parkNanos(this, idleNanos);
+            LockSupport.parkNanos(this, parkNanos);
+            // Whatever it overslept was a wait for a core.
+            idleNanos += Math.min(parkNanos, nanos() - actionStartNanos);
         }
         parked = false;
     }

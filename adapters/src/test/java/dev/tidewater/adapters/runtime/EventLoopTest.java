@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -38,6 +39,23 @@ class EventLoopTest {
         });
         await().until(() -> ran.contains("last"));
         assertThat(ran).containsExactly("mail", "first", "second", "third", "last");
+    }
+
+    @Test
+    void countsAsIdleOnlyTheTimeInWhichItHadNothingToDo() throws Exception {
+        CompletableFuture<Long> idleWhileBusy = new CompletableFuture<>();
+        loop.execute(() -> {
+            long before = loop.idleNanos();
+            LockSupport.parkNanos(20_000_000);
+            loop.schedule(0, () -> idleWhileBusy.complete(loop.idleNanos() - before));
+        });
+        assertThat(idleWhileBusy.get()).isZero();
+
+        long before = loop.idleNanos();
+        await().until(() -> {
+            loop.execute(() -> {});
+            return loop.idleNanos() - before > 50_000_000;
+        });
     }
 
     @Test

@@ -5,11 +5,12 @@ import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.run.Layer;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.List;
 import java.util.PriorityQueue;
 
 /**
  * One node's budget for background transfer, sent and received together. Pieces take turns by rank, at the
- * {@link TransferRate}. {@link #treatmentOf} has the only exceptions.
+ * {@link TransferRate}. {@link #treatmentOf} and {@link #giveOverdueAnswers} are the only exceptions.
  *
  * <p>A rate that is too high builds a queue for as long as it takes to notice. So a node also limits what it has asked for
  * and not received, and the queue that it can cause is never longer than that.
@@ -38,7 +39,7 @@ public final class Pacer {
         NOT_NOW
     }
 
-    private record Turn(int rank, long serial, int bytes, Runnable action) {
+    private record Turn(int rank, long serial, long sinceNanos, int bytes, Runnable action) {
         static final Comparator<Turn> ORDER =
                 Comparator.comparingInt(Turn::rank).thenComparingLong(Turn::serial);
     }
@@ -67,8 +68,10 @@ public final class Pacer {
     private long moveStartNanos;
 
     private long windowStartNanos;
+    private long idleAtWindowStartNanos;
     private long windowBytes;
     private boolean windowHadCommit;
+    private boolean windowHadWorkingSet;
     private long recentBytesPerSecond;
 
     Pacer(Loop loop, Settings settings) {
@@ -76,6 +79,7 @@ public final class Pacer {
         this.settings = settings;
         this.rate = new TransferRate(settings);
         this.windowStartNanos = loop.nanos();
+        this.idleAtWindowStartNanos = loop.idleNanos();
         this.freeAtNanos = loop.nanos();
         this.hurryUntilNanos = loop.nanos();
         this.asideUntilNanos = loop.nanos();
@@ -97,8 +101,7 @@ public final class Pacer {
      * @param couldRun whether it was waiting for the loop or a quick miss, rather than for the transfer itself
      */
     public void onQueueing(long nanos, boolean couldRun) {
-        // Each key that comes with the working set spares the loop a miss, which costs it several times as much.
-        if (couldRun && workingSetAsks == 0) {
+        if (couldRun) {
             rate.onQueueing(nanos);
         }
         // A small move is better got over with, since misses are quicker once it has landed.
@@ -116,6 +119,13 @@ public final class Pacer {
         return loop.nanos() < asideUntilNanos;
     }
 
+    /** Whether a move's first seconds leave no time for work that can wait, such as merges and prefetches. */
+    public boolean isPressed() {
+        return moveBytes > 0
+                && loop.nanos() - moveStartNanos < TransferRate.graceNanos(settings)
+                && !rate.hasTimeToSpare();
+    }
+
     /**
      * @param bytesToMove what this node has yet to send or receive
      * @param commitInFlightNanos the age of the commit in flight: in the worst queues none finishes within a window
@@ -130,10 +140,15 @@ public final class Pacer {
                 rate.onCommit(commitInFlightNanos);
             }
             recentBytesPerSecond = (long) (windowBytes * 1e9 / elapsedNanos);
+            rate.onIdle((double) (loop.idleNanos() - idleAtWindowStartNanos) / elapsedNanos);
+            rate.setSparesMisses(workingSetAsks > 0 || windowHadWorkingSet);
+            idleAtWindowStartNanos = loop.idleNanos();
             rate.endWindow((double) recentBytesPerSecond, demand(), bytesToMove, loop.nanos() - moveStartNanos);
             windowStartNanos += elapsedNanos;
             windowBytes = 0;
             windowHadCommit = false;
+            windowHadWorkingSet = false;
+            giveOverdueAnswers();
             scheduleTurn();
         }
     }
@@ -160,7 +175,8 @@ public final class Pacer {
     }
 
     void answer(int rank, int bytes, Runnable action) {
-        answers.add(new Turn(rank, nextSerial++, bytes, action));
+        windowHadWorkingSet |= rank == WORKING_SET;
+        answers.add(new Turn(rank, nextSerial++, loop.nanos(), bytes, action));
         scheduleTurn();
     }
 
@@ -177,7 +193,7 @@ public final class Pacer {
         if (isHurried(rank)) {
             loop.schedule(0, send);
         } else {
-            asks.add(new Turn(rank, nextSerial++, bytes, send));
+            asks.add(new Turn(rank, nextSerial++, loop.nanos(), bytes, send));
             scheduleTurn();
         }
     }
@@ -220,12 +236,26 @@ public final class Pacer {
     private void takeTurn() {
         Turn turn = nextQueue().poll();
         if (turn != null) {
-            freeAtNanos = Math.max(freeAtNanos, loop.nanos() - BURST_NANOS)
-                    + (long) (turn.bytes() * 1e9 / rate.bytesPerSecond());
-            windowBytes += turn.bytes();
-            turn.action().run();
+            take(turn);
         }
         scheduled = false;
         scheduleTurn();
+    }
+
+    private void take(Turn turn) {
+        freeAtNanos =
+                Math.max(freeAtNanos, loop.nanos() - BURST_NANOS) + (long) (turn.bytes() * 1e9 / rate.bytesPerSecond());
+        windowBytes += turn.bytes();
+        turn.action().run();
+    }
+
+    /** An asker that waited any longer would take this node for dead, and send even its misses to the store. */
+    private void giveOverdueAnswers() {
+        long askedByNanos = loop.nanos() - Sources.bulkTimeout(settings).toNanos() / 2;
+        List<Turn> overdue = answers.stream()
+                .filter(turn -> turn.sinceNanos() <= askedByNanos)
+                .toList();
+        answers.removeAll(overdue);
+        overdue.forEach(this::take);
     }
 }

@@ -111,9 +111,9 @@ public final class RangeState {
         return local || sources.predecessors().findAny().isPresent();
     }
 
-    /** Whether its misses go to its own disk. */
-    public boolean isLocal() {
-        return local;
+    /** Only from its own disk, and not while a move needs the time. A key asks again at each of its next calls. */
+    public boolean mayPrefetch() {
+        return local && !facilities.pacer().isPressed();
     }
 
     public long bytesLeft() {
@@ -151,7 +151,7 @@ public final class RangeState {
                 upkeep.dropWorkingSets();
             }
             runs.resume();
-            if (!facilities.pacer().isStandingAside()) {
+            if (!facilities.pacer().isStandingAside() && !facilities.pacer().isPressed()) {
                 upkeep.mergeIfDue();
             }
         }

@@ -6,6 +6,7 @@ import dev.tidewater.engine.protocol.Grant;
 import dev.tidewater.engine.protocol.Grant.Source;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
+import dev.tidewater.engine.protocol.Settings;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -33,6 +34,10 @@ final class Sources {
         this.predecessors =
                 grant.predecessors().stream().map(Grant.Predecessor::epoch).collect(Collectors.toSet());
         this.sources = grant.sources();
+    }
+
+    static Duration bulkTimeout(Settings settings) {
+        return settings.failureTimeout().multipliedBy(4);
     }
 
     void update(Grant grant) {
@@ -91,7 +96,7 @@ final class Sources {
             then.accept(Optional.empty());
             return;
         }
-        ask(source, request, answer, facilities.settings().failureTimeout().multipliedBy(4), ended, then);
+        ask(source, request, answer, bulkTimeout(facilities.settings()), ended, then);
     }
 
     <T extends Response> void askUrgently(

@@ -9,18 +9,24 @@ import java.time.Duration;
  * seconds, in which nearly every event misses and both sides are busiest, it never falls below the rate that would end the move
  * by its deadline.
  *
+ * <p>Queues show only once the processor is full, and then the next burst or collection puts events far behind. So the rate also
+ * keeps a reserve: it rises only while the engine's thread is idle for half of the time, and falls when less than a third is left.
+ *
  * <p>"Usual" changes with the load, and a new worker has never seen any. So when backing off has not helped for a while,
  * transfer pauses, and what is seen then is not of its making.
  */
 final class TransferRate {
     private static final double LEAST_BYTES_PER_SECOND = 4 << 20;
     private static final double FIRST_BYTES_PER_SECOND = 12 << 20;
+    private static final double LEAST_WORKING_SET_BYTES_PER_SECOND = 20 << 20;
     private static final double RISE = 1.12;
     private static final double FALL = 0.8;
     private static final long TOLERATED_DELAY_NANOS = Duration.ofMillis(8).toNanos();
     private static final int DELAYED_WINDOWS_BEFORE_PAUSE = 6;
     private static final int WINDOWS_PER_PAUSE = 3;
     private static final int DEADLINES_PER_GRACE = 12;
+    private static final double IDLE_SHARE_TO_RISE = 0.5;
+    private static final double IDLE_SHARE_TO_HOLD = 0.35;
     private static final long UNKNOWN = Long.MAX_VALUE;
 
     /** What the node had to transfer as a window ended. */
@@ -36,6 +42,8 @@ final class TransferRate {
     private double floor;
     private long quickestCommitNanos = UNKNOWN;
     private long longestQueueingNanos;
+    private double idleShare = 1;
+    private boolean sparesMisses;
     private long usualCommitNanos = UNKNOWN;
     private int delayedWindows;
     private int pausedWindowsLeft;
@@ -61,6 +69,23 @@ final class TransferRate {
         longestQueueingNanos = Math.max(longestQueueingNanos, nanos);
     }
 
+    void onIdle(double share) {
+        idleShare = (idleShare + share) / 2;
+    }
+
+    /** Says whether a working set is on its way. Slowing that saves nothing: its keys would come one by one, at a higher price. */
+    void setSparesMisses(boolean spares) {
+        sparesMisses = spares;
+    }
+
+    boolean hasTimeToSpare() {
+        return idleShare >= IDLE_SHARE_TO_RISE;
+    }
+
+    static long graceNanos(Settings settings) {
+        return settings.moveDeadline().toNanos() / DEADLINES_PER_GRACE;
+    }
+
     /** @param bytesLeft of this node's part in the move */
     void endWindow(double usedBytesPerSecond, Demand demand, long bytesLeft, long moveAgeNanos) {
         if (settings.transferBytesPerSecond() > 0) {
@@ -78,7 +103,8 @@ final class TransferRate {
         } else {
             steer(usedBytesPerSecond, demand);
             floor = bytesLeft == 0 ? 0 : Math.max(floor, neededRate(bytesLeft, moveAgeNanos));
-            bytesPerSecond = Math.max(bytesPerSecond, Math.max(floor, LEAST_BYTES_PER_SECOND));
+            double least = sparesMisses ? LEAST_WORKING_SET_BYTES_PER_SECOND : LEAST_BYTES_PER_SECOND;
+            bytesPerSecond = Math.max(bytesPerSecond, Math.max(floor, least));
         }
         quickestCommitNanos = UNKNOWN;
         longestQueueingNanos = 0;
@@ -86,7 +112,7 @@ final class TransferRate {
 
     private double neededRate(long bytesLeft, long moveAgeNanos) {
         long deadlineNanos = settings.moveDeadline().toNanos();
-        long graceNanos = deadlineNanos / DEADLINES_PER_GRACE;
+        long graceNanos = graceNanos(settings);
         // It aims a little early, and a third is added for the pauses.
         long nanosLeft = Math.max(deadlineNanos - graceNanos - moveAgeNanos, graceNanos);
         return moveAgeNanos < graceNanos ? 0 : bytesLeft * 1.33e9 / nanosLeft;
@@ -106,11 +132,13 @@ final class TransferRate {
         }
         boolean commitsAreSlow = quickestCommitNanos != UNKNOWN
                 && quickestCommitNanos > usualCommitNanos + usualCommitNanos / 3 + TOLERATED_DELAY_NANOS;
-        delayedWindows = commitsAreSlow ? delayedWindows + 1 : Math.max(0, delayedWindows - 1);
-        if (commitsAreSlow || longestQueueingNanos > 3 * TOLERATED_DELAY_NANOS) {
+        delayedWindows = commitsAreSlow && !sparesMisses ? delayedWindows + 1 : Math.max(0, delayedWindows - 1);
+        boolean loopIsFull = idleShare < IDLE_SHARE_TO_HOLD || longestQueueingNanos > 3 * TOLERATED_DELAY_NANOS;
+        boolean mayRise = sparesMisses ? idleShare >= IDLE_SHARE_TO_HOLD : hasTimeToSpare();
+        if (commitsAreSlow || (loopIsFull && !sparesMisses)) {
             // What has been asked for may be well above what the link has been carrying.
             bytesPerSecond = FALL * Math.min(bytesPerSecond, Math.max(usedBytesPerSecond, bytesPerSecond / 2));
-        } else if (usedBytesPerSecond > (demand == Demand.WAITING_TO_ASK ? 0.25 : 0.6) * bytesPerSecond) {
+        } else if (mayRise && usedBytesPerSecond > (demand == Demand.WAITING_TO_ASK ? 0.25 : 0.6) * bytesPerSecond) {
             // Where answers take long, it is the bytes in flight that hold asks back, and they follow the rate.
             bytesPerSecond *= RISE;
         }

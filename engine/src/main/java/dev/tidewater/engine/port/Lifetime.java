@@ -57,6 +57,11 @@ public final class Lifetime {
         }
 
         @Override
+        public long idleNanos() {
+            return outer.loop().idleNanos();
+        }
+
+        @Override
         public Coroutine coroutine(Runnable code) {
             return outer.loop().coroutine(code);
         }

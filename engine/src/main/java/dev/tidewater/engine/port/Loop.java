@@ -12,6 +12,14 @@ public interface Loop {
         return nanos();
     }
 
+    /**
+     * How much of {@link #nanos} it has had nothing to do. The rest includes its waits for a core and for the collector, so
+     * this also shows what other threads leave it.
+     */
+    default long idleNanos() {
+        return nanos();
+    }
+
     /** Time of day. It may jump. */
     long wallMillis();
 

@@ -7,6 +7,7 @@ import java.util.TreeMap;
 public final class ManualLoop implements Loop {
     private final TreeMap<Long, Runnable> due = new TreeMap<>();
     private long now;
+    private long busyNanos;
 
     /** Returns whether there was anything to run. */
     boolean runNext() {
@@ -37,6 +38,16 @@ public final class ManualLoop implements Loop {
     @Override
     public long nanos() {
         return now;
+    }
+
+    /** Says that the loop has worked for part of the time that has passed. */
+    void wasBusyFor(long nanos) {
+        busyNanos += nanos;
+    }
+
+    @Override
+    public long idleNanos() {
+        return now - busyNanos;
     }
 
     @Override

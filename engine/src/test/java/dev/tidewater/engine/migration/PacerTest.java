@@ -37,6 +37,69 @@ class PacerTest {
         assertThat(longestQueue / MILLI).isLessThan(60);
     }
 
+    /** Events take 30% of the loop, and 100 MB/s would take the rest. Nothing queues, so only the idle time shows that. */
+    @Test
+    void leavesTheLoopAReserveThoughNothingQueues() {
+        commit();
+        tick(0);
+        work(0.3, 0.7 / 100e6, 0);
+        for (int piece = 0; piece < 64; piece++) {
+            pull(1000, 1);
+        }
+        loop.runFor(SECONDS * 1000 * MILLI);
+
+        assertThat(movedBytes / 1e6 / SECONDS).isBetween(20.0, 50.0);
+    }
+
+    @Test
+    void aLoopThatHasNoReserveStillEndsTheMoveByItsDeadline() {
+        long moveBytes = 4L << 30;
+        work(0.9, 0, 0);
+        for (int piece = 0; piece < 64; piece++) {
+            pull(1000, 1);
+        }
+        while (movedBytes < moveBytes) {
+            pacer.tick(moveBytes - movedBytes, 0);
+            loop.runFor(Settings.DEFAULTS.tickInterval().toNanos());
+            assertThat(loop.nanos()).isLessThan(Settings.DEFAULTS.moveDeadline().toNanos());
+        }
+    }
+
+    @Test
+    void workThatCanWaitDoesSoOnlyInTheFirstSecondsOfABusyMove() {
+        work(0.9, 0, 0);
+        assertThat(isPressedAfter(5, 0)).isFalse();
+        assertThat(isPressedAfter(5, 1 << 30)).isTrue();
+        assertThat(isPressedAfter(10, 1 << 30)).isFalse();
+    }
+
+    @Test
+    void nothingWaitsForAMoveOnALoopWithTimeToSpare() {
+        work(0.3, 0, 0);
+        assertThat(isPressedAfter(5, 1 << 30)).isFalse();
+    }
+
+    @Test
+    void aPieceIsAnsweredBeforeItsAskerGivesUpThoughOthersAlwaysGoFirst() {
+        work(0.9, 0, 0);
+        for (int piece = 0; piece < 8; piece++) {
+            answerAgainAndAgain(Pacer.RUNS, () -> {});
+        }
+        pacer.answer(Pacer.RUNS + 1, PIECE_BYTES, () -> movedBytes++);
+        tickFor(4, 1 << 30);
+        assertThat(movedBytes).isOne();
+        assertThat(loop.nanos())
+                .isLessThan(Sources.bulkTimeout(Settings.DEFAULTS).toNanos());
+    }
+
+    @Test
+    void aWorkingSetIsNotSlowedForAFullLoop() {
+        work(0.9, 0, 0);
+        answerAgainAndAgain(Pacer.WORKING_SET, () -> movedBytes += PIECE_BYTES);
+        tickFor(5, 1 << 30);
+        assertThat(movedBytes / 1e6 / 5).isGreaterThan(18);
+    }
+
     @Test
     void answersGoOutWhileAsksWaitForTheirOwn() {
         for (int piece = 0; piece < 64; piece++) {
@@ -92,6 +155,31 @@ class PacerTest {
                         pull(megabytesPerSecond, answerMillis);
                     });
                 }));
+    }
+
+    private void answerAgainAndAgain(int rank, Runnable onAnswered) {
+        pacer.answer(rank, PIECE_BYTES, () -> {
+            onAnswered.run();
+            answerAgainAndAgain(rank, onAnswered);
+        });
+    }
+
+    private void tickFor(int seconds, long bytesToMove) {
+        for (int ticks = 0; ticks < 20 * seconds; ticks++) {
+            loop.runFor(50 * MILLI);
+            pacer.tick(bytesToMove, 0);
+        }
+    }
+
+    private boolean isPressedAfter(int seconds, long bytesToMove) {
+        tickFor(seconds, bytesToMove);
+        return pacer.isPressed();
+    }
+
+    private void work(double shareForEvents, double secondsPerByte, long chargedBytes) {
+        long bytes = movedBytes;
+        loop.wasBusyFor((long) (shareForEvents * MILLI + secondsPerByte * 1e9 * (double) (bytes - chargedBytes)));
+        loop.schedule(MILLI, () -> work(shareForEvents, secondsPerByte, bytes));
     }
 
     private void commit() {

@@ -358,7 +358,7 @@ public final class Processor {
         if (timers != null) {
             timers.write(key, done.timers());
         }
-        if (!done.prefetches().isEmpty() && state.isLocal()) {
+        if (!done.prefetches().isEmpty() && state.mayPrefetch()) {
             cache.prefetch(key, done.prefetches());
         }
         return true;
