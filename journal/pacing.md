@@ -62,3 +62,16 @@ final check). That is 85% of the link. What is lost at 5 → 8 is therefore like
 - **A late fetch means that the source is gone.** At 10 GB a worker, new owners saturated their cores and one was fenced in
   mid-move, while the sources were half idle. From the thread counts we inferred that a fetch had timed out and sent every miss to
   S3, which costs far more. A source that is answering anything is now waited for, and store reads run at low priority.
+
+## A reserve of processor time
+On two cores the rate rose to 120 MB/s, until the machine had no idle time left, since nothing queues before that. A burst or a collection then
+put events half a second behind, for the sake of a move that ended in 40 s of the 150 that it was allowed. The rate now rises only while the engine's thread
+is idle for half of the time, and falls when less than a third is left. [two-cores-in-a-move.md](two-cores-in-a-move.md#what-the-spikes-had-in-common) has the runs.
+
+We chose the thread's own idle time over the machine's load. It includes waits for a core, for the collector and for the hypervisor, it needs no system call, and a busy
+neighbour that leaves us enough does not slow the move.
+
+The first version showed two older faults, by making slow sources common:
+- **A paced piece could outwait its asker.** A source at 4 MB/s kept giving the working set first, so a request for spans passed its timeout of 6 s. The new owner took the source for dead and sent
+  its misses to the store, which cost 1.7 and 2.6 s in two grows of two. A source now gives any piece that has waited for half of that timeout.
+- **The working set was slowed with the rest.** Its keys then came one by one, for 14 s instead of 3. It now goes at 20 MB/s or more.
