@@ -71,8 +71,23 @@ We set the safeguards of [the model of calls](../verify/model/calls.pml) beside 
   That was [a fault of the engine](late-under-a-rush.md), which is fixed, and the rush stays.
 - **A cancelled timer is discarded.** Only event-time timers were ever cancelled, and one of those that is kept merely leaks. Each reminder now cancels a processing-time timer that is due just after it.
 
-A third new bug loses a service's place when a request fails. We also tried giving a call the answer to its own earlier attempt. About a thousand seeds did not notice, and we did not keep it:
-the pages in that answer are merged with the cache when they arrive, so we could not show that it does harm.
+A third new bug loses a service's place when a request fails. We also tried giving a call the answer to its own earlier attempt. About a thousand seeds did not notice, and we dropped it:
+the pages in that answer are merged with the cache when they arrive, so we took it to be harmless.
+
+## A job for requests
+That was wrong. The pages do no harm, but their arrival wakes the call. If by then it waits for a service, it finds no reply and asks a second time, which breaks P16.
+No simulated job got there. It takes a call that misses on old state, and on the right state goes to a service without wanting that page.
+
+The `REQUESTS` job does just that: a key's events read a map on even turns, and call a service on odd ones. Its services are slow and each burst of events is followed by a rescale,
+so it also releases ranges whose requests are queued. We counted every seed that catches each bug.
+
+| bug | `ALARMS` | `REQUESTS` |
+| --- | ---: | ---: |
+| `take-an-earlier-attempts-answer` | 0 of 600 | 89 of 200 |
+| `keep-calls-after-a-release` | 34 of 2,000 | 70 of 200 |
+
+At 1.7% a seed, a hunt of 2,000 would hardly ever have missed the second. But its rate had changed several times with edits that were not aimed at it. Both are now hunted in `REQUESTS`.
+We added a job rather than change `ALARMS`, whose seeds therefore run as they did.
 
 ## Making the hunts shorter
 A bug in publishing needed the ledger's last act, which one seed in six reaches. The `OUTPUTS` job starts there, and caught each of its thirteen bugs within 40 seeds.

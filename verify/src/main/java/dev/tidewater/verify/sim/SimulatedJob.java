@@ -11,6 +11,8 @@ enum SimulatedJob {
     OUTPUTS(LedgerSimulation::ofOutputs),
     /** Four stages, with timers, windows and re-keying. */
     ALARMS(AlarmSimulation::new),
+    /** Calls wait for slow services and for pages, and their ranges move meanwhile. */
+    REQUESTS(RequestSimulation::new),
     /** Records and timers that always throw are skipped, and the status must own up to a long stall. */
     POISON(PoisonSimulation::new),
     /** Calls are slow or never return, and a worker that gives up on one is started again. */

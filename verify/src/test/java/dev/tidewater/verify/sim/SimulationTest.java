@@ -55,6 +55,15 @@ class SimulationTest {
     }
 
     @Test
+    void requestsAreMadeOnceAndOnlyByAKeysOwner() {
+        Campaign campaign = Campaign.run(SimulatedJob.REQUESTS, 1, 200, CORES, _ -> {});
+
+        assertThat(campaign.failures())
+                .extracting(failed -> "seed " + failed.seed() + ": " + failed.failure())
+                .isEmpty();
+    }
+
+    @Test
     void anInputThatChangesGivesNoWrongResultAndAlwaysHasAWayOut() {
         Campaign campaign = Campaign.run(SimulatedJob.INPUTS, 1, 300, CORES, _ -> {});
 
