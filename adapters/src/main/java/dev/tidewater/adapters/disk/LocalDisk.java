@@ -3,7 +3,6 @@ package dev.tidewater.adapters.disk;
 import dev.tidewater.engine.port.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
@@ -28,15 +27,7 @@ public final class LocalDisk implements Disk, AutoCloseable {
 
     @Override
     public void write(String name, long position, byte[] bytes, int length) throws IOException {
-        try {
-            files.write(name, position, bytes, length);
-        } catch (NoSuchFileException e) {
-            // Making it again could fill the root disk under a mount that has vanished.
-            throw new IOException(
-                    "the directory " + files.path(name).getParent()
-                            + " is gone; restart this worker, which loses nothing",
-                    e);
-        }
+        files.write(name, position, bytes, length);
     }
 
     @Override

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.channels.ClosedByInterruptException;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Random;
@@ -34,15 +33,6 @@ class LocalDiskTest {
         assertThat(disk.read("a", 0, 5)).containsExactly(0, 1, 2, 0, 0);
         assertThat(disk.read("a", 10, large.length)).isEqualTo(large);
         assertThatThrownBy(() -> disk.read("a", 11, large.length)).isInstanceOf(EOFException.class);
-    }
-
-    @Test
-    void aWriteSaysWhatToDoIfTheDirectoryIsGone(@TempDir Path parent) throws IOException {
-        try (LocalDisk gone = new LocalDisk(parent.resolve("gone"))) {
-            Files.delete(parent.resolve("gone"));
-
-            assertThatThrownBy(() -> gone.write("a", 0, BYTES, 3)).hasMessageContaining("is gone; restart this worker");
-        }
     }
 
     @Test

@@ -1,6 +1,5 @@
 package dev.tidewater.node.host;
 
-import dev.tidewater.adapters.disk.LocalDisk;
 import dev.tidewater.adapters.runtime.EventLoop;
 import dev.tidewater.adapters.runtime.LowPriority;
 import dev.tidewater.adapters.runtime.ResidentCode;
@@ -82,9 +81,7 @@ public final class Node {
     /** Returns when the worker is dismissed. */
     public static void runWorker(NodeConfig config, String id, Path directory, Duration warmUp, Duration drainTimeout)
             throws IOException {
-        try (var _ = DirectoryLock.take(directory)) {
-            // The worker deletes files from its disk, so that must not be a directory in which anybody keeps anything
-            // else.
+        try (WorkerDirectory disk = WorkerDirectory.take(directory)) {
             Node node = new Node(config);
             Optional<WarmUp> drill = warmUp.isZero()
                     ? Optional.empty()
@@ -94,7 +91,7 @@ public final class Node {
                             node.defences.peers(),
                             directory.resolve("warm-up"),
                             warmUp));
-            node.work(id, directory, new LocalDisk(directory.resolve("runs")), drill, drainTimeout);
+            node.work(id, directory, disk, drill, drainTimeout);
         }
     }
 

@@ -1,0 +1,67 @@
+package dev.tidewater.node.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class WorkerDirectoryTest {
+    private static final byte[] BYTES = {1, 2, 3};
+
+    @TempDir
+    Path parent;
+
+    @Test
+    void aWriteMakesADeletedDirectoryAgainAndLocksIt() throws IOException {
+        Path directory = parent.resolve("w1");
+        try (WorkerDirectory disk = WorkerDirectory.take(directory)) {
+            deleteUnused(directory);
+
+            disk.write("a", 0, BYTES, 3);
+
+            assertThat(directory.resolve("runs/a")).hasBinaryContent(BYTES);
+            // Within one process, this is how a lock that is held shows.
+            assertThatThrownBy(() -> WorkerDirectory.take(directory)).isInstanceOf(OverlappingFileLockException.class);
+        }
+    }
+
+    /** A worker lists its files before each term, and would otherwise never join again. */
+    @Test
+    void aDeletedDirectoryIsListedAsEmpty() throws IOException {
+        try (WorkerDirectory disk = WorkerDirectory.take(parent)) {
+            Files.delete(parent.resolve("runs"));
+
+            assertThat(disk.list()).isEmpty();
+        }
+    }
+
+    @Test
+    void nothingIsWrittenUnderAMountThatHasVanished() throws IOException {
+        Path memory = Path.of("/dev/shm");
+        assumeTrue(Files.isWritable(memory) && !Files.getFileStore(memory).equals(Files.getFileStore(parent)));
+        Path volume = Files.createTempDirectory(memory, "tidewater-");
+        Path mountPoint = Files.createSymbolicLink(parent.resolve("mount"), volume);
+        try (WorkerDirectory disk = WorkerDirectory.take(mountPoint)) {
+            Files.delete(mountPoint);
+            Files.createDirectory(mountPoint);
+
+            assertThatThrownBy(() -> disk.write("a", 0, BYTES, 3))
+                    .hasMessageContaining("mount that again or restart this worker");
+            assertThat(mountPoint).isEmptyDirectory();
+        } finally {
+            deleteUnused(volume);
+        }
+    }
+
+    private static void deleteUnused(Path directory) throws IOException {
+        Files.delete(directory.resolve("runs"));
+        Files.delete(directory.resolve("lock"));
+        Files.delete(directory);
+    }
+}
