@@ -220,6 +220,23 @@ class BacklogTest {
                 .hasSize(partitions);
     }
 
+    @Test
+    void commitsThatAreSlowWhateverTheirSizeGrowToClearABacklog() {
+        int events = 1_600;
+        start(JOB, 1, 1, withCache(16 << 20));
+        nanosAtOutput(1);
+        commitTime = Duration.ofSeconds(2);
+        long slowNanos = loop.nanos();
+
+        for (int event = 0; event < events; event++) {
+            log.add(new Partition("in", 0), Codecs.STRING.encode("key " + event), new byte[1 << 10]);
+        }
+
+        assertThat(Duration.ofNanos(nanosAtOutput(1 + events) - slowNanos))
+                .as("the time for what would fill a hundred commits of the usual size")
+                .isLessThan(commitTime.multipliedBy(25));
+    }
+
     private static String keyIn(int partition, int partitions) {
         return Stream.iterate("k", key -> key + "k")
                 .filter(key ->

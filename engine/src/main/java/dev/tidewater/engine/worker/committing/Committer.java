@@ -37,9 +37,6 @@ public final class Committer {
     /** Processing waits when this many full commits' worth of outputs are unpublished. */
     private static final int MOST_UNPUBLISHED_COMMITS = 4;
 
-    private static final Duration SLOW_COMMIT = Duration.ofMillis(500);
-
-    private static final int MAX_SHRINKAGE = 32;
     private static final int TIMEOUTS_PER_OUTPUT_SURVEY = 10;
     private static final int PART_OVERHEAD_BYTES = 64;
     private static final long MAX_TIMEOUT_MILLIS = 120_000;
@@ -55,6 +52,7 @@ public final class Committer {
     private final OutputWatch outputs;
     private final Publisher publisher;
     private final Cadence cadence;
+    private final CommitRoom room;
     private final Patience patience = new Patience(MAX_TIMEOUT_MILLIS);
 
     private final Deque<Long> releasedNanos = new ArrayDeque<>();
@@ -65,7 +63,6 @@ public final class Committer {
     private long timerNanos = Long.MAX_VALUE;
     private long restatedNanos;
     private long publishedNanos;
-    private int roomBytes;
     private long turnEndBytes = Long.MAX_VALUE;
     private boolean slow;
 
@@ -108,7 +105,7 @@ public final class Committer {
         this.cadence = new Cadence(settings.commitInterval(), loop.nanos());
         this.restatedNanos = loop.nanos();
         this.publishedNanos = loop.nanos();
-        this.roomBytes = settings.commitBytes();
+        this.room = new CommitRoom(settings.commitBytes());
     }
 
     /** The first commit has no outputs: it is sealed before the log has learnt the brokers' time, and teaches it that. */
@@ -116,8 +113,8 @@ public final class Committer {
         return counted > 0
                 && !journal.isWaived()
                 && outputs.isReady()
-                && draft.bytes() < roomBytes
-                && publisher.backlogBytes() < (long) MOST_UNPUBLISHED_COMMITS * roomBytes;
+                && draft.bytes() < room.bytes()
+                && publisher.backlogBytes() < (long) MOST_UNPUBLISHED_COMMITS * room.bytes();
     }
 
     /** Whether commits take so long that a range which is left out of a few would stand still for seconds. */
@@ -127,7 +124,7 @@ public final class Committer {
 
     /** Lets the next range add only an equal share of a commit in its turn; or with one share, all that there is room for. */
     public void beginTurn(int shares) {
-        turnEndBytes = shares == 1 ? Long.MAX_VALUE : draft.bytes() + Math.ceilDiv(roomBytes, shares);
+        turnEndBytes = shares == 1 ? Long.MAX_VALUE : draft.bytes() + Math.ceilDiv(room.bytes(), shares);
     }
 
     public boolean isTurnOver() {
@@ -146,7 +143,8 @@ public final class Committer {
 
     /** Why there is no room, or why what has been processed does not count yet. */
     public Optional<Wait> waitsFor() {
-        if (publisher.backlogBytes() >= (long) MOST_UNPUBLISHED_COMMITS * settings.commitBytes()) {
+        if (publisher.backlogBytes()
+                >= (long) MOST_UNPUBLISHED_COMMITS * Math.max(room.bytes(), settings.commitBytes())) {
             return Optional.of(Wait.OUTPUTS);
         }
         return journal.stalledNanos() > settings.heartbeatInterval().toNanos()
@@ -298,6 +296,7 @@ public final class Committer {
         journal.append(record, offset -> {
             long latencyNanos = loop.nanos() - now;
             cadence.onCounted(latencyNanos);
+            room.onCounted(latencyNanos, facilities.ports().log().throttling().isPresent());
             facilities.pacer().onCommit(latencyNanos);
             pulse.waited(Pulse.Stage.COMMIT, latencyNanos);
             pulse.sampler().onCounted(latencyNanos);
@@ -314,13 +313,8 @@ public final class Committer {
         publishedNanos = loop.nanos();
         Duration took = Duration.ofNanos(publishedNanos - sealedNanos);
         patience.waited(took.toMillis());
-        slow = took.compareTo(SLOW_COMMIT) > 0;
-        // Kafka pauses for as long as a write's excess takes at the quota's rate, and pauses all who share the quota.
-        boolean tooLarge = took.compareTo(settings.failureTimeout()) > 0 && isThrottled();
-        roomBytes = Math.clamp(
-                tooLarge ? 0 : roomBytes + Math.ceilDiv(roomBytes, 8),
-                Math.ceilDiv(settings.commitBytes(), MAX_SHRINKAGE),
-                settings.commitBytes());
+        slow = took.compareTo(CommitRoom.SLOW_COMMIT) > 0;
+        room.onPublished(took.compareTo(settings.failureTimeout()) > 0 && isThrottled());
     }
 
     private static int payloadBytes(Commit commit) {
