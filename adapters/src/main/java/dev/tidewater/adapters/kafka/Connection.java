@@ -166,7 +166,12 @@ final class Connection {
         activeMillis = timers.nowMillis();
         if (response.hasResponse()) {
             pace.waited(activeMillis - sentMillis);
-            pace.onAnswer(activeMillis, response.responseBody().throttleTimeMs());
+            int throttleMillis = response.responseBody().throttleTimeMs();
+            if (pace.onAnswer(activeMillis, throttleMillis) < throttleMillis) {
+                // The broker reads nothing more from this socket until its whole pause is over.
+                client.close(node.idString());
+                connected = false;
+            }
             inFlight = null;
             call.then().accept(Result.ok(response.responseBody()));
         } else if (response.versionMismatch() != null) {

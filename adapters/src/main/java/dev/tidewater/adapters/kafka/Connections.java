@@ -152,7 +152,11 @@ final class Connections implements AutoCloseable {
             switch (result) {
                 case Result.Ok<AbstractResponse>(AbstractResponse response) -> {
                     outages.onAnswer(broker);
-                    throttles.onAnswer(broker, request.apiKey(), response.throttleTimeMs());
+                    throttles.onAnswer(
+                            broker,
+                            request.apiKey(),
+                            response.throttleTimeMs(),
+                            pace(broker, lane).throttledUntilMillis());
                 }
                 case Result.Failed<AbstractResponse> failed -> {
                     failedMillis.put(broker, timers.nowMillis());

@@ -12,6 +12,7 @@ final class Pace {
     /** A broker that is asked to wait must give up before we do, so that the connection can be kept. */
     private static final double BROKERS_SHARE = 0.8;
 
+    private static final long FIRST_LONGEST_PAUSE_MILLIS = 30_000;
     private static final int THROTTLED_REQUEST_BYTES = 32 << 10;
     private static final int MAX_REQUEST_BYTES = 1 << 30;
 
@@ -19,6 +20,8 @@ final class Pace {
     private final OptionalLong requestTimeoutMillis;
     private final long connectTimeoutMillis;
     private long throttledUntilMillis;
+    private long longestPauseMillis = FIRST_LONGEST_PAUSE_MILLIS;
+    private boolean wasCutShort;
     private int requestBytes = MAX_REQUEST_BYTES;
 
     Pace(ClientSettings settings) {
@@ -59,13 +62,25 @@ final class Pace {
         patience.waited(millis);
     }
 
-    void onAnswer(long nowMillis, int throttleMillis) {
-        if (throttleMillis > 0) {
-            throttledUntilMillis = Math.max(throttledUntilMillis, nowMillis + throttleMillis);
+    /**
+     * Returns the pause that will be kept. A broker never takes one back, even if the quota is lifted, and a new quota is charged
+     * for the ten seconds before it was set. So a pause of minutes is cut short, to see whether it is still meant. Each time that it is,
+     * the next lasts twice as long.
+     */
+    int onAnswer(long nowMillis, int throttleMillis) {
+        if (nowMillis >= throttledUntilMillis) {
+            longestPauseMillis = wasCutShort ? 2 * longestPauseMillis : FIRST_LONGEST_PAUSE_MILLIS;
+            wasCutShort = false;
+        }
+        int pauseMillis = (int) Math.min(throttleMillis, longestPauseMillis);
+        wasCutShort |= pauseMillis < throttleMillis;
+        if (pauseMillis > 0) {
+            throttledUntilMillis = Math.max(throttledUntilMillis, nowMillis + pauseMillis);
         }
         requestBytes = throttleMillis >= Throttles.NOTICEABLE_MILLIS
                 ? THROTTLED_REQUEST_BYTES
                 : Math.min(MAX_REQUEST_BYTES, requestBytes + requestBytes / 4);
+        return pauseMillis;
     }
 
     /** The broker has lost its place, so its silence was not slowness. */

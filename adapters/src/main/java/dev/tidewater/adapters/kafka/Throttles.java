@@ -28,8 +28,9 @@ final class Throttles {
         this.clientId = clientId;
     }
 
-    void onAnswer(Endpoint broker, ApiKeys api, int throttleMillis) {
-        long untilMillis = timers.nowMillis() + throttleMillis + LINGER_MILLIS;
+    /** @param pausedUntilMillis when the lane will be used again */
+    void onAnswer(Endpoint broker, ApiKeys api, int throttleMillis, long pausedUntilMillis) {
+        long untilMillis = pausedUntilMillis + LINGER_MILLIS;
         Throttle known = latest;
         if (throttleMillis < NOTICEABLE_MILLIS || (known != null && known.untilMillis() >= untilMillis)) {
             return;
