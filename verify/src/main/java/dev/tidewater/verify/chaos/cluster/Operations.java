@@ -155,7 +155,9 @@ public final class Operations {
                 lasting(() -> kafka.configureBrokers(Map.of(
                         "log.cleanup.policy",
                         "compact",
-                        "log.roll.ms",
+                        // Only compacted topics roll for this. If all did, the brokers would run out of file
+                        // descriptors.
+                        "log.cleaner.max.compaction.lag.ms",
                         "1000",
                         "log.cleaner.min.cleanable.ratio",
                         "0.01")));
