@@ -320,7 +320,7 @@ components:
     Plan:
       description: >-
         The plan, which is in the control log and under way. With dry_run, the moves that it would make, and nothing has
-        changed. missing_workers counts wanted workers that have not joined; the job grows when they do.
+        changed. missing_workers counts wanted workers that the job lacks; it grows when they come.
       content:
         application/json:
           schema: {anyOf: [{$ref: "#/components/schemas/Planned"}, {$ref: "#/components/schemas/Preview"}]}

@@ -173,6 +173,10 @@ class LocalClusterIT {
         });
 
         assertThat(cluster.run("status").succeeds()).startsWith("metering is NOT healthy: 1 worker");
+        assertThat(cluster.run("repartition", "drain", victim).failsInOneLine()).contains("left or been fenced");
+        assertThat(cluster.run("repartition", "rebalance").succeeds())
+                .contains("1 worker short")
+                .doesNotContain("not joined");
     }
 
     @Test

@@ -101,7 +101,7 @@ class OperationsIT {
 
         String said = operate("rescale", 2, "--wait", "--json").succeeds();
 
-        assertThat(said).contains("1 of the workers has not joined");
+        assertThat(said).contains("The job is 1 worker short of the size that is wanted");
         assertThat(documentIn(said, Outcome.class).missingWorkers()).isOne();
         assertThat(documentIn(get("/v1/capacity"), Capacity.class).wantedMachines())
                 .isEqualTo(2);

@@ -11,7 +11,7 @@ public sealed interface Verdict {
     /**
      * The plan is in the control log. It is finished when {@link JobStatus#plan} says so, or has a higher number.
      *
-     * @param missingWorkers how many of the wanted workers have not joined; a later plan takes them when they do
+     * @param missingWorkers how many of the wanted workers it lacks, whether they have yet to join or have failed; a later plan takes them when they come
      */
     @Case(1)
     record Planned(

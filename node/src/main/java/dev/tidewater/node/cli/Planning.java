@@ -54,7 +54,7 @@ final class Planning {
                         planned.plan(),
                         Words.count(planned.movedRanges(), "range"),
                         Words.bytes(planned.movedBytes()),
-                        shortfall(planned.missingWorkers(), "the job grows as they arrive"));
+                        shortfall(planned.missingWorkers(), "it grows as more become ready"));
         Optional<JobStatus.Plan> last = wait ? Optional.of(follow(job, planned.plan())) : Optional.empty();
         Optional<JobStatus.Plan> replacement = last.filter(plan -> plan.number() > planned.plan());
         boolean finished = wait && replacement.isEmpty();
@@ -109,13 +109,14 @@ final class Planning {
                         Words.count(plan.movedRanges(), "range"),
                         Words.bytes(plan.movedBytes()),
                         Words.count(plan.workers(), "worker"),
-                        shortfall(plan.missingWorkers(), "this shows the job once they have"));
+                        shortfall(plan.missingWorkers(), "this shows it with them all"));
     }
 
+    /** It does not say why: they may never have joined, or have failed or left since, or be unable to take ranges. */
     private static String shortfall(int missing, String consequence) {
         return missing == 0
                 ? ""
-                : "  ! %d of the workers %s not joined; %s%n"
-                        .formatted(missing, missing == 1 ? "has" : "have", consequence);
+                : "  ! The job is %s short of the size that is wanted; %s%n"
+                        .formatted(Words.count(missing, "worker"), consequence);
     }
 }

@@ -12,6 +12,7 @@ import dev.tidewater.engine.scaling.LoadPolicy;
 import dev.tidewater.engine.scaling.Scaling;
 import dev.tidewater.engine.scaling.Schedule;
 import dev.tidewater.engine.worker.Farewell.Outcome;
+import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.jobs.LedgerResult;
 import dev.tidewater.verify.sim.world.Trace;
@@ -225,6 +226,26 @@ class OperationsTest extends StagedJob {
         assertThat(rescale(10).missingWorkers()).isOne();
     }
 
+    @Test
+    void aDrainOfAWorkerThatHasFailedOrLeftSaysSo() {
+        startOn(9);
+        List<String> workers = active();
+        String gone = workers.get(0);
+        String failed = workers.get(1);
+        assertThat(((Verdict.Planned) drain(gone)).missingWorkers()).isZero();
+        await("it to leave", () -> status().workers().size() == 8);
+
+        assertThat(drain(gone)).asString().contains("no worker is called " + gone + " now; if one was, it has left");
+
+        // Its term cannot be closed meanwhile.
+        Runnable mend = cluster.kafka().takeOffline(Cluster.TOPICS.journal());
+        worker(failed).kill();
+        await("its failure", () -> inRole(JobStatus.Role.FAILED).contains(failed));
+
+        assertThat(drain(failed)).asString().contains(failed + " has failed", "needs no drain");
+        mend.run();
+    }
+
     /** As when it has a thousand TLS handshakes to make. The last worker is really out of reach. */
     @Test
     void aNewLeaderThatReachesItsWorkersSlowlyFencesOnlyOneThatItNeverReaches() {
@@ -295,6 +316,10 @@ class OperationsTest extends StagedJob {
 
     private Verdict.Planned rescale(int workers) {
         return (Verdict.Planned) ask(then -> operator.client().command(new Command.Rescale(workers), then));
+    }
+
+    private Verdict drain(String worker) {
+        return ask(then -> operator.client().command(new Command.Drain(worker), then));
     }
 
     private Verdict ask(Consumer<Consumer<Result<Verdict>>> question) {

@@ -44,6 +44,7 @@ final class Proposer {
     Proposal of(Command command) {
         return switch (command) {
             case Command.Rescale(int workers) -> rescale(workers);
+            case Command.Drain(String worker) when findAlive(worker).isEmpty() -> nothingToDrain(worker);
             case Command _
             when candidates.active().isEmpty() || candidates.hasOrphans() ->
                 new Proposal.Impossible("some ranges have no owner just now; try again when the job is running");
@@ -95,14 +96,23 @@ final class Proposer {
         return balance("rescale to " + wanted, wanted, candidates.forRescale(wanted));
     }
 
-    private Proposal drain(String id) {
-        Optional<Member> member = state.members().stream()
+    private Optional<Member> findAlive(String id) {
+        return state.members().stream()
                 .filter(it -> it.id().equals(id) && roster.isAlive(it.term()))
                 .findFirst();
-        if (member.isEmpty()) {
-            return new Proposal.Impossible("no worker is called " + id + "; the status lists them");
-        }
-        Term drained = member.get().term();
+    }
+
+    private Proposal nothingToDrain(String id) {
+        return new Proposal.Impossible(
+                state.members().stream().anyMatch(it -> it.id().equals(id))
+                        ? id
+                                + " has failed and is being fenced, so it needs no drain; its ranges fail over by themselves"
+                        : "no worker is called " + id
+                                + " now; if one was, it has left or been fenced. The status lists the workers");
+    }
+
+    private Proposal drain(String id) {
+        Term drained = findAlive(id).orElseThrow().term();
         List<Term> active = candidates.active();
         if (!active.contains(drained)) {
             return new Proposal.Change("drain " + id, candidates.wanted(), active, List.of(drained), List.of());
