@@ -5,10 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.tidewater.adapters.transport.FreePorts;
-import dev.tidewater.api.JobProvider;
 import dev.tidewater.node.document.Status;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,8 +14,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.jar.JarEntry;
-import java.util.jar.JarOutputStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
@@ -74,7 +69,7 @@ class BlockedOutputsIT {
         cluster = new TestCluster(directory.resolve("cluster"));
         cluster.upCold(
                         "--bootstrap=" + kafka.bootstrap(),
-                        "--jar=" + jar(),
+                        "--jar=" + NumberingJar.writeTo(directory),
                         "--workers=1",
                         "--spares=0",
                         "--partitions=1",
@@ -249,18 +244,5 @@ class BlockedOutputsIT {
     /** Text that does not compress, since Kafka's limits count compressed bytes. */
     private static String noise(int length) {
         return new String(new Random(length).ints(length, '!', '~').toArray(), 0, length);
-    }
-
-    private static Path jar() throws IOException {
-        Path jar = directory.resolve("numbering.jar");
-        String name = Numbering.class.getName().replace('.', '/') + ".class";
-        try (JarOutputStream out = new JarOutputStream(Files.newOutputStream(jar));
-                var in = Numbering.class.getResourceAsStream("/" + name)) {
-            out.putNextEntry(new JarEntry("META-INF/services/" + JobProvider.class.getName()));
-            out.write(Numbering.class.getName().getBytes(UTF_8));
-            out.putNextEntry(new JarEntry(name));
-            in.transferTo(out);
-        }
-        return jar;
     }
 }
