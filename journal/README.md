@@ -63,7 +63,7 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [Model checking](model-checking.md)
 - [Bugs found by the simulator](bugs-found-by-the-simulator.md), [by chaos](bugs-found-by-chaos.md) and [by fuzzing](fuzzing.md)
 - [What the first job from outside ran into](first-outside-job.md)
-- [Operations in the fault check, and Kafka 3.9](operations-in-chaos.md), and [the three failures of its shop job](shop-failures.md)
+- [Operations in the fault check, and Kafka 3.9](operations-in-chaos.md), and [the failures of its shop job](shop-failures.md)
 - [Planted bugs](planted-bugs.md)
 - [Checking the calls that wait](checking-calls.md), and [seeds that caught up late under a rush](late-under-a-rush.md)
 - [Checking the tests that changed after 0.1, and the ways out against each other](changed-tests.md)

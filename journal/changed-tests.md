@@ -107,6 +107,13 @@ Two faults of the check remain.
 - **Seeds 5581589, 7779150 and 10611728 fail at `40240f7`, with no wrong answer.** They are held back in the same way, but their range failed over early in the
   minute, so there is no whole minute of flushes to show. We did not widen the excuse. A better check would work out each seed's limit from its backlog and its memory.
 
+## `default-compaction` rolls only compacted topics
+The operation set the brokers' `log.roll.ms` to a second, so that a topic which inherited compaction would soon be compacted. That rolled every other topic too, and nothing merged their segments.
+Thirteen minutes later each broker had 80,000 files and died at its limit of 20,000 descriptors, which is less time than a full run of the shop job has left by then.
+
+It now sets `log.cleaner.max.compaction.lag.ms` to a second, which rolls only compacted topics. On 3.9.2 and 4.4.0, a topic that inherited the policy kept 5 and 9 of 100 records of one key that were sent over
+ten seconds. A topic with its own policy kept all 100, in one segment. What is lost is the incidental rolling of topics that are not compacted. **Nobody but its author has checked this change yet.**
+
 ## The ways out, against each other
 Each way out had been tested alone. Reading them in pairs found five faults, each of which now has a test that fails without its fix.
 

@@ -58,6 +58,20 @@ Three brokers of Kafka 4.4, one run each. The job was killed under load before e
 | `max.message.bytes` is 256 KiB, and there is a backlog | stuck at 2,000 of 30,000 | 30,000 |
 | a bad record of just under 1 MiB | 53 of 100 keys stop at the next rescale | one truncated dead letter |
 
+## An output that is deleted under load
+A tester once missed 222 records after deleting an output and creating it again, and could not tell whether the old topic had taken them. No consumer can: what a topic
+acknowledges after the consumer's last fetch is deleted unread. So `RecreatedOutputIT` keeps hard links to the segment files of three brokers, deletes the topic under a load of up to 2,000 events a second, and reads the files.
+
+| while the topic is gone | the operator's choice | 4.4.0: warned of, and missing | 3.9.2: warned of, and missing |
+| --- | --- | ---: | ---: |
+| nothing; it is created again at once | none was asked for | 0, 0 | 0, 0 |
+| the workers report that they cannot publish | none was asked for | 0, 0 | 0, 0 |
+| a worker is killed | `--resend` | 64, 0 | 36, 0 |
+| a worker is killed | `--skip` | 88, 59 | 0, 0 |
+
+That is one run on each version, of 24,680 and 19,580 results. Every result was in an old topic or in the new one, except some that `--skip` had warned of. We changed nothing in the engine. The tester's own run cannot be examined any more.
+The simulator's `OUTPUTS` job checks the same thing, since it sees each record as a partition takes it.
+
 ## What remains
 A stopped job whose output expired starts by itself for a day, and afterwards asks about the outputs of its last commit or two, unless it was idle or
 drained when it stopped. A worker's first batch to a partition is in doubt as soon as other records after its floor are deleted, since a broker that never knew

@@ -86,7 +86,7 @@ so it also releases ranges whose requests are queued. We counted every seed that
 | `take-an-earlier-attempts-answer` | 0 of 600 | 89 of 200 |
 | `keep-calls-after-a-release` | 34 of 2,000 | 70 of 200 |
 
-At 1.7% a seed, a hunt of 2,000 would hardly ever have missed the second. But its rate had changed several times with edits that were not aimed at it. Both are now hunted in `REQUESTS`.
+At 1.7% a seed, a hunt of 2,000 would hardly ever have missed the second. But it leant on how `ALARMS` happens to be loaded: earlier hunts took 571 and 758 seeds, and `SimulationTest` runs only 600. Both are now hunted in `REQUESTS`.
 We added a job rather than change `ALARMS`, whose seeds therefore run as they did.
 
 ## Making the hunts shorter

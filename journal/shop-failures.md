@@ -1,7 +1,7 @@
-# Three failures of the shop job under operations
+# Failures of the shop job under operations
 
 The shop job on Kafka 3.9 had passed one of four [full runs](operations-in-chaos.md) of the fault check. We had blamed the checker for one failure, and
-could not explain the other two. All three were the engine's.
+could not explain the other two. All three were the engine's. Later runs found more, and [the last table](#runs-of-020-snapshot) has the latest.
 
 ## A range that fell behind was starved
 **What we saw.** Under overload the interval join's event time stood still for 140 s. We reproduced it at 500 events a second, and printed each range's offset
@@ -63,7 +63,7 @@ All were on a 32-core machine that others shared, at a load average of 50 to 150
 | `c7c3d43` | full | 3.9.2 | 5 | **Failed**: 378 results of the interval join had not come 120 s after the storm. No answer was wrong. |
 | `c7c3d43` | `huge-record`, 900 a second, profiled | 3.9.2 | 5 | Passed. |
 
-The last failure is open. The storm left one worker with 140 s of input. No range stood still for long, but the interval join was the last to catch up, about 50 s after the others
+The last failure has not come again, and has no fix of its own. The storm left one worker with 140 s of input. No range stood still for long, but the interval join was the last to catch up, about 50 s after the others
 and a few seconds too late. The drills that follow a storm were therefore left out of that run. The profile of the next run was flat, so we know of no one thing that makes the join slow.
 
 Under `default-compaction` the brokers roll a segment a second in every partition. One failed run went on for 13 minutes after that, and its brokers ran out of their 20,000 file descriptors.
@@ -76,3 +76,49 @@ a dozen ranges. Each waited many commits for its turn, in each of three stages, 
 
 While commits take over half a second, a range of a job with several stages may now add only an equal share in a turn. In `BacklogTest`, all eight partitions then have results after five commits, where one had.
 We did not put later stages first, since a worker whose later stages are fed by others could then starve its own input for good.
+
+## Sharing was not enough
+At `40240f7`, which shares slow commits, the shop job failed under `slow-follower` in both of two runs: 1,263 and 1,519 results had not come after 120 s. No answer was wrong.
+Our estimate of a third of the input's rate was too high. In the second run one worker had all 24 ranges, and its first stage went at about a sixth. The later stages, which need the same commits, went slower still.
+A worker has one commit in flight, so it could do 128 KiB of work in 6 s however that was shared.
+
+| option | |
+| --- | --- |
+| Later stages first, and the oldest input first | It wastes nothing on newer input, but adds no room. By our estimate the ten seconds of input that the check waits for would still fill most of its twenty commits. Not built. |
+| Several commits in flight | It would help at every size, but fencing rests on knowing each commit's offset. Not built. |
+| **Larger commits while they are slow** | Chosen. A slow follower delays a write whatever its size. In a short run with one worker, the check's results came in 38 s. |
+
+`CommitRoom` doubles the limit after each commit that takes over half a second, up to eight times. It halves it when a commit takes over twice as long as one of the usual size, since the link is then
+what is slow. Under a quota it never grows. One append bounds it to 3 MiB, so **with the default of 2 MiB the gain is only a half**; the check's small setting gains eightfold.
+
+## A pause that outlasted its quota
+In the same run on 4.4.0, `quota` came just after the job had caught up. Kafka charges a new quota for the ten seconds before it was set, and so asked for a pause of 211 s. The quota was lifted after 20 s,
+but a broker does not take a pause back, and we kept it. We had seen 189 s [before](operations-in-chaos.md#the-first-full-runs), and had blamed the check's choice of quota.
+
+A node now keeps at most 30 s of a pause, and then tries on a new connection. Release 0.1 [evaded quotas](slow-brokers-and-quotas.md) by reconnecting, so the time doubles whenever the broker asks for more again.
+In `LiftedQuotaIT` a pause of minutes ends after 30 s.
+
+## Open: small batches behind a slow follower
+Metering on 3.9.2, seed 7, failed under `slow-follower` for another reason. `small-batches` had left the output taking 17 results in a batch, and each batch took 5 s. A partition takes a producer's batches one at a time,
+so it got 3.4 results a second where the job made about 100. They came steadily, none was wrong, and `status` named the outputs as the cause once the worker had to wait.
+
+The journal's broker seems to have been the slow follower itself, so that commits stayed quick: nearly every event had a result of its own, and the 440 that came were of only 130 keys. Larger commits do nothing for this.
+
+| option | why it is not built |
+| --- | --- |
+| Fill batches by their compressed size | We expect LZ4 to give about twice, and this needed three times. |
+| Commit seldom while an output is slow, so that a key's later results replace its earlier ones | Fresh reads wait for commits, and one slow partition would delay all the others. It does nothing for outputs that append. |
+| Let the check allow for what a partition can take | It may be right, since a stock producer also gets one batch at a time. But it loosens a check, so it needs a second reader. |
+
+## Runs of 0.2.0-SNAPSHOT
+Each had every operation, on 32 shared cores at a load average of 30 to 130. The shop had 150 events a second, and metering 300.
+
+    ./tidewater chaos --operations --job shop --kafka 3.9 --seed 5 --rate 150 --meters 500 --partitions 3 \
+        --min-workers 1 --max-workers 3 --controllers 2 --reads 50 --duration 4m
+
+| build | job | Kafka | seed | result |
+| --- | --- | --- | --- | --- |
+| `40240f7` | shop | 3.9.2 | 5 | **Failed** under `slow-follower`. Later all three brokers [ran out of file descriptors](changed-tests.md#default-compaction-rolls-only-compacted-topics), and we stopped it before its verdict. |
+| `40240f7` | shop | 4.4.0 | 6 | **Failed** under `slow-follower`, and after `quota`. The store's files had not levelled off either (P7), perhaps since the job was paused until the end; we did not look further. No answer was wrong. |
+| `40240f7` | metering | 3.9.2 | 7 | **Failed** under `slow-follower`, with small batches. No answer was wrong. |
+| with both fixes | shop: one worker, and only `slow-follower`, `small-batches` and `quota` | 4.4.0 | 6 | Passed. |

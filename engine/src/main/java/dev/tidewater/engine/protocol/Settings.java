@@ -7,7 +7,7 @@ import java.time.Duration;
  * The engine's limits and intervals. They decide when it acts, never whether that is safe.
  *
  * @param commitInterval how often input is read and committed while a worker keeps up
- * @param commitBytes processing waits when a commit has grown this large
+ * @param commitBytes processing waits when a commit has grown this large, while Kafka is quick
  * @param cacheBytes a worker's memory for cells
  * @param snapshotJournalBytes a range takes a snapshot when its replay would read this much journal
  * @param snapshotAge a range takes a snapshot when its oldest change is this old, so that it never pins the journal
