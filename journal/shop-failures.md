@@ -104,9 +104,12 @@ so it got 3.4 results a second where the job made about 100. They came steadily,
 
 The journal's broker seems to have been the slow follower itself, so that commits stayed quick: nearly every event had a result of its own, and the 440 that came were of only 130 keys. Larger commits do nothing for this.
 
+With larger commits, the shop's seed 5 met the same limit. Its `stock` output took 57 results in a batch, the workers waited for their outputs for much of the second minute, and 32 results were late.
+A standby controller also took over in that minute, though [a slow Kafka should depose none](../docs/operations.md#slow-brokers-and-quotas). The leader had had a request time out 16 s before. We have not followed that up.
+
 | option | why it is not built |
 | --- | --- |
-| Fill batches by their compressed size | We expect LZ4 to give about twice, and this needed three times. |
+| Fill batches by their compressed size | We expect LZ4 to give twice at most. That might do for the shop, but metering needed three times. |
 | Commit seldom while an output is slow, so that a key's later results replace its earlier ones | Fresh reads wait for commits, and one slow partition would delay all the others. It does nothing for outputs that append. |
 | Let the check allow for what a partition can take | It may be right, since a stock producer also gets one batch at a time. But it loosens a check, so it needs a second reader. |
 
@@ -122,3 +125,5 @@ Each had every operation, on 32 shared cores at a load average of 30 to 130. The
 | `40240f7` | shop | 4.4.0 | 6 | **Failed** under `slow-follower`, and after `quota`. The store's files had not levelled off either (P7), perhaps since the job was paused until the end; we did not look further. No answer was wrong. |
 | `40240f7` | metering | 3.9.2 | 7 | **Failed** under `slow-follower`, with small batches. No answer was wrong. |
 | with both fixes | shop: one worker, and only `slow-follower`, `small-batches` and `quota` | 4.4.0 | 6 | Passed. |
+| with both fixes | shop | 4.4.0 | 6 | Passed. Under `slow-follower` its results came in 25 s. |
+| with both fixes | shop | 3.9.2 | 5 | **Failed** under `slow-follower`, with small batches: 32 results had not come. Every other check held. |
