@@ -2,6 +2,7 @@ package dev.tidewater.engine.lineage;
 
 import dev.tidewater.engine.cell.Page;
 import dev.tidewater.engine.cell.PageQuery;
+import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
@@ -20,11 +21,17 @@ public final class RunLoads {
     /** Small, because a batch's reads follow one another, and a disk needs many at once to be quick. */
     private static final int BATCH = 8;
 
-    private record Load(List<Layer> layers, PageQuery query, Consumer<Result<List<Page>>> then) {}
+    /** A load whose key lies this near that of the one before is likely to share its blocks, and does not count as a read. */
+    private static final int NEAR_BYTES = 8 << 10;
+
+    private static final int MAX_LOADS_PER_BATCH = 64;
+
+    private record Load(List<Layer> layers, int hash, PageQuery query, Consumer<Result<List<Page>>> then) {}
 
     private final Ports ports;
     private final RunFiles files;
     private List<Load> gathered = new ArrayList<>();
+    private int gatheredReads;
     private int waitingForStore;
 
     public RunLoads(Ports ports, RunFiles files) {
@@ -33,8 +40,10 @@ public final class RunLoads {
     }
 
     public void read(List<Layer> layers, PageQuery query, Consumer<Result<List<Page>>> then) {
-        gathered.add(new Load(layers, query, then));
-        if (gathered.size() == BATCH) {
+        Load load = new Load(layers, Keys.hash(query.key()), query, then);
+        gatheredReads += gathered.isEmpty() || !areNear(gathered.getLast(), load) ? 1 : 0;
+        gathered.add(load);
+        if (gatheredReads == BATCH || gathered.size() == MAX_LOADS_PER_BATCH) {
             flush();
         } else if (gathered.size() == 1) {
             ports.loop().schedule(0, this::flush);
@@ -45,12 +54,24 @@ public final class RunLoads {
         return waitingForStore;
     }
 
+    private static boolean areNear(Load before, Load load) {
+        if (!load.layers().equals(before.layers())) {
+            return false;
+        }
+        double bytesPerHash = 0;
+        for (Layer layer : load.layers()) {
+            bytesPerHash += (double) layer.run().size() / layer.run().slice().width();
+        }
+        return bytesPerHash * Math.abs(load.hash() - before.hash()) < NEAR_BYTES;
+    }
+
     private void flush() {
         List<Load> loads = gathered;
         if (loads.isEmpty()) {
             return;
         }
         gathered = new ArrayList<>();
+        gatheredReads = 0;
         ports.tasks().submit(Tasks.Kind.LOCAL_READ, () -> readNearby(loads), results -> {
             for (int i = 0; i < loads.size(); i++) {
                 Load load = loads.get(i);
