@@ -24,7 +24,12 @@ final class GrainTimers {
     static final int MOST_NEAR = 64;
 
     private static final int READ_BYTES = 512;
-    private static final int LOAD_BYTES = 16 << 10;
+
+    /** A new owner waits for the first load of every grain, and a small cache drops what is not needed soon. */
+    private static final int MIN_LOAD_BYTES = 2 << 10;
+
+    /** Loads grow while a look ahead is running through the grain. */
+    private static final int LOAD_BYTES_PER_SHOWN = 64;
 
     private final RangeCache cache;
     private final byte[] key;
@@ -132,7 +137,8 @@ final class GrainTimers {
     private void load(CachedKey cached, int timers, Runnable onLoaded) {
         if (!loading) {
             loading = true;
-            cache.load(cached, new PageQuery(key, horizon, end, LOAD_BYTES), () -> {
+            int bytes = MIN_LOAD_BYTES + shown * LOAD_BYTES_PER_SHOWN;
+            cache.load(cached, new PageQuery(key, horizon, end, bytes), () -> {
                 loading = false;
                 // At once, since a small cache might drop the pages before the range's next turn.
                 readOn(timers, onLoaded);

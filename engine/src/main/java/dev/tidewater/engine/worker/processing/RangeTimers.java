@@ -49,7 +49,12 @@ final class RangeTimers {
     /** Empty if it has turned out that none is due, or if that is not known until a load has ended. */
     Optional<KeyedTimer> firstDue(long watermark, long nowMillis) {
         Optional<KeyedTimer> due = eventTime.firstDue(watermark);
-        return isPending(watermark) ? due : processingTime.firstDue(nowMillis);
+        if (due.isPresent()) {
+            return due;
+        }
+        // Asked even while the others are loading, so that a new owner waits for both domains at once.
+        due = processingTime.firstDue(nowMillis);
+        return isPending(watermark) ? Optional.empty() : due;
     }
 
     /** The highest time, up to the watermark, through which every timer has fired. */
