@@ -10,6 +10,11 @@ public final class Memory {
 
     private static final int STEPS_PER_VISIT = 128;
 
+    /** When the hand goes round and round and frees less than this, the rest is held by calls and writes, and needs time. */
+    private static final int MIN_BYTES_PER_STEP = 4;
+
+    private static final int SWEEPS_PER_REST = 7;
+
     /**
      * What waiting calls hold must die young. With much more, a worker that falls behind spends its time in the collector, and
      * so falls further behind.
@@ -19,6 +24,8 @@ public final class Memory {
     private final long budgetBytes;
     private final Deque<RangeCache> caches = new ArrayDeque<>();
     private long usedBytes;
+    private long roundsOverBudget;
+    private int sweepsToSkip;
 
     private final RunAheadBudget runAhead;
 
@@ -59,6 +66,11 @@ public final class Memory {
 
     /** Evicts a little, if over budget. Must not run during a job's call. */
     public void sweep() {
+        if (sweepsToSkip > 0 && pressure() < 1.5) {
+            sweepsToSkip--;
+            return;
+        }
+        long usedBefore = usedBytes;
         int passedOver = 0;
         int swept = 0;
         while (swept < STEPS_PER_SWEEP && usedBytes > budgetBytes && passedOver < caches.size()) {
@@ -68,8 +80,18 @@ public final class Memory {
             swept += isWorthIt ? STEPS_PER_VISIT : 0;
             if (!isWorthIt || caches.getFirst().sweep(STEPS_PER_VISIT)) {
                 caches.addLast(caches.removeFirst());
+                roundsOverBudget += isWorthIt ? 1 : 0;
             }
         }
+        roundsOverBudget = usedBytes > budgetBytes ? roundsOverBudget : 0;
+        boolean wasFutile = usedBefore - usedBytes < (long) swept * MIN_BYTES_PER_STEP;
+        sweepsToSkip = wasFutile && roundsOverBudget > 2L * caches.size() ? SWEEPS_PER_REST : 0;
+    }
+
+    /** Writes that held their pages no longer do, so the sweep has something to find. */
+    void onSnapshot() {
+        roundsOverBudget = 0;
+        sweepsToSkip = 0;
     }
 
     void register(RangeCache cache) {

@@ -95,6 +95,20 @@ class RangeCacheTest {
     }
 
     @Test
+    void theSweepPausesAfterRoundsThatFreedNothingButNotForLong() {
+        List<CachedKey> keys = IntStream.range(0, 160).mapToObj(this::keyOf).toList();
+        keys.forEach(key -> key.setRetained(true));
+        memory.sweep();
+        keys.forEach(key -> key.setRetained(false));
+
+        memory.sweep();
+        assertThat(memory.pressure()).isGreaterThan(1);
+
+        IntStream.range(0, 7).forEach(_ -> memory.sweep());
+        assertThat(memory.pressure()).isLessThanOrEqualTo(1);
+    }
+
+    @Test
     void anInheritedPageNeverReplacesAWriteOrADeletion() {
         call(0, state -> set(state, "old"));
         List<Page> old = cache.answer(
