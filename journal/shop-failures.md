@@ -127,3 +127,4 @@ Each had every operation, on 32 shared cores at a load average of 30 to 130. The
 | with both fixes | shop: one worker, and only `slow-follower`, `small-batches` and `quota` | 4.4.0 | 6 | Passed. |
 | with both fixes | shop | 4.4.0 | 6 | Passed. Under `slow-follower` its results came in 25 s. |
 | with both fixes | shop | 3.9.2 | 5 | **Failed** under `slow-follower`, with small batches: 32 results had not come. Every other check held. |
+| with both fixes | metering | 4.4.0 | 8 | Passed. |
