@@ -38,6 +38,7 @@ final class RunDraft {
     private Consumer<List<Layer>> onWritten = _ -> {};
     private Consumer<List<Layer>> onSaved = _ -> {};
     private Runnable onFailed = () -> {};
+    private Consumer<Runnable> turn = Runnable::run;
     private int uploading;
     private Optional<String> damage = Optional.empty();
 
@@ -64,6 +65,12 @@ final class RunDraft {
     /** Runs only if the run is still wanted. */
     RunDraft onSaved(Consumer<List<Layer>> action) {
         onSaved = action;
+        return this;
+    }
+
+    /** Hands over the last step, which makes the runs saved, to be taken later. The draft is not settled until then. */
+    RunDraft finishVia(Consumer<Runnable> queue) {
+        turn = queue;
         return this;
     }
 
@@ -144,13 +151,15 @@ final class RunDraft {
     }
 
     private void finish(List<Layer> layers) {
-        if (wanted.getAsBoolean()) {
-            backoff.succeeded();
-            onSaved.accept(layers);
-        } else {
-            ports.witness().saw(Rare.RUN_ABANDONED);
-        }
-        settle.run();
+        turn.accept(() -> {
+            if (wanted.getAsBoolean()) {
+                backoff.succeeded();
+                onSaved.accept(layers);
+            } else {
+                ports.witness().saw(Rare.RUN_ABANDONED);
+            }
+            settle.run();
+        });
     }
 
     private void fail(String why) {

@@ -9,10 +9,14 @@ import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Tally;
 import dev.tidewater.engine.run.Family;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps one lineage short: folds what it inherited, takes its snapshots and merges its runs. */
 public final class Upkeep {
@@ -26,6 +30,25 @@ public final class Upkeep {
     /** The changes of an inherited span, oldest first. */
     public record Inherited(Slice slice, List<byte[]> sections) {}
 
+    /** A snapshot under way, of the commits after those of the one before it. */
+    private static final class Flush {
+        final long throughCommit;
+        final List<byte[]> sections;
+        final Tasks.Kind kind;
+
+        /** Set once all that remains is to wait for the flushes before it. */
+        @Nullable
+        Runnable finish;
+
+        Flush(long throughCommit, List<byte[]> sections, Tasks.Kind kind) {
+            this.throughCommit = throughCommit;
+            this.sections = sections;
+            this.kind = kind;
+        }
+    }
+
+    private static final int MOST_FLUSHES = 4;
+
     private final Ports ports;
     private final Settings settings;
     private final Lineage lineage;
@@ -34,7 +57,10 @@ public final class Upkeep {
     private final Listener listener;
     private final Backoff snapshotBackoff;
     private final List<Merges> merges;
-    private boolean snapshotting;
+
+    /** Oldest first. They join the lineage in this order, in whichever they are uploaded. */
+    private final Deque<Flush> flushes = new ArrayDeque<>();
+
     private boolean closed;
 
     /** Set when the lineage may no longer change. A merge reads it from its own thread. */
@@ -88,7 +114,11 @@ public final class Upkeep {
     }
 
     public boolean isSnapshotting() {
-        return snapshotting && !frozen;
+        return runningSnapshots() > 0;
+    }
+
+    public int runningSnapshots() {
+        return frozen ? 0 : flushes.size();
     }
 
     /**
@@ -98,7 +128,7 @@ public final class Upkeep {
      */
     public boolean snapshotIfDue(long countedCommit, boolean early, boolean urgent) {
         Lineage.Change oldest = lineage.oldestChange();
-        if (snapshotting
+        if (!flushes.isEmpty()
                 || frozen
                 || lineage.hasInheritedSpans()
                 || oldest == null
@@ -111,8 +141,14 @@ public final class Upkeep {
             }
             ports.witness().saw(Rare.IDLE_RANGE_SNAPSHOT);
         }
-        snapshot(countedCommit, urgent ? Tasks.Kind.RECOVERY : Tasks.Kind.UPKEEP);
-        return true;
+        return snapshot(0, countedCommit, urgent ? Tasks.Kind.RECOVERY : Tasks.Kind.UPKEEP);
+    }
+
+    /** Starts a snapshot of the commits that have come to count since the running ones began. Returns whether it did. */
+    public boolean overlapSnapshot(long countedCommit) {
+        return isSnapshotting()
+                && flushes.size() < MOST_FLUSHES
+                && snapshot(flushes.getLast().throughCommit, countedCommit, Tasks.Kind.RECOVERY);
     }
 
     /** Replaces the lineage's working set, or with no sections drops it. The sections must hold only writes that count. */
@@ -169,25 +205,45 @@ public final class Upkeep {
         closed = true;
     }
 
-    private void snapshot(long throughCommit, Tasks.Kind kind) {
+    private boolean snapshot(long afterCommit, long throughCommit, Tasks.Kind kind) {
         List<byte[]> sections = lineage.recent().stream()
-                .filter(change -> change.commit() <= throughCommit)
+                .filter(change -> change.commit() > afterCommit && change.commit() <= throughCommit)
                 .map(Lineage.Change::groups)
                 .toList();
-        snapshotting = true;
-        shelf.draft(Family.ofState(), kind, snapshotBackoff, () -> !frozen)
+        if (sections.isEmpty()) {
+            return false;
+        }
+        flushes.add(new Flush(throughCommit, sections, kind));
+        write(flushes.getLast());
+        return true;
+    }
+
+    /** A flush that fails keeps its place and is written again, since later ones hold none of its changes. */
+    private void write(Flush flush) {
+        if (frozen) {
+            finishInOrder(flush, () -> {});
+            return;
+        }
+        shelf.draft(Family.ofState(), flush.kind, snapshotBackoff, () -> !frozen)
+                .finishVia(finish -> finishInOrder(flush, finish))
                 .onSaved(runs -> {
-                    snapshotting = false;
                     tally.snapshots++;
-                    lineage.snapshotSaved(runs, throughCommit);
+                    lineage.snapshotSaved(runs, flush.throughCommit);
                     if (!lineage.isLocal()) {
                         ports.witness().saw(Rare.SNAPSHOT_OVER_REMOTE_RUNS);
                     }
-                    listener.onSnapshot(throughCommit);
+                    listener.onSnapshot(flush.throughCommit);
                     listener.onLineageChanged();
                 })
-                .onFailed(() -> snapshotting = false)
-                .write((name, family) -> shelf.files().fold(name, family, lineage.slice(), sections));
+                .onFailed(() -> write(flush))
+                .write((name, family) -> shelf.files().fold(name, family, lineage.slice(), flush.sections));
+    }
+
+    private void finishInOrder(Flush flush, Runnable finish) {
+        flush.finish = finish;
+        while (!flushes.isEmpty() && flushes.getFirst().finish != null) {
+            Objects.requireNonNull(flushes.removeFirst().finish).run();
+        }
     }
 
     /** A joined range may have newer runs for the rest of a span's keys, so each span keeps strictly to its own slice. */

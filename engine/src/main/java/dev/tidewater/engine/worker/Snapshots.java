@@ -44,14 +44,21 @@ final class Snapshots {
                 .orElse(0);
         boolean urgent = pressure() > 1.5 || facilities.memory().isCrowdedByWrites();
         facilities.shelf().uploadPace().tick(mostLayers, urgent);
-        long running =
-                open.stream().filter(state -> state.upkeep().isSnapshotting()).count();
-        int mostAtOnce = pressure() > 2 && recentBytes <= TINY_BYTES ? open.size() : MOST_AT_ONCE;
+        int running = open.stream()
+                .mapToInt(state -> state.upkeep().runningSnapshots())
+                .sum();
+        int mostAtOnce = pressure() > 2 && recentBytes <= TINY_BYTES ? Integer.MAX_VALUE : MOST_AT_ONCE;
         for (RangeState state : open) {
             boolean early = urgent || (running == 0 && turnIsDue(open));
             if (running < mostAtOnce && state.upkeep().snapshotIfDue(countedCommit, early, urgent)) {
                 running++;
                 journalBytesAtLastStart = facilities.tally().journalBytes;
+            }
+        }
+        // What waits behind a running snapshot would otherwise wait for two, and half the memory would do nothing.
+        for (RangeState state : open) {
+            if (running < mostAtOnce && pressure() > 2 && state.upkeep().overlapSnapshot(countedCommit)) {
+                running++;
             }
         }
     }
@@ -61,6 +68,10 @@ final class Snapshots {
      * throughput, and the more so the more ranges it has.
      */
     void startIfPressed(long countedCommit) {
+        if (facilities.memory().pressure() > 2) {
+            // Pages that a snapshot has just freed would otherwise hold ranges back until something woke them again.
+            facilities.memory().sweep();
+        }
         if (pressure() > 2) {
             startDue(countedCommit);
         }

@@ -23,6 +23,7 @@ import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.protocol.Admission;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Tally;
+import dev.tidewater.engine.run.Family;
 import dev.tidewater.engine.wire.ByteWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -63,6 +64,7 @@ class UpkeepTest implements Loop, Tasks, Upkeep.Listener {
             shelf);
     private final Upkeep upkeep = new Upkeep(ports, SETTINGS, lineage, shelf, tally, this);
     private long commit;
+    private boolean nextTaskFails;
 
     @Test
     void shortMergesKeepARangeGoingWhileALongOneTakesItsTime() throws IOException {
@@ -88,7 +90,68 @@ class UpkeepTest implements Loop, Tasks, Upkeep.Listener {
         assertThat(valueOf("hot")).isEqualTo(valueOfCommit(commit, 100));
     }
 
+    @Test
+    void aSnapshotThatIsUploadedBeforeAnEarlierOneWaitsForIt() throws IOException {
+        long unsettled = shelf.settledBelow();
+        Runnable earlier = startTwoSnapshotsAndUploadTheLater();
+        assertThat(lineage.layers()).isEmpty();
+        assertThat(shelf.settledBelow()).isEqualTo(unsettled);
+
+        earlier.run();
+        runReady();
+        assertBothAreSavedInOrder();
+    }
+
+    @Test
+    void aSnapshotThatFailsIsWrittenAgainBeneathTheLaterOne() throws IOException {
+        Runnable earlier = startTwoSnapshotsAndUploadTheLater();
+        nextTaskFails = true;
+        earlier.run();
+        runReady();
+        assertBothAreSavedInOrder();
+    }
+
+    @Test
+    void aHandoverAbandonsASnapshotThatWaitsForOneThatFails() {
+        Runnable earlier = startTwoSnapshotsAndUploadTheLater();
+        upkeep.freeze();
+        nextTaskFails = true;
+        earlier.run();
+        runReady();
+        assertThat(lineage.layers()).isEmpty();
+        assertThat(lineage.recent()).hasSize(3);
+        assertThat(shelf.settledBelow()).isEqualTo(2L * Family.ofState().size());
+    }
+
+    /** Returns the task that writes the earlier one. */
+    private Runnable startTwoSnapshotsAndUploadTheLater() {
+        write("cold", 100);
+        write("hot", 100);
+        assertThat(upkeep.snapshotIfDue(commit, true, true)).isTrue();
+        Runnable earlier = ready.removeFirst();
+        write("hot", 100);
+        assertThat(upkeep.overlapSnapshot(commit - 1)).isFalse();
+        assertThat(upkeep.overlapSnapshot(commit)).isTrue();
+        runReady();
+        return earlier;
+    }
+
+    private void assertBothAreSavedInOrder() throws IOException {
+        assertThat(upkeep.isSnapshotting()).isFalse();
+        assertThat(lineage.recent()).isEmpty();
+        assertThat(valueOf("cold")).isEqualTo(valueOfCommit(1, 100));
+        assertThat(valueOf("hot")).isEqualTo(valueOfCommit(3, 100));
+    }
+
     private void snapshot(String key, int bytes) {
+        write(key, bytes);
+        assertThat(upkeep.snapshotIfDue(commit, true, false)).isTrue();
+        runReady();
+        upkeep.mergeIfDue();
+        runReady();
+    }
+
+    private void write(String key, int bytes) {
         byte[] name = CellNames.startOf("value");
         CellWriter cells = new CellWriter();
         cells.add(name, name.length, valueOfCommit(++commit, bytes), 0, bytes);
@@ -96,10 +159,6 @@ class UpkeepTest implements Loop, Tasks, Upkeep.Listener {
         byte[] keyBytes = key.getBytes(StandardCharsets.UTF_8);
         Groups.write(groups, Keys.hash(keyBytes), keyBytes, cells);
         lineage.add(new Lineage.Change(commit, commit, 0, 0, groups.toArray()));
-        assertThat(upkeep.snapshotIfDue(commit, true, false)).isTrue();
-        runReady();
-        upkeep.mergeIfDue();
-        runReady();
     }
 
     private byte[] valueOf(String key) throws IOException {
@@ -128,8 +187,10 @@ class UpkeepTest implements Loop, Tasks, Upkeep.Listener {
     @Override
     public <T> void submit(Kind kind, Task<T> task, Consumer<Result<T>> then) {
         Runnable run = () -> {
+            boolean fails = nextTaskFails;
+            nextTaskFails = false;
             try {
-                then.accept(Result.ok(task.run()));
+                then.accept(fails ? Result.failed(Result.Fault.UNAVAILABLE, "disk full") : Result.ok(task.run()));
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
