@@ -94,7 +94,9 @@ This reader took the 120 commits up to `40240f7`. For the first four rows, bugs 
 | `SavepointsIT` and `BlockedJobIT` | **As strict**, for behaviour that was changed on purpose. |
 
 ### The second minute
-It cannot simply go. We ran 324 seeds that have a flood, one partition and under 2.6 KB for unflushed writes, picked from the first 30 million. With no bug
+It has since gone, because [a range now overlaps its flushes](overlapping-flushes.md). This is what the reader found before that.
+
+It could not simply go. We ran 324 seeds that have a flood, one partition and under 2.6 KB for unflushed writes, picked from the first 30 million. With no bug
 planted, four missed the first minute. Each had one range that flushed back to back, every 42 to 46 ms, which is what a simulated flush takes.
 
 But a worker that qualified got the whole minute, whatever it did then. Seed 5413075 needs 3 s more, and still passed with an engine that fell to one flush a second.

@@ -284,7 +284,7 @@ final class LedgerSimulation extends Simulation {
     }
 
     private void settleAndAudit() {
-        progress.awaitCatchUp(exactlyOnce::missing);
+        progress.await("the job to catch up", () -> progress.unrest().or(exactlyOnce::missing));
         requests.audit(oracle::makes);
         readers.stop();
         Audit audit = Audit.begin(

@@ -32,7 +32,6 @@ public final class ProgressChecker {
     private final Cluster cluster;
     private final Supplier<Optional<JobStatus>> status;
     private final long cacheBytes;
-    private final FlushLimit flushLimit;
 
     /** @param status the latest that an operator has seen */
     public ProgressChecker(World world, Scenario scenario, Cluster cluster, Supplier<Optional<JobStatus>> status) {
@@ -40,60 +39,21 @@ public final class ProgressChecker {
         this.cluster = cluster;
         this.status = status;
         this.cacheBytes = scenario.settings().cacheBytes();
-        this.flushLimit = new FlushLimit(scenario.settings());
     }
 
     /** Lets time pass until nothing is in the way of a goal. */
     public void await(String goal, Supplier<Optional<String>> obstacle) {
         patience.outwait(obstacle).ifPresent(left -> {
-            throw violation(goal, left);
+            throw new Violation("P5", "waiting for " + goal + ": " + left + "\n" + status.get());
         });
-    }
-
-    /**
-     * Waits for the job to be at rest with every result out. If all that keeps it from rest is the input of workers that are at
-     * their {@link FlushLimit}, it gets the time which that input needs, up to a second minute. No other goal does.
-     */
-    public void awaitCatchUp(Supplier<Optional<String>> missingResult) {
-        Supplier<Optional<String>> obstacle = () -> unrest().or(missingResult);
-        Optional<JobStatus> before = status.get();
-        Optional<String> left = patience.outwait(obstacle);
-        if (left.isPresent() && before.isPresent()) {
-            long extraNanos = Math.min(nanosNeededForFlushes(before.get()), PATIENCE_NANOS);
-            left = new Patience(patience.world(), cluster, extraNanos, POLL_NANOS).outwait(obstacle);
-        }
-        if (left.isPresent()) {
-            throw violation("the job to catch up", left.get());
-        }
-    }
-
-    /** Zero if the job waits for anything else. */
-    private long nanosNeededForFlushes(JobStatus before) {
-        if (status.get().isEmpty()) {
-            return 0;
-        }
-        JobStatus now = status.get().get();
-        List<FlushLimit.HeldBack> workers = flushLimit.workersHeldBack(before, now, PATIENCE_NANOS);
-        List<RangeStatus> behind =
-                workers.stream().flatMap(worker -> worker.ranges().stream()).toList();
-        return unrest(now, behind).isPresent()
-                ? 0
-                : workers.stream()
-                        .mapToLong(FlushLimit.HeldBack::nanosNeeded)
-                        .max()
-                        .orElse(0);
-    }
-
-    private Violation violation(String goal, String obstacle) {
-        return new Violation("P5", "waiting for " + goal + ": " + obstacle + "\n" + status.get());
     }
 
     /** Says how the job differs from one at rest, if it does. */
     public Optional<String> unrest() {
-        return status.get().map(job -> unrest(job, List.of())).orElse(Optional.of("no controller answers"));
+        return status.get().map(this::unrest).orElse(Optional.of("no controller answers"));
     }
 
-    private Optional<String> unrest(JobStatus job, List<RangeStatus> mayLag) {
+    private Optional<String> unrest(JobStatus job) {
         List<RangeStatus> ranges = job.workers().stream()
                 .flatMap(worker -> worker.ranges().stream())
                 .toList();
@@ -117,7 +77,7 @@ public final class ProgressChecker {
             return Optional.of("the job reports a problem");
         }
         return ranges.stream()
-                .filter(range -> !isSound(range) || !(hasCaughtUp(range) || mayLag.contains(range)))
+                .filter(range -> !isSound(range) || !hasCaughtUp(range))
                 .map(range -> "a range is not at rest: " + range)
                 .findFirst();
     }
