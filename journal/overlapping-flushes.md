@@ -27,14 +27,17 @@ These are simulated seconds, with the engine of `35174bb`. The 200 seeds are the
 | overlapping flushes | 17.2 | 62.8 | 1 | 11.7 |
 | **and the earlier sweep** | 16.3 | 60.4 | 1 | 10.4 |
 
+Last, writes that hold processing back are committed at once, and not at the usual cadence. On a later build that took the mean of the 28 slowest known seeds from 40 to 37 s,
+and 10611728 from 62.5 to 58.8 s.
+
 The second minute is gone, so `ProgressChecker` allows the plain minute of `v0.1.0` again.
 
 | other option | why not |
 | --- | --- |
-| seal at once when held back, and flush only when all of it counts | On 20 of the slowest seeds it took the median from 58 to 44 s, where overlapping reached 40. It saves nothing when a flush takes much longer than a commit. |
+| no overlap: commit at once when held back, and flush only when all of it counts | On 20 of the slowest seeds it took the median from 58 to 44 s, where overlapping reached 40. It saves nothing when a flush takes much longer than a commit. |
 | free pages once their run is on the local disk, before the upload | Not built. It should gain the most, but reads would depend on files that the store does not have, and that can be damaged. |
 
 ## What is left
-A range can still write only twice its cache in the time of one flush, so a few seeds in ten million may still be late. When this landed, 10611728 took 59.6 s and 31284583
-took 56.6 s, and any change to the engine can push either over. The other two seeds now take about 10 s, but that is luck: their runs take another course.
+A range can still write only twice its cache in the time of one flush, so a few seeds in ten million may still be late. When this landed, 10611728 took 58.8 s,
+and any change to the engine can push it over. The other two seeds now take about 10 s, but that is luck: their runs take another course.
 None of this has been measured on real processes.

@@ -77,6 +77,12 @@ final class Snapshots {
         }
     }
 
+    /** Whether processing waits for writes that no snapshot can take until they are committed. */
+    boolean waitsForCommit() {
+        return pressure() > 2
+                && ranges.stream().flatMap(range -> range.whileOpen().stream()).anyMatch(Processor::hasUnsealedWrites);
+    }
+
     /** Ranges that began together would fall due together for ever, so each goes as its share of the journal fills. */
     private boolean turnIsDue(List<RangeState> open) {
         long changing =

@@ -307,6 +307,9 @@ final class WorkerTerm implements Exchange.Handler {
                 more |= range.process(startNanos, deadlineNanos);
             }
         }
+        if (snapshots.waitsForCommit()) {
+            workshop.committer().commitNow();
+        }
         cuts.takeDue();
         marks.sendIfDue();
         Inputs inputs = workshop.inputs();

@@ -157,6 +157,11 @@ public final class Committer {
         wanted = true;
     }
 
+    public void commitNow() {
+        urgent = true;
+        wanted = true;
+    }
+
     public void restateSoon() {
         mustRestate = true;
         wanted = true;

@@ -117,6 +117,10 @@ public final class Processor {
         return leftOut;
     }
 
+    public boolean hasUnsealedWrites() {
+        return !changes.isEmpty();
+    }
+
     void tick() {
         state.tick();
         load.tick(loop.nanos());
