@@ -98,20 +98,48 @@ but a broker does not take a pause back, and we kept it. We had seen 189 s [befo
 A node now keeps at most 30 s of a pause, and then tries on a new connection. Release 0.1 [evaded quotas](slow-brokers-and-quotas.md) by reconnecting, so the time doubles whenever the broker asks for more again.
 In `LiftedQuotaIT` a pause of minutes ends after 30 s.
 
-## Open: small batches behind a slow follower
+## Small batches behind a slow follower
 Metering on 3.9.2, seed 7, failed under `slow-follower` for another reason. `small-batches` had left the output taking 17 results in a batch, and each batch took 5 s. A partition takes a producer's batches one at a time,
 so it got 3.4 results a second where the job made about 100. They came steadily, none was wrong, and `status` named the outputs as the cause once the worker had to wait.
 
 The journal's broker seems to have been the slow follower itself, so that commits stayed quick: nearly every event had a result of its own, and the 440 that came were of only 130 keys. Larger commits do nothing for this.
 
 With larger commits, the shop's seed 5 met the same limit. Its `stock` output took 57 results in a batch, the workers waited for their outputs for much of the second minute, and 32 results were late.
-A standby controller also took over in that minute, though [a slow Kafka should depose none](../docs/operations.md#slow-brokers-and-quotas). The leader had had a request time out 16 s before. We have not followed that up.
+
+**The control.** We ran Kafka 4.4's own producer inside a run of the check on 3.9.2, behind its slow follower, with the records and limits of those two failures. It was idempotent, with `acks=all`, five requests in flight and
+`batch.size` at the topic's limit. It first wrote up to 20,000 records at full speed, to learn their compression ratio, and then had a backlog on one partition for 70 s. Each figure is from one run.
+
+| | metering's results, limit 2,480: in a batch | a second | the shop's `stock`, limit 4,892: in a batch | a second |
+| --- | --- | --- | --- | --- |
+| Tidewater, in the runs that failed | 17 | 3.4 | 57 | |
+| Kafka's producer, no compression | 17 | 2.9 | 58 | 11.5 |
+| LZ4 | 29 | 4.9 | 74 | 14.8 |
+| gzip | 31 | 5.3 | 123 | 24.5 |
+| zstd | 33 | 6.7 | 103 | 17.5 |
+
+Five requests in flight gain nothing, since a broker serves a connection's requests one at a time: every producer got one batch in 5 to 6 s. But one that compresses got twice as much through as we did.
+So the engine was at fault, and the check stays as it is. We found three causes.
+
+1. **Batches were cut by their plain size**, and the broker judges their compressed size. While a partition's answers take over half a second, `BatchSizer` now measures a few cuts under gzip and sends the largest that fits.
+   It measures on the engine's thread, so it stops at 128 KiB of records. If a topic refuses such a batch, as one with a `compression.type` of its own may, it gets plain ones again.
+2. **A partition stood idle between batches.** A batch needs [evidence](outputs-without-evidence.md) that is under ten seconds old, and only a commit with outputs for that very partition renewed it. Otherwise the publisher searched the
+   partition and waited for a commit, and we saw gaps of 12 s. Records that were never sent now go on the word of any commit.
+3. **A batch could wait a whole answer's time for a connection.** A freed connection was taken before the partitions that it had served could send again. After a slow answer, the next request now waits 50 ms for them.
 
 | option | why it is not built |
 | --- | --- |
-| Fill batches by their compressed size | We expect LZ4 to give twice at most. That might do for the shop, but metering needed three times. |
+| Fill batches by their size under LZ4 | The control gained 1.3 and 1.7 times by it, and metering needed three. |
+| Several batches of a partition in flight, on several connections | They could overtake each other, and a broker that has forgotten the producer takes any sequence. |
+| A request for each partition, so that a quick one never waits for a slow one in the same request | It needs a connection for each, just when the brokers are slow. Kafka's producer shares its requests too. |
 | Commit seldom while an output is slow, so that a key's later results replace its earlier ones | Fresh reads wait for commits, and one slow partition would delay all the others. It does nothing for outputs that append. |
-| Let the check allow for what a partition can take | It may be right, since a stock producer also gets one batch at a time. But it loosens a check, so it needs a second reader. |
+| Let the check allow for what a partition can take | It would have hidden all three causes. |
+
+## A leader that was deposed behind a slow follower
+In that run of the shop's seed 5 a standby took over, though [a slow Kafka should depose none](../docs/operations.md#slow-brokers-and-quotas). The brokers' logs showed why. The control log had been quick for 25 s, presumably since the slow
+follower had dropped out of its in-sync replicas, while one journal partition was still slow. The leader's last control record and a probe of that journal had the same stamp, to the millisecond, so we take it that they left in one request.
+A request is answered when its slowest partition is. The leader wrote nothing for 3.9 s, and the standby's three probes got in at once.
+
+The control log now has connections of its own. In `SlowFollowerIT` a write to it no longer waits for a slow journal on the same broker.
 
 ## Runs of 0.2.0-SNAPSHOT
 Each had every operation, on 32 shared cores at a load average of 30 to 130. The shop had 150 events a second, and metering 300.

@@ -1,7 +1,12 @@
 package dev.tidewater.adapters.kafka;
 
+import dev.tidewater.engine.port.Log.Compression;
 import dev.tidewater.engine.wire.ByteReader;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.zip.GZIPOutputStream;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
@@ -22,6 +27,9 @@ final class Batches {
     /** Below this there is too little to save. */
     private static final int LEAST_COMPRESSED_BYTES = 1024;
 
+    /** A batch whose header is yet to be written. */
+    private record Body(ByteBuffer batch, CompressionType compression) {}
+
     private Batches() {}
 
     static MemoryRecords ofOne(byte[] value, long timestamp) {
@@ -31,11 +39,22 @@ final class Batches {
         ByteUtils.writeVarint(NO_KEY, batch);
         ByteUtils.writeVarint(value.length, batch);
         batch.put(value).put(/* headers */ (byte) 0);
-        return close(batch, RecordBatch.NO_PRODUCER_ID, RecordBatch.NO_SEQUENCE, 1, timestamp);
+        return close(packQuickly(batch.flip()), RecordBatch.NO_PRODUCER_ID, RecordBatch.NO_SEQUENCE, 1, timestamp);
+    }
+
+    static MemoryRecords ofOutputs(
+            long producerId, int firstSequence, int count, byte[] records, Compression compression, long timestamp) {
+        ByteBuffer plain = copyOutputs(count, records);
+        Body body = compression == Compression.TIGHT ? packTightly(plain) : packQuickly(plain);
+        return close(body, producerId, firstSequence, count, timestamp);
+    }
+
+    static int tightBytes(int count, byte[] records) {
+        return packTightly(copyOutputs(count, records)).batch().limit() - HEADER_BYTES;
     }
 
     /** Copies records from the layout of {@code OutputRecords}, putting Kafka's prefix before each. */
-    static MemoryRecords ofOutputs(long producerId, int firstSequence, int count, byte[] records, long timestamp) {
+    private static ByteBuffer copyOutputs(int count, byte[] records) {
         ByteBuffer batch = open(records.length, count);
         ByteReader in = new ByteReader(records);
         for (int index = 0; index < count; index++) {
@@ -43,7 +62,7 @@ final class Batches {
             startRecord(index, size, batch);
             batch.put(records, in.skip(size), size);
         }
-        return close(batch, producerId, firstSequence, count, timestamp);
+        return batch.flip();
     }
 
     private static ByteBuffer open(int bytes, int count) {
@@ -59,27 +78,40 @@ final class Batches {
         ByteUtils.writeVarint(index, batch);
     }
 
-    private static MemoryRecords close(
-            ByteBuffer plain, long producerId, int firstSequence, int count, long timestamp) {
-        ByteBuffer batch = plain.flip();
-        CompressionType compression = CompressionType.NONE;
+    private static Body packQuickly(ByteBuffer plain) {
         int bytes = plain.limit() - HEADER_BYTES;
         if (bytes >= LEAST_COMPRESSED_BYTES) {
             ByteBuffer packed = ByteBuffer.allocate(HEADER_BYTES + Lz4Frames.mostBytes(bytes));
             Lz4Frames.write(plain.array(), plain.arrayOffset() + HEADER_BYTES, bytes, packed.position(HEADER_BYTES));
             // The broker and every reader must unpack it, which a small saving would not pay for.
             if (packed.position() < plain.limit() - bytes / 8) {
-                batch = packed.flip();
-                compression = CompressionType.LZ4;
+                return new Body(packed.flip(), CompressionType.LZ4);
             }
         }
+        return new Body(plain, CompressionType.NONE);
+    }
+
+    /** Every Kafka client reads gzip, and the JDK writes it. */
+    private static Body packTightly(ByteBuffer plain) {
+        ByteArrayOutputStream packed = new ByteArrayOutputStream(plain.limit());
+        packed.writeBytes(new byte[HEADER_BYTES]);
+        try (GZIPOutputStream gzip = new GZIPOutputStream(packed)) {
+            gzip.write(plain.array(), plain.arrayOffset() + HEADER_BYTES, plain.limit() - HEADER_BYTES);
+        } catch (IOException e) {
+            throw new UncheckedIOException("could not compress a batch in memory", e);
+        }
+        return new Body(ByteBuffer.wrap(packed.toByteArray()), CompressionType.GZIP);
+    }
+
+    private static MemoryRecords close(Body body, long producerId, int firstSequence, int count, long timestamp) {
+        ByteBuffer batch = body.batch();
         DefaultRecordBatch.writeHeader(
                 batch.duplicate(),
                 /* baseOffset= */ 0,
                 /* lastOffsetDelta= */ count - 1,
                 batch.limit(),
                 RecordBatch.MAGIC_VALUE_V2,
-                compression,
+                body.compression(),
                 TimestampType.CREATE_TIME,
                 timestamp,
                 timestamp,

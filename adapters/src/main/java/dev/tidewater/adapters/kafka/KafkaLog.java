@@ -9,6 +9,7 @@ import dev.tidewater.engine.port.ProducerTrace;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.TopicUse;
+import dev.tidewater.engine.protocol.Topics;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,7 @@ public final class KafkaLog implements Log, AutoCloseable {
     private final Trims trims;
     private final Reads reads;
     private final Writes appends;
+    private final Writes controlAppends;
     private final Writes publishes;
     private final ClusterRequests cluster;
     private final SettingsChecks settings;
@@ -48,8 +50,9 @@ public final class KafkaLog implements Log, AutoCloseable {
         offsets = new Offsets(routes, connections, timers);
         trims = new Trims(routes, offsets, connections);
         reads = new Reads(routes, offsets, connections, timers);
-        appends = new Writes(Lane.APPEND, routes, connections, clock);
-        publishes = new Writes(Lane.PUBLISH, routes, connections, clock);
+        appends = new Writes(Lane.APPEND, routes, connections, clock, timers);
+        controlAppends = new Writes(Lane.CONTROL, routes, connections, clock, timers);
+        publishes = new Writes(Lane.PUBLISH, routes, connections, clock, timers);
         cluster = new ClusterRequests(brokers, connections, timers);
         settings = new SettingsChecks(brokers, connections);
         probes = new PartitionProbes(brokers, connections, timers);
@@ -95,7 +98,8 @@ public final class KafkaLog implements Log, AutoCloseable {
 
     @Override
     public void append(Partition partition, byte[] record, Consumer<Result<Long>> then) {
-        io.submit(() -> appends.add(
+        Writes writes = Topics.isControlLog(partition.topic()) ? controlAppends : appends;
+        io.submit(() -> writes.add(
                 partition,
                 record.length,
                 now -> Batches.ofOne(record, now),
@@ -149,18 +153,24 @@ public final class KafkaLog implements Log, AutoCloseable {
     }
 
     @Override
+    public int tightBytes(int count, byte[] records) {
+        return Batches.tightBytes(count, records);
+    }
+
+    @Override
     public void publish(
             Partition partition,
             long producerId,
             int firstSequence,
             int count,
             byte[] records,
+            Compression compression,
             Consumer<Result<Position>> then) {
         Moment made = clock.moment();
         io.submitAfterStep(() -> publishes.add(
                 partition,
                 records.length,
-                now -> Batches.ofOutputs(producerId, firstSequence, count, records, now),
+                now -> Batches.ofOutputs(producerId, firstSequence, count, records, compression, now),
                 () -> clock.moment().mayBeLaterThan(made, MAX_PUBLISH_WAIT_NANOS),
                 io.onLoop(result -> then.accept(result.map(first -> first.plus(count))))));
     }
@@ -191,6 +201,7 @@ public final class KafkaLog implements Log, AutoCloseable {
     }
 
     private void dispatch() {
+        controlAppends.dispatch();
         appends.dispatch();
         publishes.dispatch();
         reads.dispatch();

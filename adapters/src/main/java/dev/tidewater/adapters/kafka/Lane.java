@@ -5,8 +5,13 @@ package dev.tidewater.adapters.kafka;
  * kept apart from whatever must be quick.
  */
 enum Lane {
-    /** Journal and control records. */
+    /** Journal records. */
     APPEND(2),
+    /**
+     * Control records. A request is answered when its slowest partition is, and a leader that waited for a slow journal would
+     * fall silent on a quick control log, and be deposed.
+     */
+    CONTROL(2),
     /** Outputs. The second connection lets one commit's outputs leave while the last one's are being replicated. */
     PUBLISH(2),
     /** Fetches that wait at the end of the log. */

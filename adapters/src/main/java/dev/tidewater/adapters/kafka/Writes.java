@@ -34,6 +34,8 @@ import org.apache.kafka.common.requests.ProduceResponse;
 final class Writes {
     private static final short ALL_IN_SYNC_REPLICAS = -1;
     private static final int REQUEST_BYTES = 8 << 20;
+    private static final long SLOW_ANSWER_MILLIS = 500;
+    private static final long LINGER_MILLIS = 50;
 
     private record Write(
             Leader leader,
@@ -46,9 +48,17 @@ final class Writes {
     private final Routes routes;
     private final Connections connections;
     private final BrokerClock clock;
+    private final Timers timers;
     private final Map<Endpoint, Deque<Write>> waiting = new HashMap<>();
 
-    Writes(Lane lane, Routes routes, Connections connections, BrokerClock clock) {
+    /**
+     * After a slow answer the next request waits a moment, for the next batches of the partitions that were answered. If they
+     * missed it, they would have to wait as long again for a connection.
+     */
+    private final Map<Endpoint, Long> lingerUntilMillis = new HashMap<>();
+
+    Writes(Lane lane, Routes routes, Connections connections, BrokerClock clock, Timers timers) {
+        this.timers = timers;
         this.lane = lane;
         this.routes = routes;
         this.connections = connections;
@@ -77,6 +87,11 @@ final class Writes {
     void dispatch() {
         waiting.forEach((broker, queue) -> {
             expire(queue);
+            long untilMillis = lingerUntilMillis.getOrDefault(broker, 0L);
+            if (timers.nowMillis() < untilMillis) {
+                timers.wakeBy(untilMillis);
+                return;
+            }
             while (!queue.isEmpty() && connections.isFree(broker, lane)) {
                 send(
                         broker,
@@ -120,6 +135,7 @@ final class Writes {
         Map<String, TopicProduceData> topics = new HashMap<>();
         long now = clock.latestMillis();
         Moment sent = clock.moment();
+        long sentMillis = timers.nowMillis();
         long bytes = 0;
         for (Write write : writes.values()) {
             Leader leader = write.leader();
@@ -141,6 +157,9 @@ final class Writes {
                 () -> writes.values().stream().anyMatch(write -> write.expired().getAsBoolean()),
                 ProduceResponse.class,
                 result -> {
+                    if (lane == Lane.PUBLISH && timers.nowMillis() - sentMillis > SLOW_ANSWER_MILLIS) {
+                        lingerUntilMillis.put(broker, timers.nowMillis() + LINGER_MILLIS);
+                    }
                     List<Write> answered = new ArrayList<>(writes.values());
                     if (result instanceof Result.Failed && waiting.containsKey(broker)) {
                         // Those that wait for this broker would only fail in their turn, seconds later.
@@ -162,7 +181,7 @@ final class Writes {
                 if (partition.index() == leader.partition().index()) {
                     Errors error = Errors.forCode(partition.errorCode());
                     // Not from an output: the answer to a repeated batch has the stamp of the first copy.
-                    if (lane == Lane.APPEND && partition.logAppendTimeMs() != RecordBatch.NO_TIMESTAMP) {
+                    if (lane != Lane.PUBLISH && partition.logAppendTimeMs() != RecordBatch.NO_TIMESTAMP) {
                         clock.onStamp(partition.logAppendTimeMs(), sent);
                     } else if (error == Errors.INVALID_TIMESTAMP) {
                         clock.onStampRefused(sent);

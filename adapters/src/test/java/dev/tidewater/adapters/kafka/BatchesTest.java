@@ -3,6 +3,7 @@ package dev.tidewater.adapters.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.engine.port.Log.Compression;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.wire.ByteWriter;
 import java.util.ArrayList;
@@ -44,8 +45,8 @@ class BatchesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, NONE", "20000, LZ4"})
-    void outputsKeepTheirOrderAndSequences(int count, CompressionType expected) {
+    @CsvSource({"1, QUICK, NONE", "20000, QUICK, LZ4", "200, TIGHT, GZIP"})
+    void outputsKeepTheirOrderAndSequences(int count, Compression asked, CompressionType expected) {
         ByteWriter records = new ByteWriter(256);
         List<String> written = new ArrayList<>();
         for (int i = 0; i < count; i++) {
@@ -53,7 +54,7 @@ class BatchesTest {
             written.add((40 + i) + ": key " + i + " = value " + i);
         }
 
-        RecordBatch batch = onlyBatch(Batches.ofOutputs(9, 40, count, records.toArray(), 7));
+        RecordBatch batch = onlyBatch(Batches.ofOutputs(9, 40, count, records.toArray(), asked, 7));
 
         assertThat(batch.compressionType()).isEqualTo(expected);
         assertThat(batch.producerId()).isEqualTo(9);

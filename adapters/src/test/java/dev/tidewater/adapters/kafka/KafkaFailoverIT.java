@@ -3,6 +3,7 @@ package dev.tidewater.adapters.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.engine.port.Log.Compression;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Position;
@@ -118,6 +119,7 @@ class KafkaFailoverIT {
                     acknowledged,
                     1,
                     out.toArray(),
+                    Compression.QUICK,
                     repeating(this::publish, done -> acknowledged++));
         }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.Log.Compression;
 import dev.tidewater.engine.port.LogContract;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;
@@ -74,8 +75,8 @@ class KafkaLogIT extends LogContract {
         OutputRecords.write(record, new byte[1], new byte[1]);
 
         try (KafkaLog log = KafkaLog.connect(kafka.config, kafka.loop, () -> wallMillis.addAndGet(60_000))) {
-            Result<Position> result =
-                    kafka.call(then -> log.publish(partition, producer, 0, 1, record.toArray(), then));
+            Result<Position> result = kafka.call(
+                    then -> log.publish(partition, producer, 0, 1, record.toArray(), Compression.QUICK, then));
 
             assertThat(result.toString()).contains("UNAVAILABLE", "is not keeping up");
         }
@@ -212,7 +213,8 @@ class KafkaLogIT extends LogContract {
                 out,
                 new OutputRecords.Entry(
                         null, "v".getBytes(UTF_8), List.of(new OutputRecords.Header("reason", "späť"))));
-        valueOf(this.<Position>settle(then -> log().publish(partition, producerId, 0, 1, out.toArray(), then)));
+        valueOf(this.<Position>settle(
+                then -> log().publish(partition, producerId, 0, 1, out.toArray(), Compression.QUICK, then)));
 
         Map<String, Object> config = new HashMap<>(kafka.config);
         config.putAll(Map.of("isolation.level", "read_committed", "auto.offset.reset", "earliest"));

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import dev.tidewater.adapters.tls.Authority;
 import dev.tidewater.adapters.tls.Identity;
 import dev.tidewater.adapters.tls.Pem;
+import dev.tidewater.engine.port.Log.Compression;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Position;
@@ -130,7 +131,8 @@ class KafkaSecurityIT {
             KafkaSecurityIT.<Long>eventually(then -> log.append(control, new byte[1], then));
             Records read = eventually(then -> log.read(control, 0, 1 << 20, then));
             long producer = KafkaSecurityIT.<Long>eventually(log::newProducerId);
-            KafkaSecurityIT.<Position>eventually(then -> log.publish(output, producer, 0, 1, oneOutput(), then));
+            KafkaSecurityIT.<Position>eventually(
+                    then -> log.publish(output, producer, 0, 1, oneOutput(), Compression.QUICK, then));
             OptionalInt published = KafkaSecurityIT.<ProducerTrace>eventually(
                             then -> log.traceProducer(output, producer, Position.BEGINNING, then))
                     .lastSequence();

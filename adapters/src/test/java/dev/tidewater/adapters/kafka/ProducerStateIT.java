@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.Log.Compression;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Position;
@@ -146,7 +147,8 @@ class ProducerStateIT {
     }
 
     private static Position publish(Partition partition, long producerId, int sequence) {
-        return eventually(then -> kafka.log.publish(partition, producerId, sequence, 1, oneRecord(), then));
+        return eventually(
+                then -> kafka.log.publish(partition, producerId, sequence, 1, oneRecord(), Compression.QUICK, then));
     }
 
     private static ProducerTrace trace(Partition partition, long producerId) {

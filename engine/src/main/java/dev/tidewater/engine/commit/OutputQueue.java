@@ -30,9 +30,6 @@ import java.util.function.Supplier;
  * forgotten however young it is.
  */
 final class OutputQueue {
-    /** Larger batches gain nothing, and this is just under Kafka's default limit. */
-    private static final int MAX_BATCH_BYTES = 1_000_000;
-
     /** A batch may leave on evidence that is about to lapse, wait in the Kafka client, and then spend ten seconds on its way. */
     private static final Duration LATE_BATCH_WAIT = Duration.ofNanos(
                     EvidenceLifetime.USUAL_NANOS + Log.MAX_PUBLISH_WAIT_NANOS)
@@ -40,7 +37,11 @@ final class OutputQueue {
 
     private static final Duration DOUBT_INTERVAL = Duration.ofSeconds(1);
 
-    private record Request(OutputBacklog.Batch batch, Moment evidence) {}
+    private record Request(BatchSizer.Sized sized, Moment evidence) {
+        OutputBacklog.Batch batch() {
+            return sized.batch();
+        }
+    }
 
     private final Ports ports;
     private final Partition partition;
@@ -52,6 +53,7 @@ final class OutputQueue {
     private final EvidenceLifetime lifetime;
     private final Backoff backoff;
     private final OutputBacklog backlog = new OutputBacklog();
+    private final BatchSizer sizer;
     private final Deque<Resumption> resumptions = new ArrayDeque<>();
     private long producerId;
 
@@ -67,9 +69,10 @@ final class OutputQueue {
     /** The same for the term's other publishers. */
     private long othersQuietNanos;
 
-    /** Shrinks when a batch is refused, which finds the topic's limit or the record that it will not take. */
-    private long batchBytes = MAX_BATCH_BYTES;
+    /** Whether the last commit counted soon enough to be evidence. */
+    private boolean commitsAreInTime = true;
 
+    private boolean awaitingCommit;
     private long refusedSequence = -1;
     private Optional<Moment> evidence = Optional.empty();
     private Optional<OutputDoubt> doubt = Optional.empty();
@@ -98,6 +101,7 @@ final class OutputQueue {
         this.lifetime = new EvidenceLifetime(ports.loop());
         this.ownQuietNanos = ports.loop().nanos();
         this.backoff = new Backoff(ports.loop());
+        this.sizer = new BatchSizer(backlog, batch -> ports.log().tightBytes(batch.count(), batch.records()));
     }
 
     void add(OutputBatch batch, Runnable onPublished) {
@@ -111,6 +115,17 @@ final class OutputQueue {
             floor = batch.floor();
             othersQuietNanos = quietNanosFromNow();
             evidence.ifPresent(lifetime::onUsed);
+            proceed();
+        }
+    }
+
+    /** A commit is evidence for every partition, whether or not it has outputs for it. */
+    void onCommitCounted() {
+        Optional<Moment> latest = unfenced.get();
+        commitsAreInTime = latest.isPresent() && !lifetime.isOver(latest.get());
+        if (awaitingCommit) {
+            awaitingCommit = false;
+            evidence = latest;
             proceed();
         }
     }
@@ -166,7 +181,7 @@ final class OutputQueue {
     }
 
     private Request nextRequest(Moment lacking) {
-        return new Request(backlog.cut(Math.min(batchBytes, topic.maxBatchBytes())), lacking);
+        return new Request(sizer.next(topic.maxBatchBytes()), lacking);
     }
 
     private void send(Request request) {
@@ -179,6 +194,7 @@ final class OutputQueue {
             time.whenLearnt(() -> send(request));
             return;
         }
+        long sentNanos = ports.loop().nanos();
         ports.log()
                 .publish(
                         partition,
@@ -186,12 +202,13 @@ final class OutputQueue {
                         nextKafkaSequence(),
                         request.batch().count(),
                         request.batch().records(),
-                        result -> onAnswer(request, result));
+                        request.sized().compression(),
+                        result -> onAnswer(request, result, ports.loop().nanos() - sentNanos));
     }
 
-    private void onAnswer(Request request, Result<Position> result) {
+    private void onAnswer(Request request, Result<Position> result, long tookNanos) {
         switch (result) {
-            case Result.Ok<Position>(Position end) -> onAcknowledged(request, end);
+            case Result.Ok<Position>(Position end) -> onAcknowledged(request, end, tookNanos);
             case Result.Failed<Position> failed
             when failed.fault() == Result.Fault.OUT_OF_SEQUENCE -> {
                 ports.witness().saw(Rare.OUTPUT_OUT_OF_SEQUENCE);
@@ -212,15 +229,33 @@ final class OutputQueue {
         }
     }
 
-    private void onAcknowledged(Request request, Position end) {
+    private void onAcknowledged(Request request, Position end, long tookNanos) {
         backoff.succeeded();
         everAcknowledged = true;
         lifetime.onUsed(request.evidence());
-        batchBytes = Math.min(MAX_BATCH_BYTES, batchBytes + batchBytes / 8 + 1);
+        sizer.onAcknowledged(tookNanos);
         doubt = Optional.empty();
         floor = end;
         topic.setFloor(partition.index(), end);
         backlog.advanceBy(request.batch().count());
+        proceedOnLatestCommit();
+    }
+
+    /**
+     * Records that an unfenced term has never sent are not in the partition, so they need no search, however long they have waited
+     * behind others. If the latest commit is too old to show that, the next one comes sooner than a search and its fence check.
+     */
+    private void proceedOnLatestCommit() {
+        boolean neverSent = backlog.dropPublished() && unansweredThrough <= backlog.nextSequence();
+        Optional<Moment> latest = unfenced.get();
+        if (neverSent && latest.isPresent()) {
+            evidence = latest;
+            if (commitsAreInTime && lifetime.isOver(latest.get())) {
+                awaitingCommit = true;
+                fenceCheck.whenPassed(this::onCommitCounted);
+                return;
+            }
+        }
         proceed();
     }
 
@@ -232,7 +267,7 @@ final class OutputQueue {
         watch.refreshLimit(topic);
         if (request.batch().count() > 1) {
             ports.witness().saw(Rare.OUTPUT_BATCH_SPLIT);
-            batchBytes = request.batch().bytes() / 2;
+            sizer.onRefused(request.sized());
             send(nextRequest(request.evidence()));
         } else if (refusedSequence != backlog.nextSequence()) {
             refusedSequence = backlog.nextSequence();

@@ -77,6 +77,7 @@ public final class Publisher {
     /** Says that nobody else had published for the term by a time, which spares the commits added next a search. */
     public void wasUnfencedAt(Moment moment) {
         unfenced = Optional.of(moment);
+        queues.values().forEach(OutputQueue::onCommitCounted);
     }
 
     public void add(Commit commit) {

@@ -147,12 +147,18 @@ public class MemoryLog implements Log {
     }
 
     @Override
+    public int tightBytes(int count, byte[] records) {
+        return records.length;
+    }
+
+    @Override
     public void publish(
             Partition partition,
             long producerId,
             int firstSequence,
             int count,
             byte[] records,
+            Compression compression,
             Consumer<Result<Position>> then) {
         shelf(partition).lastSequences.put(producerId, (firstSequence + count - 1) & Integer.MAX_VALUE);
         if (keepsPublished.test(partition.topic())) {

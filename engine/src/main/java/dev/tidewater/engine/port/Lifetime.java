@@ -202,8 +202,14 @@ public final class Lifetime {
                 int firstSequence,
                 int count,
                 byte[] records,
+                Compression compression,
                 Consumer<Result<Position>> then) {
-            outer.log().publish(partition, producerId, firstSequence, count, records, whileAlive(then));
+            outer.log().publish(partition, producerId, firstSequence, count, records, compression, whileAlive(then));
+        }
+
+        @Override
+        public int tightBytes(int count, byte[] records) {
+            return outer.log().tightBytes(count, records);
         }
 
         @Override

@@ -22,6 +22,14 @@ public interface Log {
     /** A partition's first offset, and the one after its last replicated record. */
     record Extent(long start, long end) {}
 
+    /** How hard to compress a batch. */
+    enum Compression {
+        /** Only if that is cheap and pays, so the batch may stay as large as its records. */
+        QUICK,
+        /** To the size that {@link Log#tightBytes} gives. */
+        TIGHT
+    }
+
     /** A topic as one broker knows it. */
     record TopicInfo(TopicId id, int partitions) {}
 
@@ -117,7 +125,14 @@ public interface Log {
             int firstSequence,
             int count,
             byte[] records,
+            Compression compression,
             Consumer<Result<Position>> then);
+
+    /**
+     * The size of these records in a batch with {@link Compression#TIGHT}, without the batch's header. A topic's limit applies to
+     * that size, unless the topic has its brokers compress batches in another way.
+     */
+    int tightBytes(int count, byte[] records);
 
     /**
      * Finds how far a producer id has got in a partition. Like {@link #extent}, it fails rather than take the word of a

@@ -19,6 +19,11 @@ public record Topics(String job) {
         return "tidewater." + job + ".control";
     }
 
+    /** Whether a topic is named as some job's {@link #control} is. */
+    public static boolean isControlLog(String topic) {
+        return topic.startsWith("tidewater.") && topic.endsWith(".control");
+    }
+
     /** Has a partition for each worker. The controller adds more when they run out. */
     public String journal() {
         return "tidewater." + job + ".journal";

@@ -92,12 +92,13 @@ public abstract class LogCalls {
     }
 
     protected final Result<Position> publish(Partition partition, long producerId, int sequence, String... values) {
-        return settle(then -> log().publish(partition, producerId, sequence, values.length, outputs(values), then));
+        return settle(then -> log().publish(
+                        partition, producerId, sequence, values.length, outputs(values), Log.Compression.QUICK, then));
     }
 
     /** Publishes the first record of a producer id. */
     protected final Result<Position> publishFirst(Log log, Partition partition, long producerId) {
-        return settle(then -> log.publish(partition, producerId, 0, 1, outputs("first"), then));
+        return settle(then -> log.publish(partition, producerId, 0, 1, outputs("first"), Log.Compression.QUICK, then));
     }
 
     protected final ProducerTrace trace(Partition partition, long producerId, Position floor) {

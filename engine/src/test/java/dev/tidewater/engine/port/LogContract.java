@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -18,6 +19,8 @@ import org.junit.jupiter.api.Test;
 public abstract class LogContract extends BasicLogContract {
     /** Creates a topic of one partition with the settings of a job's own topics. */
     protected abstract String createJournal();
+
+    private static final int BATCH_HEADER_BYTES = 61;
 
     /** Sets a topic's {@code max.message.bytes}, and returns once it holds. */
     protected abstract void setMaxMessageBytes(String topic, int bytes);
@@ -220,6 +223,27 @@ public abstract class LogContract extends BasicLogContract {
 
         valueOf(trim(partition, 9));
         assertThat(trace(partition, forgotten, end)).isEqualTo(new ProducerTrace(end, OptionalInt.empty(), false, 0));
+    }
+
+    @Test
+    void aLimitAppliesToABatchsTightSize() {
+        Partition partition = newPartition();
+        long producer = newProducerId();
+        String[] values = IntStream.range(0, 300)
+                .mapToObj(i -> "the result of event " + i)
+                .toArray(String[]::new);
+        byte[] records = outputs(values);
+        int limit = BATCH_HEADER_BYTES + log().tightBytes(values.length, records);
+        Supplier<Result<Position>> publish = () -> settle(
+                then -> log().publish(partition, producer, 0, values.length, records, Log.Compression.TIGHT, then));
+
+        setMaxMessageBytes(partition.topic(), limit - 1);
+        assertThat(faultOf(publish.get())).isEqualTo(Result.Fault.BATCH_REFUSED);
+        setMaxMessageBytes(partition.topic(), limit);
+        valueOf(publish.get());
+
+        assertThat(limit).isLessThan(records.length / 2);
+        assertThat(values(partition)).containsExactly(values);
     }
 
     @Test

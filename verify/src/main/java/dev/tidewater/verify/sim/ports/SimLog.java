@@ -27,6 +27,8 @@ import java.util.function.Consumer;
 
 /** One process's client of the simulated Kafka. A request travels on whatever becomes of its sender or its timeout. */
 public final class SimLog implements Log {
+    private static final int BATCH_HEADER_BYTES = 61;
+
     private final World world;
     private final SimKafka kafka;
     private final SimLoop loop;
@@ -153,6 +155,17 @@ public final class SimLog implements Log {
         call(then, answer -> answer.accept(Result.ok(kafka.newProducerId())));
     }
 
+    /** All records shrink to a third. */
+    @Override
+    public int tightBytes(int count, byte[] records) {
+        return Math.ceilDiv(plainBytes(count, records), 3);
+    }
+
+    /** With about what Kafka adds to each record. */
+    private static int plainBytes(int count, byte[] records) {
+        return records.length + 4 * count;
+    }
+
     @Override
     public void publish(
             Partition partition,
@@ -160,6 +173,7 @@ public final class SimLog implements Log {
             int firstSequence,
             int count,
             byte[] records,
+            Compression compression,
             Consumer<Result<Position>> then) {
         world.timeline().observe(records);
         ByteReader in = new ByteReader(records);
@@ -178,8 +192,8 @@ public final class SimLog implements Log {
         BiConsumer<SimPartition, Consumer<Result<Position>>> write = (leader, answer) -> {
             TopicId id = kafka.idOf(partition.topic());
             int epoch = leader.leaderEpoch();
-            // About what Kafka adds to a batch and to each record.
-            if (61 + records.length + 4L * count > kafka.maxMessageBytes(partition.topic())) {
+            int bytes = compression == Compression.TIGHT ? tightBytes(count, records) : plainBytes(count, records);
+            if (BATCH_HEADER_BYTES + bytes > kafka.maxMessageBytes(partition.topic())) {
                 answer.accept(Result.failed(Result.Fault.BATCH_REFUSED, "the batch is too large for " + partition));
             } else {
                 leader.write(
