@@ -32,6 +32,35 @@ the stages that read the inputs. Query 11 on two workers was worse: ranges are d
 `StageBalancer` now plans each stage by itself. That needs no estimate of what a stage's events cost. It falls back on the joint plan when a stage has fewer
 partitions than there are workers, or when one key would overload its worker; a failover always uses the joint plan. Both faults remain possible there.
 
+## Where a window's time went
+A closing was bound by the processor, and not by round trips or by memory. In query 8 each worker fires 15,000 timers at once, and nearly every one misses the cache. Hundreds of
+those misses shared each wait, and no range waited for a snapshot. Query 11's time went elsewhere: it waited for the watermark.
+
+| what we found | what changed | effect |
+| --- | --- | --- |
+| Marks went to the next stage every 100 ms, and its timers waited for the slowest sender. | Marks ride on every commit if a later stage has timers, as long as they add at most 1,000 batches a second. | Query 11's median latency halved. |
+| The search for timers to run ahead went through all 64 grains and all pending timers each time. That was 12% of the engine's thread in queries 5 and 11. | Each grain remembers how far it has been searched. | The search takes about a quarter of the time in query 5. |
+| Timers of one time fired in the order of their keys, which is random in a run, so each miss read and decompressed its own blocks. | They fire grain by grain. Loads of neighbouring keys go in one batch, which shares its blocks. | 20,000 timers in `BacklogTest` take 19,005 reads, and took 55,930. |
+| Each timer that fired wrote its own deletion. | One range deletion serves a row of them. | 18 bytes of journal a timer in that test, and 51 before. |
+| The sweep went round a full cache at every step, and found almost everything held by calls or writes. That was a fifth of a closing. | After such rounds it pauses for seven steps, or until a snapshot ends. | Its time about halved. |
+| A new owner loaded 16 KB of timers for each grain, and then asked for the other domain. | It loads 2 KB at first, and both domains together. | A spare knew its timers after 26 to 58 ms, and after 48 to 83 before. |
+| A check for held monitors takes 40 µs, and a worker could save up 2,000 of them for a move's first misses. | It saves up 200, so it samples sooner in a burst. | Calculated: 80 ms less in that burst. |
+
+Here are the old and the new build in turn, one shortened run each, with every result right. The old one is `40240f7`, and the new one has only these changes. They ran on 12 cores
+at a load average of 14 to 31. Each JVM was told that it had two processors, each upload was delayed by 30 ms, and a profiler ran. Processor time is that of all workers in 20 s.
+
+| query | steady p99, ms | steady p50, ms | added p99 in the grow; the shrink, ms | engine's thread, s | readers, s |
+| --- | --- | --- | --- | --- | --- |
+| 3 | 63 → 62 | 43 → 41 | 31; 8 → 26; 32 | 11.7 → 12.3 | 2.2 → 2.0 |
+| 5 | 455 → **329** | 401 → 273 | -32; -42 → -33; -52 | 16.4 → 13.3 | 10.6 → 3.8 |
+| 8 | 864 → **347** | 539 → 214 | -285; -136 → -52; -70 | 18.0 → 13.6 | 6.4 → 2.9 |
+| 11 | 172 → **85** | 133 → 52 | 68; 1 → 14; 15 | 15.8 → 14.8 | 9.2 → 8.1 |
+
+The machine's other work moves these figures: under a load average near 90 the old build had a steady p99 of 1,201 ms in query 5.
+
+One idea failed. Decompression was a third of the readers' time, so we wrote an LZ4 decoder that copies eight bytes at a time. It took 3.9 µs for a block where the library takes 5.0,
+and we did not keep it. Sharing blocks saves more.
+
 ## A JVM option makes every lambda a native call
 Workers run with `-XX:PerMethodTrapLimit=0`, so that the compiler [compiles every branch](cold-workers.md). With it, the profiles show `Unsafe.allocateInstance` as a
 native call wherever a lambda captures a value, so the compiler evidently gives up that intrinsic too. It is 6 to 8% of the engine's thread and 10% of the readers'.
@@ -39,11 +68,11 @@ With the two trap limits at their defaults that frame was gone, and query 5 took
 That is one run each, at rest. It says nothing of a move, which is what the options are for.
 
 ## What is still slow
-- **The first second of a move** is the worst in queries 3 and 11. We have not found why.
-  A range with timers can do nothing until all its 64 grains have loaded, so we guessed that loads of 16 KB were too large. With 512 bytes at first, its timers were known after 86 to 109 ms,
-  against 27 to 187 ms, and we left it. Query 3, which has no timers, shows the same second.
-- **A closing window** takes about 100 µs a timer here when its state is not cached. The profile is flat but for the search for timers to run ahead, which is a fifth.
-  Meanwhile the transfer stands aside, so 3 MB once took 9 s to land.
+- **Query 3 is as it was.** It has no timers, and on one machine it has neither the steady p99 of 215 to 306 ms nor the added 137 ms of the separate machines, so we could not find their cause.
+- **A spare's first read of input** took 13 to 35 ms here. A stage with event time then asks every broker whether its topic has grown, which took up to 20 ms the first time. Nothing rehearses that question.
+- **A closing window** takes 12 to 20 µs a timer when its state is not cached, and the profile is flat. Meanwhile the transfer stands aside, so 3 MB once took 9 s to land.
+- **A closing can now outrun the snapshots** of a small cache, since only two are taken at once. With uploads delayed by 120 ms, ranges waited 70 ms for memory in two closings of three.
+- **Query 5's second stage has one key** for each window, so one worker takes all of a window's counts, about 36,000.
 - **A keyed stage without state still adds each key to the cache.** Workers that had only such stages filled all 8 MiB with them.
 
 ## The first runs

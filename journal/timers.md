@@ -61,6 +61,9 @@ A reviewer then found that a round could reach past timers that their grain had 
 Reading the code turned up a second fault. A map that is used as a queue left an empty page for every 512 bytes that had ever passed through, and
 a scan from its start touched them all, so that none was evicted. An emptied page now joins an empty one before it.
 
+## Since then
+Timers of one time now fire grain by grain, and a row of them is deleted with one write: see [NEXMark](nexmark.md#where-a-windows-time-went).
+
 ## What is left
 Due timers go before the next event, so such a burst delays that range's events for as long as it takes. That is the price of a history
 that depends on the log alone. Spread timers out if their exact time does not matter.

@@ -29,7 +29,8 @@ A mark names a slice of hashes and not a sender, so nothing has to be agreed whe
 and stores only that. We first thought that it had to store the whole table, which is as large as the fleet, in every checkpoint;
 repeating unchanged marks once a second does as well, and without the repeats a reader that moves in a lull waits for ever
 (`never-repeat-marks`, seed 404). Rounds stretch with the topic's width so that a worker writes at most 1,000 marks a second to
-a topic. At 320 partitions that is a calculated 320 ms between rounds; it has not been run at that size.
+a topic. At 320 partitions that is a calculated 320 ms between rounds; it has not been run at that size. Where timers wait for them,
+marks [also ride on commits](nexmark.md#where-a-windows-time-went), and a mark in a batch that is sent anyway does not count towards that limit.
 
 Two topics reach one function through one internal topic. The other way, two offsets in each checkpoint, saves a hop for topics that
 are partitioned alike, but touches leads, queues, reads and savepoints, and leaves the order of the two to timing. It was not built.
