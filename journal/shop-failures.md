@@ -126,6 +126,10 @@ So the engine was at fault, and the check stays as it is. We found three causes.
    partition and waited for a commit, and we saw gaps of 12 s. Records that were never sent now go on the word of any commit.
 3. **A batch could wait a whole answer's time for a connection.** A freed connection was taken before the partitions that it had served could send again. After a slow answer, the next request now waits 50 ms for them.
 
+**The result.** The check meets this case only by chance, since it depends on which broker leads what. So we set it up by hand in a short run of metering: a limit of 2,480, and the slow follower leading the input and the journal
+but no partition of the results. The old build got 17 results in a batch, and **failed** with 226 meters lacking results. The new one got about 72, which is 13 a second on the slowest partition and twice the best control, and passed in 71 s.
+The control's compressed batches were not full either, since Kafka's producer goes by an estimated ratio.
+
 | option | why it is not built |
 | --- | --- |
 | Fill batches by their size under LZ4 | The control gained 1.3 and 1.7 times by it, and metering needed three. |
@@ -156,3 +160,7 @@ Each had every operation, on 32 shared cores at a load average of 30 to 130. The
 | with both fixes | shop | 4.4.0 | 6 | Passed. Under `slow-follower` its results came in 25 s. |
 | with both fixes | shop | 3.9.2 | 5 | **Failed** under `slow-follower`, with small batches: 32 results had not come. Every other check held. |
 | with both fixes | metering | 4.4.0 | 8 | Passed. |
+| `d8283fe` | shop | 3.9.2 | 5 | Passed. Under `slow-follower` its results came in 34 s, and no standby took over. |
+| `d8283fe` | metering | 3.9.2 | 7 | Passed. Under `slow-follower` its results came in 6 s, but only a few were due, so this run says little about small batches. |
+
+The check waits for the results of the input that its own consumer has read ten seconds into the drill. If the input's partitions are slow too, that can be very little. The last run seems to have been such a case.
