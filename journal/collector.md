@@ -57,3 +57,15 @@ These runs had all the page cache that they wanted, though, so they cannot rule 
 **What would help more than any flag.** With constant misses a worker allocated 160 MB/s, or 10 KB an event. The largest
 part, 20 MB/s, was a new array for each disk read. And each cached page is two or more objects, to be copied once and marked in
 every cycle; pages kept in large slabs would cost the collector almost nothing.
+
+## Marking when there is time
+With the plain job, [the worst seconds of a move were G1's marking](two-cores-in-a-move.md#what-the-spikes-had-in-common), which the move itself had set off.
+
+| option | |
+| --- | --- |
+| Run the marking thread as `SCHED_IDLE` | Not built. A process without privileges cannot undo it, so on a machine that stays full, marking would never end. |
+| Fewer objects | Not built. It is a rewrite of the cache, and a shorter cycle would still come at the worst time. |
+| **A fixed threshold, and cycles that the worker asks for** | Chosen. G1's own threshold is 70% of the heap. `EarlyCollections` asks for a cycle once a fifth of the free heap has filled and the engine's thread has been mostly idle for three seconds. |
+
+A worker that is never calm gets only the fixed threshold, which leaves 600 MB for a cycle to finish in. We tried that with one worker confined to one core, 600,000 meters that do not fit its cache, and no idle time for five minutes.
+Cycles took up to 11.5 s, the heap reached 1,761 MB of 2,048, and there was no full collection. There was none in the runs on separate machines that we counted, either.
