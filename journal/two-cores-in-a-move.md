@@ -42,8 +42,8 @@ Before that, a longer run at `2724629d` had worst lines of 1.2 s at a quarter ho
 We stopped both runs before their answers were all checked. Raising the engine's thread above the others, and lowering the readers, showed no gain.
 
 ## What the spikes had in common
-A second cluster had faster machines, and so only a few spikes. With the collector's log laid beside the rest, **each of them was a G1 marking cycle that began as a move's working set came in**,
-on a machine whose idle time the transfer had already used up. That was no chance. G1 starts marking when the old generation crosses a threshold, a working set is 100 MB in two seconds,
+A second cluster had faster machines, and so only a few spikes. With the collector's log laid beside the rest, **the two large ones were G1 marking cycles that began as a move's working set came in**,
+on machines whose idle time the transfer had already used up. That was no chance. G1 starts marking when the old generation crosses a threshold, a working set is 100 MB in two seconds,
 and G1's forecast lowers the threshold when promotion is fast. Cycles began at 650 MB of a 2 GB heap that held 540 MB of live objects.
 
 So we left the cycles as they were and moved them: [the threshold is fixed, and a worker collects when it is calm](collector.md#marking-when-there-is-time). The transfer
