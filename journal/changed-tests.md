@@ -130,3 +130,10 @@ Each way out had been tested alone. Reading them in pairs found five faults, eac
   journal takes none. The worker now carries out its own resumptions while its journal is waived.
 
 The last four are in `RemediesTogetherTest`. None of them has been run on real processes.
+
+## A newer batch at a lower offset
+`ResumptionChecker` fails a seed if an operator had to resume an output although the broker knew the producer when the doubt arose. It took any remembered batch that ended at or before the doubt's offset for proof of that.
+`LEDGER` seeds 2019779, 2022360 and 2033599 failed it. Each has two unclean elections within 0.1 s, with a long absence between them. The doubt arose after the first election. The second cut the log below the doubt's offset,
+the doubt settled itself, and the producer's next batch got a lower offset than the doubt had. The operator then confirmed a remedy for a status that was a moment old.
+
+A batch now counts only if it also lies within the doubt's leader epoch or an earlier one. That differs from the old check only when the log has been cut below the doubt's offset since, and then only for batches written after that cut.

@@ -67,8 +67,7 @@ public final class ResumptionChecker {
         if (resumption.floor().topicId().equals(kafka.idOf(partition.topic()))
                 && kafka.partitions(partition.topic())
                         .get(partition.index())
-                        .hasRememberedSince(
-                                resumption.producerId(), resumption.floor().offset())) {
+                        .hasRememberedSince(resumption.producerId(), resumption.floor())) {
             throw new Violation("P5", "the broker knew the producer, but an operator had to order " + resumption);
         }
     }

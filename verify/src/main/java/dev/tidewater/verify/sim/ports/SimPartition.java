@@ -299,8 +299,9 @@ public final class SimPartition {
         changeLeader();
     }
 
-    /** Whether it has known the producer all the time since it ended at this offset. */
-    public boolean hasRememberedSince(long producerId, long offset) {
+    /** Whether it has known the producer all the time since it ended here. After a later cut, a lower offset can be a newer batch. */
+    public boolean hasRememberedSince(long producerId, Position end) {
+        long offset = Math.min(end.offset(), endOfEpoch(end.leaderEpoch()));
         return producers.batchesOf(producerId).stream().anyMatch(batch -> batch.end() <= offset);
     }
 
