@@ -90,3 +90,13 @@ with no rescale they added 274 / 174 and 125 / 584 ms. Their state outgrows the 
 
 One more run each at `75599094`, under a load average of 60 to 74, added 9 / 32 ms in query 3 and -370 / -369 ms in query 11. We do not count those as met, since stalls had raised their
 steady p99 to 354 and 979 ms. Against the stretch with no rescale they added 52 / 75 and 123 / 123 ms.
+
+## The first runs on separate machines
+At `99805610` and `2724629d`, before timers and marks were made faster, and on another cluster than [the current figures](../docs/benchmarks.md#nexmark-with-more-state-than-cache).
+
+| query | added p99, grow / shrink, ms | steady p99, ms |
+| --- | --- | --- |
+| 3 | 149 / -2, 130 / 137, 80 / -3 | 215, 280, 306 |
+| 11 | 308 / 81, 214 / 183, 48 / -129 | 651, 374, 608 |
+| 5 | -416 / -208 | 1,581 |
+| 8 | -1,323 / 365 | 3,422 |
