@@ -75,3 +75,8 @@ The first version showed two older faults, by making slow sources common:
 - **A paced piece could outwait its asker.** A source at 4 MB/s kept giving the working set first, so a request for spans passed its timeout of 6 s. The new owner took the source for dead and sent
   its misses to the store, which cost 1.7 and 2.6 s in two grows of two. A source now gives any piece that has waited for half of that timeout.
 - **The working set was slowed with the rest.** Its keys then came one by one, for 14 s instead of 3. It now goes at 20 MB/s or more.
+
+## Standing aside for events that wait for the transfer
+An outside tester killed or froze a source early in a move, and in 8 tries of 9 a range stood still for 30 s. No answer was wrong. A piece had been queued as an ordinary run's while the source lived.
+With the source gone, misses waited for that piece; the waiting events made runs stand aside; and so the piece waited for the events until the whole allowance was spent.
+The pacer now asks again for the ranks of queued pieces whenever events wait for a lost owner's state. The simulator did not find this, since it allows a minute for catching up.

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.IntSupplier;
 
 /**
  * One node's budget for background transfer, sent and received together. Pieces take turns by rank, at the
@@ -39,7 +40,8 @@ public final class Pacer {
         NOT_NOW
     }
 
-    private record Turn(int rank, long serial, long sinceNanos, int bytes, Runnable action) {
+    /** @param rank as it was when it joined the queue */
+    private record Turn(int rank, IntSupplier rankNow, long serial, long sinceNanos, int bytes, Runnable action) {
         static final Comparator<Turn> ORDER =
                 Comparator.comparingInt(Turn::rank).thenComparingLong(Turn::serial);
     }
@@ -165,9 +167,12 @@ public final class Pacer {
     /** Says that events are waiting for what a lost owner had, so that for a moment that is not paced. */
     void hurry() {
         hurryUntilNanos = loop.nanos() + 2 * settings.tickInterval().toNanos();
-        while (!asks.isEmpty() && isHurried(asks.element().rank())) {
-            asks.remove().action().run();
-        }
+        List<Turn> awaited = asks.stream()
+                .filter(turn -> isHurried(turn.rankNow().getAsInt()))
+                .sorted(Turn.ORDER)
+                .toList();
+        asks.removeAll(awaited);
+        awaited.forEach(turn -> turn.action().run());
     }
 
     boolean isHurried(int rank) {
@@ -176,11 +181,17 @@ public final class Pacer {
 
     void answer(int rank, int bytes, Runnable action) {
         windowHadWorkingSet |= rank == WORKING_SET;
-        answers.add(new Turn(rank, nextSerial++, loop.nanos(), bytes, action));
+        answers.add(new Turn(rank, () -> rank, nextSerial++, loop.nanos(), bytes, action));
         scheduleTurn();
     }
 
     void ask(int rank, int bytes, Ask ask) {
+        ask(() -> rank, bytes, ask);
+    }
+
+    /** For a piece whose rank can change while it waits, as when its source is lost and events begin to wait for it. */
+    void ask(IntSupplier rankNow, int bytes, Ask ask) {
+        int rank = rankNow.getAsInt();
         workingSetAsks += rank == WORKING_SET ? 1 : 0;
         Runnable send = () -> {
             bytesInFlight += bytes;
@@ -193,7 +204,7 @@ public final class Pacer {
         if (isHurried(rank)) {
             loop.schedule(0, send);
         } else {
-            asks.add(new Turn(rank, nextSerial++, loop.nanos(), bytes, send));
+            asks.add(new Turn(rank, rankNow, nextSerial++, loop.nanos(), bytes, send));
             scheduleTurn();
         }
     }

@@ -189,7 +189,7 @@ final class RunCopy {
         }
 
         private void attempt(Extent piece, Sequel sequel) {
-            facilities.pacer().ask(rank(), piece.length(), answered -> {
+            facilities.pacer().ask(this::rank, piece.length(), answered -> {
                 // A merge can replace a layer that was damaged while the merge was reading it.
                 if (ended || !isInLineage(layer)) {
                     answered.run();

@@ -93,6 +93,21 @@ class PacerTest {
     }
 
     @Test
+    void aPieceThatStandsAsideGoesAtOnceWhenItsSourceIsLostAndEventsWaitForIt() {
+        int[] rank = {Pacer.RUNS};
+        pacer.tick(1 << 30, 0);
+        pacer.onQueueing(1000 * MILLI, true);
+        pacer.ask(() -> rank[0], PIECE_BYTES, ended -> movedBytes++);
+        pacer.hurry();
+        loop.runFor(10 * MILLI);
+        assertThat(movedBytes).isZero();
+
+        rank[0] = Pacer.LOST_WORKING_SET;
+        pacer.hurry();
+        assertThat(movedBytes).isOne();
+    }
+
+    @Test
     void aWorkingSetIsNotSlowedForAFullLoop() {
         work(0.9, 0, 0);
         answerAgainAndAgain(Pacer.WORKING_SET, () -> movedBytes += PIECE_BYTES);
