@@ -133,7 +133,8 @@ The last four are in `RemediesTogetherTest`. None of them has been run on real p
 
 ## A newer batch at a lower offset
 `ResumptionChecker` fails a seed if an operator had to resume an output although the broker knew the producer when the doubt arose. It took any remembered batch that ended at or before the doubt's offset for proof of that.
-`LEDGER` seeds 2019779, 2022360 and 2033599 failed it. Each has two unclean elections within 0.1 s, with a long absence between them. The doubt arose after the first election. The second cut the log below the doubt's offset,
-the doubt settled itself, and the producer's next batch got a lower offset than the doubt had. The operator then confirmed a remedy for a status that was a moment old.
+`LEDGER` seeds 2019779, 2022360 and 2033599 failed it. Each has two unclean elections within 0.1 s, and a jump of the worker's clock that voids its last commit as evidence. The search that followed raised a doubt after the first election. The second cut the log below the doubt's offset,
+a fresh commit settled the doubt, and the producer's next batch got a lower offset than the doubt had. The operator then confirmed a remedy for a status that was a moment old.
 
 A batch now counts only if it also lies within the doubt's leader epoch or an earlier one. That differs from the old check only when the log has been cut below the doubt's offset since, and then only for batches written after that cut.
+A second reader traced all three seeds, and found that the old and the new check agree in 3,000 other seeds and on both planted bugs.

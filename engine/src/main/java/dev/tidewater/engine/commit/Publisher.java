@@ -40,6 +40,7 @@ public final class Publisher {
     private final Map<Partition, OutputQueue> queues = new LinkedHashMap<>();
     private final Deque<Unpublished> unpublished = new ArrayDeque<>();
     private Optional<Moment> unfenced = Optional.empty();
+    private boolean journalIsWaived;
     private long publishedThrough;
     private long backlogBytes;
 
@@ -76,8 +77,13 @@ public final class Publisher {
 
     /** Says that nobody else had published for the term by a time, which spares the commits added next a search. */
     public void wasUnfencedAt(Moment moment) {
-        unfenced = Optional.of(moment);
+        unfenced = journalIsWaived ? unfenced : Optional.of(moment);
         queues.values().forEach(OutputQueue::onCommitCounted);
+    }
+
+    /** Commits count without being written from now on, so they no longer show that no finisher has been at work. */
+    public void onJournalWaived() {
+        journalIsWaived = true;
     }
 
     public void add(Commit commit) {

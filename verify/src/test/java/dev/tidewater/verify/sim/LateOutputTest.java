@@ -85,6 +85,35 @@ class LateOutputTest {
     }
 
     @Test
+    void aWaivedCommitIsNoReasonToSendWhatAFinisherMayHavePublished() {
+        SimLoop zombieLoop = new SimLoop(world, "zombie");
+        Ports zombiePorts = ports(zombieLoop);
+        Publisher finisher = Publisher.ofFencedTerm(ports(new SimLoop(world, "finisher")), JOURNAL, PRODUCER, UNFENCED);
+        List<Commit> commits = List.of(commitOf(1, "first", end()), commitOf(2, "second", end()));
+        List<Runnable> checks = new ArrayList<>();
+        Publisher zombie = ownPublisher(zombiePorts, Moment.now(zombieLoop), checks::add);
+        commits.forEach(zombie::add);
+        world.timeline().runUntil(() -> partition().writtenEnd() > 0, SECONDS);
+        Runnable wake = zombieLoop.pause();
+        commits.forEach(finisher::add);
+        world.timeline().runFor(LongAbsence.DURATION_NANOS);
+        wake.run();
+        world.timeline().runFor(100 * MILLIS);
+
+        zombie.onJournalWaived();
+        for (int commit = 0; commit < 5; commit++) {
+            List<Runnable> passed = List.copyOf(checks);
+            checks.clear();
+            zombie.wasUnfencedAt(Moment.now(zombieLoop));
+            passed.forEach(Runnable::run);
+            world.timeline().runFor(SECONDS);
+        }
+
+        assertThat(written).containsExactly("first", "second");
+        assertThat(zombie.backlogBytes()).isZero();
+    }
+
+    @Test
     void aBlockedWorkerIsSilentOnlyUntilItAsksForTheCommitThatWouldLetItSend() {
         Ports ports = ports(new SimLoop(world, "worker"));
         List<Runnable> checks = new ArrayList<>();
@@ -183,9 +212,13 @@ class LateOutputTest {
     }
 
     private static Commit commitAt(Position floor) {
+        return commitOf(1, "term's", floor);
+    }
+
+    private static Commit commitOf(int number, String value, Position floor) {
         ByteWriter records = new ByteWriter(64);
-        OutputRecords.write(records, new byte[0], Codecs.STRING.encode("term's"));
-        OutputBatch batch = new OutputBatch(OUTPUT, 0, 1, records.toArray(), floor);
-        return new Commit(new Term(1), 1, 0, Optional.empty(), List.of(), List.of(batch), List.of());
+        OutputRecords.write(records, new byte[0], Codecs.STRING.encode(value));
+        OutputBatch batch = new OutputBatch(OUTPUT, number - 1, 1, records.toArray(), floor);
+        return new Commit(new Term(1), number, 0, Optional.empty(), List.of(), List.of(batch), List.of());
     }
 }

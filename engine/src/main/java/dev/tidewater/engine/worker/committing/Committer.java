@@ -133,6 +133,7 @@ public final class Committer {
 
     /** The journal is lost, so from now on a commit counts as soon as it is sealed, and nothing more is processed. */
     public void waiveJournal() {
+        publisher.onJournalWaived();
         journal.waive();
     }
 
