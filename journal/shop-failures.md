@@ -164,3 +164,5 @@ Each had every operation, on 32 shared cores at a load average of 30 to 130. The
 | `d8283fe` | metering | 3.9.2 | 7 | Passed. Under `slow-follower` its results came in 6 s, but only a few were due, so this run says little about small batches. |
 
 The check waits for the results of the input that its own consumer has read ten seconds into the drill. If the input's partitions are slow too, that can be very little. The last run seems to have been such a case.
+
+Shop on 4.4.0 with seed 9 passed at `a48038d`, which has all of these changes.
