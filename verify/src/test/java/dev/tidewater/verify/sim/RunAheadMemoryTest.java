@@ -74,19 +74,7 @@ class RunAheadMemoryTest {
     void theKeysOfCallsBehindOneThatWaitsLeaveRoomInTheCache() {
         int cacheBytes = 100_000;
         Settings usual = Settings.DEFAULTS;
-        start(new Settings(
-                usual.commitInterval(),
-                usual.commitBytes(),
-                cacheBytes,
-                usual.snapshotJournalBytes(),
-                usual.snapshotAge(),
-                usual.blockBytes(),
-                usual.transferChunkBytes(),
-                usual.transferBytesPerSecond(),
-                usual.moveDeadline(),
-                usual.failureTimeout(),
-                usual.collectionInterval(),
-                usual.callTimeout()));
+        start(Sizes.settings(usual.commitBytes(), cacheBytes, usual.snapshotJournalBytes()));
         send("head");
         IntStream.range(0, 3000).forEach(n -> send(IDLER + n));
 

@@ -90,19 +90,7 @@ class SharedFailoverTest {
 
         private static Settings withSnapshotsEvery(long journalBytes) {
             Settings usual = Settings.DEFAULTS;
-            return new Settings(
-                    usual.commitInterval(),
-                    usual.commitBytes(),
-                    usual.cacheBytes(),
-                    journalBytes,
-                    usual.snapshotAge(),
-                    usual.blockBytes(),
-                    usual.transferChunkBytes(),
-                    usual.transferBytesPerSecond(),
-                    usual.moveDeadline(),
-                    usual.failureTimeout(),
-                    usual.collectionInterval(),
-                    usual.callTimeout());
+            return Sizes.settings(usual.commitBytes(), usual.cacheBytes(), journalBytes);
         }
     }
 }

@@ -77,18 +77,6 @@ class WriteBacklogTest {
 
     private static Settings settings() {
         Settings usual = Settings.DEFAULTS;
-        return new Settings(
-                usual.commitInterval(),
-                COMMIT_BYTES,
-                CACHE_BYTES,
-                usual.snapshotJournalBytes(),
-                usual.snapshotAge(),
-                usual.blockBytes(),
-                usual.transferChunkBytes(),
-                usual.transferBytesPerSecond(),
-                usual.moveDeadline(),
-                usual.failureTimeout(),
-                usual.collectionInterval(),
-                usual.callTimeout());
+        return Sizes.settings(COMMIT_BYTES, CACHE_BYTES, usual.snapshotJournalBytes());
     }
 }

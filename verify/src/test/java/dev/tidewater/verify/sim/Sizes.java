@@ -1,0 +1,25 @@
+package dev.tidewater.verify.sim;
+
+import dev.tidewater.engine.protocol.Settings;
+
+/** For tests that need the default settings with other sizes. */
+final class Sizes {
+    private Sizes() {}
+
+    static Settings settings(int commitBytes, long cacheBytes, long snapshotJournalBytes) {
+        Settings usual = Settings.DEFAULTS;
+        return new Settings(
+                usual.commitInterval(),
+                commitBytes,
+                cacheBytes,
+                snapshotJournalBytes,
+                usual.snapshotAge(),
+                usual.blockBytes(),
+                usual.transferChunkBytes(),
+                usual.transferBytesPerSecond(),
+                usual.moveDeadline(),
+                usual.failureTimeout(),
+                usual.collectionInterval(),
+                usual.callTimeout());
+    }
+}
