@@ -14,5 +14,12 @@
       <groupId>dev.tidewater</groupId>
       <artifactId>tidewater-engine</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.tidewater</groupId>
+      <artifactId>tidewater-engine</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>
