@@ -22,4 +22,5 @@ made the job's topics with one replica, since it counted the brokers that were u
 
 **An old disk cannot be mended this way.** It has the right id, and neither it nor the leader keeps a record of how much it once
 had. Drawing a new id at every start would catch it, but only a leader can give an id a vote: after a power cut to two of three
-voters there would never be one again. So empty such a disk; the guarantees say so.
+voters there would never be one again. [A later change](bug-B2-old-broker-disk.md) deals with old disks in another way,
+and [another](bug-B1-emptied-last-leader.md) with an emptied broker's partitions.

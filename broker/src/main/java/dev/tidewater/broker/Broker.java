@@ -1,9 +1,13 @@
 package dev.tidewater.broker;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.io.Writer;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +16,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import kafka.server.KafkaConfig;
 import kafka.server.KafkaRaftServer;
@@ -24,8 +30,8 @@ import picocli.CommandLine.Option;
 /**
  * One Kafka node, both broker and KRaft controller, in this process. Prints one line once it serves clients.
  *
- * <p>A node that lost its disk copies a partition back before it leads it, and the quorum's log before it votes: see
- * {@link RollCall} and {@link Quorum}. So a new cluster starts only once all its voters have been started.
+ * <p>With several voters, a node whose disk is empty, or may be old, catches up before it votes or leads: see {@link CarefulStart}. So a new
+ * cluster starts only once all its voters have been started, and so does one whose machines have all been rebooted.
  */
 @Command(name = "tidewater broker", description = "Runs one Kafka node, alone or as one of a few.", sortOptions = false)
 public final class Broker implements Callable<Integer> {
@@ -55,6 +61,14 @@ public final class Broker implements Callable<Integer> {
             description = "The controller ports of the quorum. A node that is not among them is only a broker.")
     private List<String> voters = new ArrayList<>();
 
+    @Option(
+            names = "--give-up",
+            split = ",",
+            paramLabel = "ID",
+            description = "Does not wait for this broker, which is gone for good. What only it had is lost."
+                    + " Give it to all the others, for one start.")
+    private Set<Integer> givenUp = new TreeSet<>();
+
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Overrides a Kafka broker setting.")
     private Map<String, String> overrides = new LinkedHashMap<>();
 
@@ -81,41 +95,64 @@ public final class Broker implements Callable<Integer> {
                 port,
                 controllerPort,
                 voters.stream().map(Voter::parse).toList());
+        if (!givenUp.isEmpty() && (!node.hasDynamicQuorum() || givenUp.contains(id))) {
+            throw new IllegalArgumentException(
+                    "--give-up is for a cluster of several voters on Kafka 4, and names another broker");
+        }
         Properties settings = node.toProperties();
         settings.putAll(overrides);
-        Path file = Files.createDirectories(directory).resolve("server.properties");
-        try (Writer out = Files.newBufferedWriter(file)) {
-            settings.store(out, "Written at every start. Change a setting with --set.");
+        // Kafka locks its logs too, but only after they have been checked, and perhaps replaced.
+        try (FileChannel lock =
+                FileChannel.open(Files.createDirectories(directory).resolve("broker.lock"), CREATE, WRITE)) {
+            if (lock.tryLock() == null) {
+                throw new IOException("another broker is using " + directory);
+            }
+            KafkaRaftServer server = start(node, new Launch(settings));
+            System.out.println("Kafka is listening on " + host + ":" + port);
+            server.awaitShutdown();
         }
-        if (!Files.exists(node.diskLabel())) {
-            format(node, file);
-        }
-        KafkaRaftServer server = new KafkaRaftServer(KafkaConfig.fromProps(settings, false), Time.SYSTEM);
-        Runtime.getRuntime().addShutdownHook(new Thread(server::shutdown, "broker-shutdown"));
-        server.startup();
-        if (node.isOneOfSeveralVoters()) {
-            Quorum.awaitVote(node.diskLabel(), node.voters());
-        }
-        System.out.println("Kafka is listening on " + host + ":" + port);
-        server.awaitShutdown();
         return 0;
     }
 
-    private void format(BrokerSettings node, Path settings) throws IOException, InterruptedException {
-        List<String> format = new ArrayList<>(
-                List.of("format", "--ignore-formatted", "--cluster-id", clusterId, "--config", settings.toString()));
-        if (node.isOneOfSeveralVoters()) {
-            System.out.println(
-                    "This voter's disk is empty. It waits until another leads, or all say that theirs are too");
-            format.add(
-                    switch (RollCall.hold(node.self(), node.voters())) {
-                        case FOUND_A_QUORUM -> "--standalone";
-                        case JOIN_THE_QUORUM -> "--no-initial-controllers";
-                    });
+    private KafkaRaftServer start(BrokerSettings node, Launch launch) throws IOException, InterruptedException {
+        if (node.hasDynamicQuorum()) {
+            return new CarefulStart(node, clusterId, givenUp, launch).start();
         }
-        PrintStream silence = new PrintStream(OutputStream.nullOutputStream(), false, StandardCharsets.UTF_8);
-        if (StorageTool.execute(format.toArray(String[]::new), silence) != 0) {
-            throw new IOException("Kafka could not format " + directory + "; check that it is writable");
+        if (node.disk().isEmpty()) {
+            launch.format();
+        }
+        KafkaRaftServer server = launch.createServer();
+        server.startup();
+        return server;
+    }
+
+    private final class Launch implements CarefulStart.Steps {
+        private final Properties settings;
+        private final Path file = directory.resolve("server.properties");
+
+        Launch(Properties settings) throws IOException {
+            this.settings = settings;
+            try (Writer out = Files.newBufferedWriter(file)) {
+                settings.store(out, "Written at every start. Change a setting with --set.");
+            }
+        }
+
+        @Override
+        public void format(String... options) throws IOException {
+            List<String> format = new ArrayList<>(
+                    List.of("format", "--ignore-formatted", "--cluster-id", clusterId, "--config", file.toString()));
+            format.addAll(List.of(options));
+            PrintStream silence = new PrintStream(OutputStream.nullOutputStream(), false, StandardCharsets.UTF_8);
+            if (StorageTool.execute(format.toArray(String[]::new), silence) != 0) {
+                throw new IOException("Kafka could not format " + directory + "; check that it is writable");
+            }
+        }
+
+        @Override
+        public KafkaRaftServer createServer() {
+            KafkaRaftServer server = new KafkaRaftServer(KafkaConfig.fromProps(settings, false), Time.SYSTEM);
+            Runtime.getRuntime().addShutdownHook(new Thread(server::shutdown, "broker-shutdown"));
+            return server;
         }
     }
 

@@ -17,13 +17,12 @@ record BrokerSettings(Path directory, int id, String host, int port, int control
         return new Voter(id, host, controllerPort);
     }
 
-    boolean isOneOfSeveralVoters() {
-        return hasDynamicQuorum() && votes();
+    List<Voter> otherVoters() {
+        return voters.stream().filter(voter -> voter.id() != id).toList();
     }
 
-    /** Exists once Kafka has formatted the disk. */
-    Path diskLabel() {
-        return logDirectory().resolve("meta.properties");
+    Disk disk() {
+        return new Disk(directory);
     }
 
     Properties toProperties() {
@@ -39,16 +38,12 @@ record BrokerSettings(Path directory, int id, String host, int port, int control
     }
 
     /** Kafka 3.9's voters cannot join a quorum by themselves, so there none may lose its disk. */
-    private boolean hasDynamicQuorum() {
+    boolean hasDynamicQuorum() {
         return voters.size() > 1 && KafkaConfig.configNames().contains(AUTO_JOIN);
     }
 
-    private boolean votes() {
+    boolean votes() {
         return voters.isEmpty() || voters.stream().anyMatch(voter -> voter.id() == id);
-    }
-
-    private Path logDirectory() {
-        return directory.resolve("log").toAbsolutePath();
     }
 
     private void addIdentity(Properties settings) {
@@ -60,7 +55,7 @@ record BrokerSettings(Path directory, int id, String host, int port, int control
         settings.setProperty("advertised.listeners", listeners);
         settings.setProperty("controller.listener.names", "CONTROLLER");
         settings.setProperty("listener.security.protocol.map", "PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT");
-        settings.setProperty("log.dirs", logDirectory().toString());
+        settings.setProperty("log.dirs", disk().logs().toString());
     }
 
     /** A fixed list of voters knows them only by number, so it would count the vote of one that has lost its log. */
@@ -69,6 +64,8 @@ record BrokerSettings(Path directory, int id, String host, int port, int control
             List<String> addresses = voters.stream().map(Voter::address).toList();
             settings.setProperty("controller.quorum.bootstrap.servers", String.join(",", addresses));
             settings.setProperty(AUTO_JOIN, Boolean.toString(votes()));
+            // The quorum may be waiting for another voter, and Kafka would exit after a minute of that.
+            settings.setProperty("initial.broker.registration.timeout.ms", Integer.toString(Integer.MAX_VALUE));
         } else {
             List<String> fixed = (voters.isEmpty() ? List.of(self()) : voters)
                     .stream().map(voter -> voter.id() + "@" + voter.address()).toList();

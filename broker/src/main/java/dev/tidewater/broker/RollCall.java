@@ -1,25 +1,25 @@
 package dev.tidewater.broker;
 
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
+import java.io.Closeable;
 import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
-import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.Uuid;
 
 /**
- * Tells a voter with an empty disk whether its cluster is new or it has lost what it had, which only the others know.
- * Until it knows, it answers on its controller port that it is empty, and does not start Kafka. A quorum is founded by
- * the voter with the lowest id, and only on the word of all the others: silence may be a node that holds the log.
+ * Keeps a voter whose disk is empty, or may be old, from voting until that is safe. Meanwhile it answers on its
+ * controller port, and does not start Kafka. It goes on in one of three ways.
+ *
+ * <ul>
+ *   <li>The quorum commits without it, so a majority has all that it may have forgotten.
+ *   <li>It has heard from so many others that one was in every majority, and has copied the best of their logs. An empty
+ *       disk has no vote, so it does this only to take the place of its lost disk, when a voter has been given up.
+ *   <li>It has the lowest id, and all say that they are empty: the cluster is new. Silence may be a node that holds the log.
+ * </ul>
  */
 final class RollCall {
     enum Verdict {
@@ -33,81 +33,94 @@ final class RollCall {
         NONE
     }
 
-    private static final int TIMEOUT_MILLIS = 1_000;
-    private static final Duration PAUSE = Duration.ofMillis(100);
+    private final BrokerSettings node;
+    private final String clusterId;
+    private final Set<Integer> givenUp;
+    private final Witnesses witnesses;
+    private final List<Voter> others;
+    private final Waiting waiting = new Waiting();
 
-    /** Where Kafka's answer has its length. */
-    private static final int I_AM_EMPTY = -1;
-
-    private static final byte[] QUESTION = question();
-
-    private RollCall() {}
+    RollCall(BrokerSettings node, String clusterId, Set<Integer> givenUp, Witnesses witnesses) {
+        this.node = node;
+        this.clusterId = clusterId;
+        this.givenUp = givenUp;
+        this.witnesses = witnesses;
+        others = node.otherVoters();
+    }
 
     /** Waits for as long as it takes. */
-    static Verdict hold(Voter self, List<Voter> voters) throws IOException, InterruptedException {
-        List<Voter> others =
-                voters.stream().filter(voter -> voter.id() != self.id()).toList();
-        boolean mayFound = others.stream().allMatch(voter -> voter.id() > self.id());
-        ServerSocket listener = new ServerSocket();
-        Thread answering = new Thread(() -> answerAll(listener), "roll-call");
-        try (listener) {
-            listener.setReuseAddress(true);
-            listener.bind(new InetSocketAddress(self.host(), self.port()));
-            answering.start();
+    Verdict hold() throws IOException, InterruptedException {
+        boolean mayFound = node.disk().isEmpty() && others.stream().allMatch(voter -> voter.id() > node.id());
+        try (Closeable _ = witnesses.listen(node.host(), node.controllerPort())) {
             while (true) {
                 Map<Answer, List<Voter>> answers = others.stream().collect(Collectors.groupingBy(RollCall::ask));
                 List<Voter> running = answers.getOrDefault(Answer.RUNS_KAFKA, List.of());
-                if (!running.isEmpty() && Quorum.isLedByAnother(self, running)) {
+                if (!running.isEmpty() && Quorum.commitsWithout(running)) {
                     return Verdict.JOIN_THE_QUORUM;
                 }
                 if (mayFound && answers.keySet().equals(Set.of(Answer.EMPTY))) {
                     return Verdict.FOUND_A_QUORUM;
                 }
-                Thread.sleep(PAUSE);
+                if (node.disk().isEmpty() && givenUp.isEmpty()) {
+                    waiting.because(
+                            "this voter's disk is empty. It waits until another leads, or all say that theirs are"
+                                    + " empty too. If a voter is gone for good, restart the others with --give-up ID");
+                } else if (tryToCatchUp()) {
+                    return Verdict.JOIN_THE_QUORUM;
+                }
             }
-        } finally {
-            // The port is free for Kafka only once that thread has left accept().
-            answering.join();
         }
+    }
+
+    /** Pauses if it fails. */
+    private boolean tryToCatchUp() throws InterruptedException {
+        Set<Integer> present = witnesses.present();
+        List<Integer> ids = others.stream().map(Voter::id).toList();
+        List<Integer> heard = ids.stream().filter(present::contains).toList();
+        List<Integer> absent = ids.stream()
+                .filter(id -> !present.contains(id) && !givenUp.contains(id))
+                .toList();
+        boolean absentMadeAMajorityWithUs =
+                2 * (absent.size() + 1) > node.voters().size();
+        if (absentMadeAMajorityWithUs) {
+            waiting.forBrokers(absent, "changes to the cluster");
+            return false;
+        }
+        try {
+            if (catchUp(heard)) {
+                return true;
+            }
+            waiting.because("this disk has no vote, so the other voters have to elect a leader first");
+        } catch (IOException e) {
+            waiting.because(String.valueOf(e.getMessage()));
+        }
+        return false;
+    }
+
+    private boolean catchUp(List<Integer> heard) throws IOException {
+        Disk disk = node.disk();
+        QuorumLog log = new QuorumLog(disk);
+        int epoch = Math.max(log.epoch(), witnesses.latestEpoch(heard));
+        witnesses.catchUp(LogId.QUORUM, heard);
+        Optional<Uuid> votingDisk = log.votingDiskOf(node.id());
+        if (votingDisk.isEmpty() || (!disk.isEmpty() && !votingDisk.get().equals(disk.id()))) {
+            return false;
+        }
+        // The node may have voted or led in any epoch so far, and must do neither twice.
+        log.enter(epoch + 1);
+        if (disk.isEmpty()) {
+            disk.writeLabel(clusterId, node.id(), votingDisk.get());
+        }
+        return true;
     }
 
     private static Answer ask(Voter voter) {
         try (Socket socket = new Socket()) {
-            socket.connect(new InetSocketAddress(voter.host(), voter.port()), TIMEOUT_MILLIS);
-            socket.setSoTimeout(TIMEOUT_MILLIS);
-            socket.getOutputStream().write(QUESTION);
-            int first = new DataInputStream(socket.getInputStream()).readInt();
-            return first == I_AM_EMPTY ? Answer.EMPTY : Answer.RUNS_KAFKA;
+            return Greeting.IS_YOUR_DISK_EMPTY.ask(socket, voter.host(), voter.port())
+                    ? Answer.EMPTY
+                    : Answer.RUNS_KAFKA;
         } catch (IOException e) {
             return Answer.NONE;
         }
-    }
-
-    private static void answerAll(ServerSocket listener) {
-        while (!listener.isClosed()) {
-            try (Socket socket = listener.accept()) {
-                socket.setSoTimeout(TIMEOUT_MILLIS);
-                // Kafka's own nodes call here too, and must get nothing that they could take for an answer.
-                if (Arrays.equals(socket.getInputStream().readNBytes(QUESTION.length), QUESTION)) {
-                    new DataOutputStream(socket.getOutputStream()).writeInt(I_AM_EMPTY);
-                }
-            } catch (IOException e) {
-                // The caller will ask again.
-            }
-        }
-    }
-
-    /** The oldest form of ApiVersions, which Kafka answers even while its quorum has no leader. */
-    private static byte[] question() {
-        byte[] client = "roll-call".getBytes(StandardCharsets.US_ASCII);
-        int length = 3 * Short.BYTES + Integer.BYTES + client.length;
-        return ByteBuffer.allocate(Integer.BYTES + length)
-                .putInt(length)
-                .putShort(ApiKeys.API_VERSIONS.id)
-                .putShort(ApiKeys.API_VERSIONS.oldestVersion())
-                .putInt(0)
-                .putShort((short) client.length)
-                .put(client)
-                .array();
     }
 }

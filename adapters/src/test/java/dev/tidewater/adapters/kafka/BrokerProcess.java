@@ -112,16 +112,33 @@ final class BrokerProcess implements AutoCloseable {
         Utils.delete(directory.toFile());
     }
 
+    /** As a snapshot would, this copies the disk as it is at one moment. */
+    void copyDiskTo(Path copy) throws IOException {
+        signal("STOP");
+        run("cp", "-a", directory.toString(), copy.toString());
+        signal("CONT");
+    }
+
+    void restoreDisk(Path copy) throws IOException {
+        loseDisk();
+        Files.move(copy, directory);
+    }
+
+    boolean hasPrinted(String text) throws IOException {
+        return Files.readString(output()).contains(text);
+    }
+
     void restart() throws IOException {
         launch();
         awaitServing();
     }
 
     void signal(String name) throws IOException {
-        new ProcessBuilder("bash", "-c", "kill -" + name + " " + process.pid())
-                .start()
-                .onExit()
-                .join();
+        run("bash", "-c", "kill -" + name + " " + process.pid());
+    }
+
+    private static void run(String... command) throws IOException {
+        new ProcessBuilder(command).start().onExit().join();
     }
 
     @Override
@@ -131,7 +148,7 @@ final class BrokerProcess implements AutoCloseable {
         }
     }
 
-    void launch() throws IOException {
+    void launch(String... options) throws IOException {
         Path target = Path.of(System.getProperty("tidewater.home"), "broker", "target");
         Path libraries = isKafka39() ? target.resolveSibling("kafka-3.9/target") : target;
         String classpath = target.resolve("classes")
@@ -141,6 +158,7 @@ final class BrokerProcess implements AutoCloseable {
         List<String> command = new ArrayList<>(List.of(java, "-Xmx768m", "-XX:TieredStopAtLevel=1", "-cp", classpath));
         command.addAll(List.of("dev.tidewater.broker.Broker", "--dir=" + directory, "--port=" + port));
         command.addAll(arguments);
+        command.addAll(List.of(options));
         Files.createDirectories(directory);
         process = new ProcessBuilder(command)
                 .redirectErrorStream(true)

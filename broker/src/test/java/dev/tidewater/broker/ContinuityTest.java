@@ -1,0 +1,82 @@
+package dev.tidewater.broker;
+
+import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ContinuityTest {
+    @TempDir
+    Path directory;
+
+    @TempDir
+    Path memory;
+
+    private Disk disk;
+    private Continuity continuity;
+    private Path ticks;
+
+    @BeforeEach
+    void formatTheDisk() throws IOException {
+        disk = new Disk(directory);
+        Files.createDirectories(disk.logs());
+        Files.writeString(disk.label(), "node.id=1");
+        continuity = new Continuity(disk, memory);
+        ticks = disk.logs().resolve("tidewater.ticks");
+    }
+
+    @Test
+    void aDiskThatWasLeftAloneIsProvenUntilItIsForgotten() throws IOException {
+        assertThat(continuity.isProven()).isFalse();
+        run();
+        assertThat(continuity.isProven()).isTrue();
+        continuity.forget();
+        assertThat(continuity.isProven()).isFalse();
+    }
+
+    @Test
+    void nothingIsProvenAfterAReboot(@TempDir Path freshMemory) throws IOException {
+        run();
+        assertThat(new Continuity(disk, freshMemory).isProven()).isFalse();
+    }
+
+    @Test
+    void aDiskThatIsRolledBackInPlaceByOneTickIsNotProven() throws IOException {
+        byte[] snapshot;
+        try (Continuity.Ticker ticker = continuity.begin()) {
+            snapshot = Files.readAllBytes(ticks);
+            ticker.tick();
+        }
+        Files.write(ticks, snapshot);
+        assertThat(continuity.isProven()).isFalse();
+    }
+
+    @Test
+    void aDiskThatIsRolledBackToAnEarlierAndLongerRunIsNotProven() throws IOException {
+        run();
+        byte[] snapshot = Files.readAllBytes(ticks);
+        continuity.begin().close();
+        Files.write(ticks, snapshot);
+        assertThat(continuity.isProven()).isFalse();
+    }
+
+    /** Its ticks may have been copied last, long after its logs. */
+    @Test
+    void aCopyOfTheFilesIsNotProven() throws IOException {
+        run();
+        Path original = Files.move(disk.label(), directory.resolve("original"));
+        Files.copy(original, disk.label(), COPY_ATTRIBUTES);
+        assertThat(continuity.isProven()).isFalse();
+    }
+
+    private void run() throws IOException {
+        try (Continuity.Ticker ticker = continuity.begin()) {
+            ticker.tick();
+        }
+    }
+}

@@ -1,0 +1,34 @@
+# B1. A broker with an empty disk became the leader, and the others erased their records
+
+**Fixed.** Rank 1, lost data.
+
+## How it showed
+One of three `tidewater broker`s was out of sync. The other two crashed, and one of them came back with an empty disk. In some runs every partition
+then stayed without a leader. After one more restart the emptied broker led them all, and the intact one truncated its logs to offset 0.
+
+## Cause
+This is from the sources of Kafka 4.4. A broker that registers after a crash is taken out of the in-sync and the eligible replicas (`handleBrokerShutdown`). When both sets are empty,
+`PartitionChangeBuilder.canElectLastKnownLeader` elects the last leader, even with unclean elections off. It was a race only in who is fenced last, and so is the last leader.
+The first start elects nobody, because the partition is still assigned to the id of the lost disk, and nothing holds an election when that is corrected. The roll call guarded only the vote in the quorum.
+
+The order can be forced. Keep one replica behind with a replication throttle, crash the second, wait until the leader alone is in sync, and then crash the leader.
+
+## Fix
+A node whose disk is [not proven](bug-B2-old-broker-disk.md) starts only its part in the quorum at first. It waits for metadata that is newer than its start, and in which it is fenced.
+For each partition that has no leader and that Kafka could give to it, it hears from every other replica, and copies the log that goes furthest, by leader epoch and then by offset (`Leaderless`).
+Then its broker starts, and it asks for the election that Kafka leaves out. What it replaces is set aside, and never deleted.
+
+Steering the election was the other way. But `ElectLeaders` cannot name a replica, and the last leader wins even an unclean election once it is up. Making the last leader's log
+the best one needs no help from Kafka. The other brokers call the waiting one, on a port that its Kafka has not opened yet, so there is no new port (`Witness`).
+
+`--give-up ID` ends the wait for a broker. The others then all catch up, and the first of them in a partition's order asks for an unclean election if Kafka is waiting only for that broker.
+
+**Cost.** Such a start waits for all replicas of those partitions, and copies whole logs. Each broker calls the others' controller ports twice a second, and the copy is in the clear, like the quorum.
+`KafkaNode` reads two private fields of Kafka's server, and `QuorumLog` uses its internal classes, so a new version of Kafka may need changes there.
+
+**Not covered.** Kafka 3.9, a cluster with one voter, and a Kafka that is not `tidewater broker`. [The documents](../docs/brokers.md#your-own-kafka) give its operators the rule.
+
+## Test
+`StaleDiskIT.anEmptiedLastLeaderCopiesTheBestLogBeforeItLeads` forces the order. Without the fix the partition never gets a leader.
+`aClusterThatIsRebootedFindsTheOldDiskOfItsLastLeader` does the same with an old disk, and loses records without the fix. `theOthersGoOnWithAllThatTheyHaveOnceTheLastLeaderIsGivenUp` covers the option, and `LogEndTest` the comparison.
+The first reproduction, run again, kept all 6,000 records and needed no second restart.
