@@ -66,8 +66,8 @@ each starts at its own first record there.
 
 ## A lost tail
 A fetch names the leader epoch of the batch before it, and the broker says if that is gone. An owner that starts past the end of the log blocks too. Our first version
-overlooked the leads of a joined range there, which the simulator found at its seed 408. The epoch is kept only in the worker's memory. Storing it
-in every checkpoint would close the gap that [the caveats](../docs/guarantees.md#caveats) describe, and has not been done.
+overlooked the leads of a joined range there, which the simulator found at its seed 408. At first the epoch was kept only in the worker's memory, which
+left a gap. [It is now in every checkpoint](bug-K4-lost-input-tail.md).
 
 ## A savepoint that retention has passed
 A restore used to be refused if one saved offset was gone, with the advice to give `--fresh-input`. On the same topic that read every other partition again

@@ -10,6 +10,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -40,13 +42,19 @@ final class BrokerReads {
     private static final long NOT_HELD = -1;
 
     private record Read(
-            Leader leader, long offset, int maxBytes, long madeMillis, long dueMillis, Consumer<Result<Records>> then) {
+            Leader leader,
+            long offset,
+            OptionalInt epoch,
+            int maxBytes,
+            long madeMillis,
+            long dueMillis,
+            Consumer<Result<Records>> then) {
         Partition partition() {
             return leader.partition();
         }
 
         Read dueAt(long millis) {
-            return new Read(leader, offset, maxBytes, madeMillis, millis, then);
+            return new Read(leader, offset, epoch, maxBytes, madeMillis, millis, then);
         }
     }
 
@@ -73,9 +81,9 @@ final class BrokerReads {
         this.timers = timers;
     }
 
-    void add(Leader leader, long offset, int maxBytes, Consumer<Result<Records>> then) {
+    void add(Leader leader, long offset, OptionalInt epoch, int maxBytes, Consumer<Result<Records>> then) {
         long now = timers.nowMillis();
-        waiting.add(new Read(leader, offset, maxBytes, now, now, then));
+        waiting.add(new Read(leader, offset, epoch, maxBytes, now, now, then));
         expected.remove(leader.partition());
     }
 
@@ -118,9 +126,8 @@ final class BrokerReads {
         List<Read> sent = new ArrayList<>();
         for (int left = waiting.size(); left > 0; left--) {
             Read read = waiting.remove();
-            boolean fits = eligible.test(read)
-                    && fetch.add(
-                            read.leader(), read.offset(), read.maxBytes(), epochs.before(read.leader(), read.offset()));
+            boolean fits =
+                    eligible.test(read) && fetch.add(read.leader(), read.offset(), read.maxBytes(), epochOf(read));
             (fits ? sent : waiting).add(read);
         }
         if (sent.isEmpty()) {
@@ -137,6 +144,12 @@ final class BrokerReads {
                 }
             }
         });
+    }
+
+    private Optional<Integer> epochOf(Read read) {
+        return read.epoch().isPresent()
+                ? Optional.of(read.epoch().getAsInt()).filter(epoch -> epoch != Records.NO_EPOCH)
+                : epochs.before(read.leader(), read.offset());
     }
 
     private void receive(Lane lane, List<Read> sent, FetchResponse response) {

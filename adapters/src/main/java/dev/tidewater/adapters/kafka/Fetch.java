@@ -30,7 +30,7 @@ final class Fetch {
     private int withheld;
     private short version = ApiKeys.FETCH.latestVersion();
 
-    /** Adds a partition, unless the request already has it at another offset. Reads of one offset share the answer. */
+    /** Adds a partition, unless the request already has it at another offset or epoch. Equal reads share the answer. */
     boolean add(Leader leader, long offset, int maxBytes) {
         return add(leader, offset, maxBytes, Optional.empty());
     }
@@ -41,7 +41,9 @@ final class Fetch {
                 leader.partition().topic(), leader.partition().index());
         FetchRequest.PartitionData other = wanted.get(key);
         if (other != null) {
-            return other.fetchOffset == offset && other.topicId.equals(leader.topicId());
+            return other.fetchOffset == offset
+                    && other.topicId.equals(leader.topicId())
+                    && other.lastFetchedEpoch.equals(lastEpoch);
         }
         if (leader.topicId().equals(Uuid.ZERO_UUID)) {
             version = LAST_VERSION_WITH_TOPIC_NAMES;

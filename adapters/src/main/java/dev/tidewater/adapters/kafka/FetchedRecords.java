@@ -45,6 +45,7 @@ final class FetchedRecords {
     private final long firstOffset;
     private byte[] data = new byte[0];
     private long nextOffset;
+    private int leaderEpoch = Records.NO_EPOCH;
 
     private FetchedRecords(long offset) {
         firstOffset = offset;
@@ -77,6 +78,11 @@ final class FetchedRecords {
             if (!(each instanceof DefaultRecordBatch batch)) {
                 throw new KafkaException("they are in a format from before Kafka 0.11; copy them to a new topic");
             }
+            if (nextOffset > firstOffset && batch.partitionLeaderEpoch() != leaderEpoch) {
+                // The reader tells a lost tail by where each epoch begins.
+                break;
+            }
+            leaderEpoch = batch.partitionLeaderEpoch();
             batch.ensureValid();
             // The checksum does not cover the base offset.
             require(
@@ -183,7 +189,8 @@ final class FetchedRecords {
                 valueStarts,
                 valueLengths,
                 nextOffset,
-                endOffset);
+                endOffset,
+                nextOffset > firstOffset ? Math.max(leaderEpoch, Records.NO_EPOCH) : Records.NO_EPOCH);
     }
 
     private static void require(boolean holds, String otherwise) {

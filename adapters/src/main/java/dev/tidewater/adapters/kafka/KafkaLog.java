@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -109,7 +110,13 @@ public final class KafkaLog implements Log, AutoCloseable {
 
     @Override
     public void read(Partition partition, long offset, int maxBytes, Consumer<Result<Records>> then) {
-        io.submitAfterStep(() -> reads.add(partition, offset, maxBytes, io.onLoop(then)));
+        io.submitAfterStep(() -> reads.add(partition, offset, OptionalInt.empty(), maxBytes, io.onLoop(then)));
+    }
+
+    @Override
+    public void readOn(
+            Partition partition, long offset, int leaderEpoch, int maxBytes, Consumer<Result<Records>> then) {
+        io.submitAfterStep(() -> reads.add(partition, offset, OptionalInt.of(leaderEpoch), maxBytes, io.onLoop(then)));
     }
 
     @Override

@@ -5,6 +5,7 @@ import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 
 /** Hands each read to the {@link BrokerReads} of its partition's leader. */
@@ -23,7 +24,8 @@ final class Reads {
         this.timers = timers;
     }
 
-    void add(Partition partition, long offset, int maxBytes, Consumer<Result<Records>> then) {
+    /** @param epoch the leader epoch to name; if empty, that of the last batch that this client read before the offset */
+    void add(Partition partition, long offset, OptionalInt epoch, int maxBytes, Consumer<Result<Records>> then) {
         routes.find(
                 partition,
                 Answers.onOk(
@@ -31,7 +33,7 @@ final class Reads {
                         leader -> byBroker.computeIfAbsent(
                                         leader.broker(),
                                         broker -> new BrokerReads(broker, offsets, epochs, connections, timers))
-                                .add(leader, offset, maxBytes, routes.watching(then))));
+                                .add(leader, offset, epoch, maxBytes, routes.watching(then))));
     }
 
     void dispatch() {

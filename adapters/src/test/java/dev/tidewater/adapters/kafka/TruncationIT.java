@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -31,6 +32,8 @@ class TruncationIT {
             long keptBytes = Files.size(segment);
             append(kafka, partition, 3);
             assertThat(read(kafka, partition, 0).map(Records::nextOffset)).isEqualTo(Result.ok(5L));
+            int lostEpoch =
+                    ((Result.Ok<Records>) read(kafka, partition, 0)).value().leaderEpoch();
 
             kafka.brokers.getFirst().kill();
             try (FileChannel file = FileChannel.open(segment, StandardOpenOption.WRITE)) {
@@ -43,6 +46,18 @@ class TruncationIT {
                     .isEqualTo(Result.failed(
                             Result.Fault.TRUNCATED,
                             partition + " was cut back to offset 2 after it had been read up to 5"));
+
+            // The client has now forgotten what it read, so this is what a new owner is told.
+            assertThat(readOn(kafka, partition, 5, lostEpoch))
+                    .isEqualTo(Result.failed(
+                            Result.Fault.TRUNCATED,
+                            partition + " was cut back to offset 2 after it had been read up to 5"));
+            assertThat(readOn(kafka, partition, 0, lostEpoch).map(Records::nextOffset))
+                    .as("a read stops where an epoch does")
+                    .isEqualTo(Result.ok(2L));
+            Records later = ((Result.Ok<Records>) readOn(kafka, partition, 2, lostEpoch)).value();
+            assertThat(later.nextOffset()).isEqualTo(8);
+            assertThat(later.leaderEpoch()).isGreaterThan(lostEpoch);
         }
     }
 
@@ -55,8 +70,16 @@ class TruncationIT {
     }
 
     private static Result<Records> read(KafkaFixture kafka, Partition partition, long offset) {
+        return answerTo(() -> kafka.call(then -> kafka.log.read(partition, offset, 1 << 20, then)));
+    }
+
+    private static Result<Records> readOn(KafkaFixture kafka, Partition partition, long offset, int epoch) {
+        return answerTo(() -> kafka.call(then -> kafka.log.readOn(partition, offset, epoch, 1 << 20, then)));
+    }
+
+    private static Result<Records> answerTo(Callable<Result<Records>> read) {
         return await().until(
-                        () -> kafka.<Records>call(then -> kafka.log.read(partition, offset, 1 << 20, then)),
+                        read,
                         result -> !(result instanceof Result.Failed<Records> failed
                                 && failed.fault() == Result.Fault.UNAVAILABLE));
     }

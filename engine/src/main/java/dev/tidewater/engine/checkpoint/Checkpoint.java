@@ -23,6 +23,7 @@ import java.util.stream.Stream;
  * @param watermark that of its partition at that offset, as far as the range has learnt it
  * @param layers newest first
  * @param spans oldest first
+ * @param readEnds what its owners have seen of the partition, at or beyond the offset. There are none until something has been read
  */
 public record Checkpoint(
         @Field(1) Epoch epoch,
@@ -31,7 +32,20 @@ public record Checkpoint(
         @Field(4) long watermark,
         @Field(5) List<Lead> leads,
         @Field(6) List<Layer> layers,
-        @Field(7) List<Span> spans) {
+        @Field(7) List<Span> spans,
+        @Field(8) List<ReadEnd> readEnds) {
+    /** At offsets that nobody has read up to. */
+    public Checkpoint(
+            Epoch epoch,
+            Range range,
+            long offset,
+            long watermark,
+            List<Lead> leads,
+            List<Layer> layers,
+            List<Span> spans) {
+        this(epoch, range, offset, watermark, leads, layers, spans, List.of());
+    }
+
     public static Checkpoint empty(Epoch epoch, Range range, long offset) {
         return new Checkpoint(epoch, range, offset, Long.MIN_VALUE, List.of(), List.of(), List.of());
     }
@@ -66,14 +80,21 @@ public record Checkpoint(
                     .filter(span -> span.slice().overlaps(bounds))
                     .forEach(span -> spans.add(span.narrowedTo(bounds)));
         }
-        return new Checkpoint(epoch, range, offset, watermark, leads, layers, spans);
+        return new Checkpoint(epoch, range, offset, watermark, leads, layers, spans)
+                .withReadEnds(predecessors.stream().flatMap(part -> part.readEnds.stream()));
     }
 
     /** The same state, with more input behind it. */
     public Checkpoint advancedTo(long newOffset, long newWatermark) {
         List<Lead> ahead =
                 leads.stream().filter(lead -> lead.offset() > newOffset).toList();
-        return new Checkpoint(epoch, range, newOffset, newWatermark, ahead, layers, spans);
+        return new Checkpoint(epoch, range, newOffset, newWatermark, ahead, layers, spans)
+                .withReadEnds(readEnds.stream());
+    }
+
+    /** In place of those that it has. Any that its offset has passed are left out. */
+    public Checkpoint withReadEnds(Stream<ReadEnd> ends) {
+        return new Checkpoint(epoch, range, offset, watermark, leads, layers, spans, ReadEnd.from(offset, ends));
     }
 
     /** Adds commits of this epoch to the lineage. */
@@ -85,7 +106,8 @@ public record Checkpoint(
     }
 
     public Checkpoint withLineage(List<Layer> newLayers, List<Span> newSpans) {
-        return new Checkpoint(epoch, range, offset, watermark, leads, List.copyOf(newLayers), List.copyOf(newSpans));
+        return new Checkpoint(
+                epoch, range, offset, watermark, leads, List.copyOf(newLayers), List.copyOf(newSpans), readEnds);
     }
 
     /** Its slice in order, cut wherever the offset or the watermark may differ. */
@@ -102,7 +124,10 @@ public record Checkpoint(
                 .toList();
     }
 
-    /** The same state, with each of its {@link #segments} going on from another offset. No key's watermark falls. */
+    /**
+     * The same state, with each of its {@link #segments} going on from another offset. No key's watermark falls. What had been
+     * seen of the partition is forgotten.
+     */
     public Checkpoint withOffsets(LongUnaryOperator change) {
         List<Lead> moved = segments().stream()
                 .map(segment -> new Lead(segment.slice(), change.applyAsLong(segment.offset()), segment.watermark()))

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.commit;
 
+import dev.tidewater.engine.checkpoint.ReadEnd;
 import dev.tidewater.engine.checkpoint.Restatement;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Term;
@@ -46,7 +47,8 @@ public sealed interface JournalRecord {
             @Field(1) Epoch epoch,
             @Field(2) long offset,
             @Field(3) long watermark,
-            @Field(4) byte[] groups) {}
+            @Field(4) byte[] groups,
+            @Field(5) List<ReadEnd> readEnds) {}
 
     /**
      * Output records for one partition. Sequences here never wrap; Kafka gets their low 31 bits.

@@ -2,6 +2,7 @@ package dev.tidewater.engine.input;
 
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.checkpoint.Lead;
+import dev.tidewater.engine.checkpoint.ReadEnd;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.protocol.RangeStatus;
@@ -52,6 +53,7 @@ public final class InputQueue {
     private @Nullable Checkpoint start;
     private @Nullable WatermarkRule rule;
     private long readOffset;
+    private ReadEnds readEnds = ReadEnds.NONE;
     private long readWatermark = WatermarkRule.NONE;
     private long idleWatermark = WatermarkRule.NONE;
     private long endOffset = UNSEEN;
@@ -75,6 +77,9 @@ public final class InputQueue {
     /** Where its partition ended when last asked, while no read could tell. */
     long watchedEnd = UNSEEN;
 
+    /** Whether the epoch of the record before its offset has been asked for. */
+    boolean lookedBack;
+
     /** Reading begins at a guess, or not at all if that is negative, until {@link #start} gives the true offset. */
     InputQueue(Range range, long offsetHint, PartitionCheck partitionCheck) {
         this.partitionCheck = partitionCheck;
@@ -88,6 +93,7 @@ public final class InputQueue {
         start = checkpoint;
         rule = watermarkRule.orElse(null);
         readOffset = checkpoint.offset();
+        readEnds = new ReadEnds(checkpoint.readEnds());
         readWatermark = checkpoint.watermark();
         problem = "";
         retryAtNanos = Long.MIN_VALUE;
@@ -138,6 +144,11 @@ public final class InputQueue {
         return shares.getFirst().count == 0
                 ? headBatch().fromOffset()
                 : headBatch().records().offsets()[headIndex()];
+    }
+
+    /** What has been seen of its partition, for a checkpoint at that position. */
+    public List<ReadEnd> readEnds() {
+        return readEnds.ends();
     }
 
     /** The watermark at that position. */
@@ -225,9 +236,30 @@ public final class InputQueue {
         return readOffset;
     }
 
+    /** The leader epoch that its next read must name. */
+    int readEpoch() {
+        return readEnds.epochToName();
+    }
+
+    /** Takes the end of a read that began just before its offset, if it has seen nothing else. */
+    void onLookBack(Records records) {
+        if (readEnds.ends().isEmpty() && records.nextOffset() >= readOffset) {
+            readEnds = readEnds.after(records);
+        }
+    }
+
+    /** What the range had seen that cannot be of the same log as a batch which it would otherwise take. */
+    Optional<ReadEnd> contradictedBy(InputBatch batch) {
+        return reaches(batch) ? readEnds.contradictedBy(batch.records()) : Optional.empty();
+    }
+
+    private boolean reaches(InputBatch batch) {
+        return readOffset >= batch.fromOffset() && readOffset <= batch.records().nextOffset();
+    }
+
     /** How far its partition must once have gone. In a joined range, some keys may be ahead of its reads. */
     long furthestOffset() {
-        long furthest = readOffset;
+        long furthest = Math.max(readOffset, readEnds.furthest());
         if (start != null) {
             for (Lead lead : start.leads()) {
                 furthest = Math.max(furthest, lead.offset());
@@ -259,15 +291,26 @@ public final class InputQueue {
         queuedBytes = 0;
     }
 
-    /** Takes from a batch what follows on from the records that it has, if anything does. */
     void offer(InputBatch batch) {
+        offer(batch, Records.NO_EPOCH);
+    }
+
+    /**
+     * Takes from a batch what follows on from the records that it has, if anything does.
+     *
+     * @param namedEpoch what the broker checked, at the offset where the read began
+     */
+    void offer(InputBatch batch, int namedEpoch) {
         Records records = batch.records();
         endOffset = Math.max(endOffset, records.endOffset());
         offered = true;
         watchedEnd = UNSEEN;
-        if (readOffset < batch.fromOffset()
-                || readOffset > records.nextOffset()
-                || reading == RangeStatus.Reading.TRUNCATED) {
+        if (!reaches(batch) || reading == RangeStatus.Reading.TRUNCATED) {
+            return;
+        }
+        boolean checked = batch.fromOffset() == readOffset && namedEpoch == readEpoch();
+        if (!(checked || readEnds.areContinuedBy(records))
+                || contradictedBy(batch).isPresent()) {
             return;
         }
         reading = RangeStatus.Reading.WELL;
@@ -276,6 +319,7 @@ public final class InputQueue {
         if (readOffset < records.nextOffset()) {
             Share share = rule == null || start == null ? shareOf(batch) : timedShareOf(batch, rule, start);
             readOffset = records.nextOffset();
+            readEnds = readEnds.after(records);
             idleWatermark = WatermarkRule.NONE;
             idleProblem = "";
             if (share.count > 0 || start == null) {

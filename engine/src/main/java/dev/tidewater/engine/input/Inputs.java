@@ -1,5 +1,6 @@
 package dev.tidewater.engine.input;
 
+import dev.tidewater.engine.checkpoint.ReadEnd;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.Gaps;
 import dev.tidewater.engine.port.Log;
@@ -38,6 +39,20 @@ public final class Inputs {
     private static final int SAMPLE_BYTES = 16 << 10;
     private static final long WATCH_NANOS = Duration.ofSeconds(1).toNanos();
 
+    /** Where a read begins, and the leader epoch that it names. */
+    private record From(long offset, int epoch) {
+        static From nextOf(InputQueue queue) {
+            return new From(queue.readOffset(), queue.readEpoch());
+        }
+
+        /** Whether to wait for this read, in the hope of sharing its answer. */
+        boolean isJustBefore(From next) {
+            return offset == next.offset
+                    ? epoch == next.epoch
+                    : offset < next.offset && next.offset - offset < NEAR_OFFSETS;
+        }
+    }
+
     private final Ports ports;
     private final Topics topics;
 
@@ -48,7 +63,7 @@ public final class Inputs {
     private final LongSupplier earliestMillis;
     private final long retryNanos;
     private final Map<Integer, List<InputQueue>> queues = new TreeMap<>();
-    private final Map<Integer, List<Long>> readsInFlight = new HashMap<>();
+    private final Map<Integer, List<From>> readsInFlight = new HashMap<>();
     private final List<PartitionCheck> partitionChecks = new ArrayList<>();
     private final IdlePartitions idlePartitions;
     private Layout layout;
@@ -163,7 +178,7 @@ public final class Inputs {
                         lastRoundNanos = now;
                         roundReadsLeft = 0;
                     }
-                    read(queue.partition(), queue.readOffset());
+                    read(queue.partition(), From.nextOf(queue));
                 } else if (!roundScheduled) {
                     roundScheduled = true;
                     ports.loop().schedule(lastRoundNanos + intervalNanos - now, () -> {
@@ -235,8 +250,8 @@ public final class Inputs {
         if (queue.readOffset() < 0 || queue.queuedBytes() >= readAheadBytes() || now < queue.retryAtNanos) {
             return false;
         }
-        for (long offset : readsInFlight.getOrDefault(queue.partition(), List.of())) {
-            if (offset <= queue.readOffset() && queue.readOffset() - offset < NEAR_OFFSETS) {
+        for (From inFlight : readsInFlight.getOrDefault(queue.partition(), List.of())) {
+            if (inFlight.isJustBefore(From.nextOf(queue))) {
                 return false;
             }
         }
@@ -263,23 +278,23 @@ public final class Inputs {
         return queues.size() < PARTITIONS_THAT_COVER_A_READ ? queueBytes : Math.max(1, queueBytes / 2);
     }
 
-    private void read(int partition, long offset) {
-        List<Long> inFlight = readsInFlight.computeIfAbsent(partition, it -> new ArrayList<>());
+    private void read(int partition, From from) {
+        List<From> inFlight = readsInFlight.computeIfAbsent(partition, it -> new ArrayList<>());
         if (!inFlight.isEmpty()) {
             ports.witness().saw(Rare.INPUT_READ_AT_TWO_OFFSETS);
         }
-        inFlight.add(offset);
+        inFlight.add(from);
         long round = lastRoundNanos;
         roundReadsLeft++;
         long askedMillis = earliestMillis.getAsLong();
         Partition source = layout.source(partition);
         PartitionCheck check = partitionCheck(partition);
-        ports.log().read(source, offset, Math.max(1, queueBytes / 2), result -> {
+        ports.log().readOn(source, from.offset(), from.epoch(), Math.max(1, queueBytes / 2), result -> {
             Runnable use = () -> {
-                inFlight.remove(Long.valueOf(offset));
+                inFlight.remove(from);
                 roundReadsLeft -= round == lastRoundNanos ? 1 : 0;
                 if (source.equals(layout.source(partition))) {
-                    onRead(partition, offset, askedMillis, withoutLosses(source, offset, result));
+                    onRead(partition, from, askedMillis, withoutLosses(source, from.offset(), result));
                 }
                 onInput.run();
             };
@@ -296,14 +311,20 @@ public final class Inputs {
         return topics.useOf(partition.topic()) == TopicUse.EXTERNAL ? read : Gaps.stopAtFirst(partition, offset, read);
     }
 
-    private void onRead(int partition, long offset, long askedMillis, Result<Records> result) {
+    private void onRead(int partition, From from, long askedMillis, Result<Records> result) {
         List<InputQueue> open = queues.getOrDefault(partition, List.of());
         switch (result) {
             case Result.Ok<Records>(Records records) -> {
-                InputBatch batch = InputBatch.of(++serial, askedMillis, ports.loop(), offset, records);
+                InputBatch batch = InputBatch.of(++serial, askedMillis, ports.loop(), from.offset(), records);
                 for (InputQueue queue : open) {
+                    queue.contradictedBy(batch).ifPresent(end -> onContradiction(queue, end));
                     if (queue.queuedBytes() < 2L * queueBytes) {
-                        queue.offer(batch);
+                        queue.offer(batch, from.epoch());
+                    }
+                    if (queue.hasStarted()
+                            && queue.readEnds().isEmpty()
+                            && queue.readOffset() == records.nextOffset()) {
+                        lookBack(queue);
                     }
                     if (queue.hasStarted()
                             && queue.readOffset() == records.nextOffset()
@@ -314,8 +335,33 @@ public final class Inputs {
                 idlePartitions.confirm(layout, partition, open);
             }
             case Result.Failed<Records> failed ->
-                open.stream().filter(queue -> queue.readOffset() == offset).forEach(queue -> onFailure(queue, failed));
+                open.stream()
+                        .filter(queue -> From.nextOf(queue).equals(from))
+                        .forEach(queue -> onFailure(queue, failed));
         }
+    }
+
+    private void onContradiction(InputQueue queue, ReadEnd end) {
+        onFailure(
+                queue,
+                new Result.Failed<>(
+                        Result.Fault.TRUNCATED,
+                        "%s had been read up to %d, but was cut back to offset %d or a little after it"
+                                .formatted(layout.source(queue.partition()), end.offset(), queue.readOffset())));
+    }
+
+    /** A range that was put at the end of a quiet partition, as by an import or a reset, has no read yet to tell a loss by. */
+    private void lookBack(InputQueue queue) {
+        if (queue.lookedBack || queue.readOffset() == 0) {
+            return;
+        }
+        queue.lookedBack = true;
+        ports.log().readOn(layout.source(queue.partition()), queue.readOffset() - 1, Records.NO_EPOCH, 1, result -> {
+            switch (result) {
+                case Result.Ok<Records>(Records records) -> queue.onLookBack(records);
+                case Result.Failed<Records> failed -> queue.lookedBack = failed.fault() != Result.Fault.UNAVAILABLE;
+            }
+        });
     }
 
     private void onFailure(InputQueue queue, Result.Failed<Records> failed) {

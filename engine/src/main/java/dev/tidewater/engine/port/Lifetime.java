@@ -156,6 +156,12 @@ public final class Lifetime {
         }
 
         @Override
+        public void readOn(
+                Partition partition, long offset, int leaderEpoch, int maxBytes, Consumer<Result<Records>> then) {
+            outer.log().readOn(partition, offset, leaderEpoch, maxBytes, whileAlive(then));
+        }
+
+        @Override
         public void extent(Partition partition, Consumer<Result<Extent>> then) {
             outer.log().extent(partition, whileAlive(then));
         }

@@ -63,6 +63,17 @@ public interface Log {
     void read(Partition partition, long offset, int maxBytes, Consumer<Result<Records>> then);
 
     /**
+     * The same, but it fails with {@link Result.Fault#TRUNCATED} unless the partition still has a leader epoch, and that epoch does
+     * not end before the offset. No read passes batches of two epochs.
+     *
+     * @param leaderEpoch as an earlier read gave it, in any process; {@link Records#NO_EPOCH} checks nothing
+     */
+    default void readOn(
+            Partition partition, long offset, int leaderEpoch, int maxBytes, Consumer<Result<Records>> then) {
+        read(partition, offset, maxBytes, then);
+    }
+
+    /**
      * Finds an end that is past every record acknowledged, to anybody, before this call. It fails rather than take the word
      * of a leader that may have been deposed, so like a write it needs the partition's replicas.
      */

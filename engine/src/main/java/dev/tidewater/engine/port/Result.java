@@ -21,7 +21,7 @@ public sealed interface Result<T> {
         UNAVAILABLE,
         /** The offset is before the log's start. */
         TRIMMED,
-        /** The partition has lost records that this client had read, and may have others in their place. It is said once. */
+        /** The partition has lost records that had been read, and may have others in their place. {@link Log#read} says it once. */
         TRUNCATED,
         /** The record at this offset of one of the job's own topics has been removed, though earlier ones may be left. */
         COMPACTED,

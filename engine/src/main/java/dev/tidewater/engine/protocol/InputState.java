@@ -1,5 +1,6 @@
 package dev.tidewater.engine.protocol;
 
+import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.wire.Field;
@@ -37,6 +38,12 @@ public record InputState(
             @Field(5) long to) {
         boolean liesBetween(Epoch predecessor, Epoch successor) {
             return predecessor.compareTo(firstEpoch) < 0 && successor.compareTo(firstEpoch) >= 0;
+        }
+
+        /** To pass over deleted records is not to accept a lost tail, so the log beyond them must still be the one that was seen. */
+        Checkpoint applyTo(Checkpoint closing) {
+            return closing.withOffsets(this::apply)
+                    .withReadEnds(closing.readEnds().stream().filter(end -> end.offset() > until));
         }
 
         long apply(long offset) {

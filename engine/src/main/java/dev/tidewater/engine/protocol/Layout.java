@@ -86,7 +86,7 @@ public record Layout(
         for (InputState.Reset reset :
                 inputs.get(stageOf(range.partition())).state().resets()) {
             carried.replaceAll(closing -> reset.partition() == index && reset.liesBetween(closing.epoch(), epoch)
-                    ? closing.withOffsets(reset::apply)
+                    ? reset.applyTo(closing)
                     : closing);
         }
         return Checkpoint.inherit(epoch, range, carried);

@@ -1,6 +1,7 @@
 package dev.tidewater.engine.savepoint;
 
 import dev.tidewater.engine.checkpoint.Lead;
+import dev.tidewater.engine.checkpoint.ReadEnd;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -12,6 +13,8 @@ import java.util.TreeMap;
 public final class SavedPositions {
     private final List<NavigableMap<Integer, Lead>> partitions = new ArrayList<>();
 
+    private final List<List<ReadEnd>> readEnds = new ArrayList<>();
+
     public SavedPositions(Savepoint savepoint, int stage) {
         for (int partition = 0; partition < savepoint.inputs().get(stage).partitions(); partition++) {
             NavigableMap<Integer, Lead> byHash = new TreeMap<>();
@@ -19,6 +22,8 @@ public final class SavedPositions {
                     .flatMap(part -> part.segments().stream())
                     .forEach(segment -> byHash.put(segment.slice().from(), segment));
             partitions.add(byHash);
+            readEnds.add(ReadEnd.from(
+                    0, savepoint.partsOf(stage, partition).stream().flatMap(part -> part.readEnds().stream())));
         }
     }
 
@@ -36,6 +41,11 @@ public final class SavedPositions {
         return partitions.get(partition).floorEntry(hash).getValue();
     }
 
+    /** What the saved job had seen of a partition. */
+    public List<ReadEnd> readEndsOf(int partition) {
+        return partition < partitions() ? readEnds.get(partition) : List.of();
+    }
+
     /** Whether a record's effects are in the savepoint. Nothing of a partition that was added since is. */
     public boolean hasRead(int partition, int hash, long offset) {
         return partition < partitions() && offset < at(partition, hash).offset();
@@ -48,14 +58,19 @@ public final class SavedPositions {
                 : 0;
     }
 
+    /** The first offset that no key has passed. */
+    public long furthest(int partition) {
+        return partition < partitions()
+                ? segmentsOf(partition).stream().mapToLong(Lead::offset).max().orElseThrow()
+                : 0;
+    }
+
     /**
      * What it costs to go on in a partition that now runs from {@code start} to {@code end}, if that leaves out a saved offset.
      */
     public Optional<String> lossIn(String topic, int partition, long start, long end) {
         long first = firstUnread(partition);
-        long furthest = partition < partitions()
-                ? segmentsOf(partition).stream().mapToLong(Lead::offset).max().orElseThrow()
-                : first;
+        long furthest = furthest(partition);
         List<String> losses = new ArrayList<>();
         if (first < start) {
             losses.add("offsets %d to %d were deleted unread, and are never processed".formatted(first, start - 1));

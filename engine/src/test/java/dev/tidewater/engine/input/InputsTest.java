@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.checkpoint.Lead;
+import dev.tidewater.engine.checkpoint.ReadEnd;
 import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.memory.MemoryLog;
@@ -19,6 +21,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class InputsTest {
@@ -78,6 +82,60 @@ class InputsTest {
         queue.offer(InputBatch.of(1, 0, loop, 7, marker));
 
         assertThat(queue.lag()).isEqualTo(3);
+    }
+
+    @Test
+    void aJoinedRangePassesOverNoRecordOfALaterEpochForTheKeysThatAreAhead() {
+        Checkpoint behind = partAt(new Slice(0, 1), 2, 5);
+        Checkpoint ahead = partAt(new Slice(1, Keys.HASH_LIMIT), 6, 5);
+        InputQueue queue = inputs.open(Range.whole(0), 2);
+        queue.start(Checkpoint.inherit(new Epoch(3), Range.whole(0), List.of(behind, ahead)), Optional.empty());
+
+        queue.offer(batchOf(2, 4, 5), 5);
+        InputBatch afterTheCut = batchOf(4, 8, 6);
+        queue.offer(afterTheCut, 5);
+
+        assertThat(queue.readOffset()).isEqualTo(4);
+        assertThat(queue.contradictedBy(afterTheCut)).contains(new ReadEnd(6, 5));
+    }
+
+    @Test
+    void aRangeTakesAnothersReadOfALaterEpochOnlyIfTheBrokerHasCheckedItsOwn() {
+        InputQueue queue = inputs.open(Range.whole(0), 4);
+        queue.start(partAt(Slice.ALL, 4, 5), Optional.empty());
+
+        queue.offer(batchOf(4, 8, 6), Records.NO_EPOCH);
+        assertThat(queue.readOffset()).isEqualTo(4);
+
+        queue.offer(batchOf(4, 8, 6), 5);
+        assertThat(queue.readEnds()).containsExactly(new ReadEnd(8, 6));
+    }
+
+    private static Checkpoint partAt(Slice slice, long offset, int leaderEpoch) {
+        return Checkpoint.empty(new Epoch(1), new Range(0, slice), offset)
+                .withReadEnds(Stream.of(new ReadEnd(offset, leaderEpoch)));
+    }
+
+    private InputBatch batchOf(long from, long until, int leaderEpoch) {
+        long[] offsets = LongStream.range(from, until).toArray();
+        int[] zeros = new int[offsets.length];
+        return InputBatch.of(
+                1,
+                0,
+                loop,
+                from,
+                new Records(
+                        offsets.length,
+                        new byte[0],
+                        offsets,
+                        offsets,
+                        zeros,
+                        zeros,
+                        zeros,
+                        zeros,
+                        until,
+                        until,
+                        leaderEpoch));
     }
 
     /** Ten are more than a queue holds. */

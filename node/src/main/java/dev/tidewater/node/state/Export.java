@@ -11,6 +11,7 @@ import dev.tidewater.engine.cell.CellNames;
 import dev.tidewater.engine.cell.CellReader;
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.checkpoint.Lead;
+import dev.tidewater.engine.checkpoint.ReadEnd;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.Store;
 import dev.tidewater.engine.port.TopicId;
@@ -122,6 +123,16 @@ final class Export {
             out.writeEndObject();
         }
         out.writeEndArray();
+        if (!part.readEnds().isEmpty()) {
+            out.writeArrayFieldStart("read_to");
+            for (ReadEnd read : part.readEnds()) {
+                out.writeStartObject();
+                out.writeNumberField("offset", read.offset());
+                out.writeNumberField("leader_epoch", read.leaderEpoch());
+                out.writeEndObject();
+            }
+            out.writeEndArray();
+        }
         end();
     }
 

@@ -2,6 +2,7 @@ package dev.tidewater.node.state;
 
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.checkpoint.Lead;
+import dev.tidewater.engine.checkpoint.ReadEnd;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Range;
@@ -21,6 +22,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The offsets and watermarks of an export's ranges, so that a job can go on exactly where its savepoint was cut. Thread-safe. */
 final class ExportedRanges implements StartPositions {
@@ -54,8 +56,8 @@ final class ExportedRanges implements StartPositions {
         }
         Range range = new Range(stage.firstPartition() + (int) partition, whole.slice());
         parts.computeIfAbsent(range.partition(), _ -> new ArrayList<>())
-                .add(new Checkpoint(
-                        new Epoch(0), range, whole.offset(), whole.watermark(), leads, List.of(), List.of()));
+                .add(new Checkpoint(new Epoch(0), range, whole.offset(), whole.watermark(), leads, List.of(), List.of())
+                        .withReadEnds(readEndsOf(line)));
     }
 
     @Override
@@ -85,6 +87,17 @@ final class ExportedRanges implements StartPositions {
                             .formatted(partition, stage.stage().name()));
         }
         return own;
+    }
+
+    private static Stream<ReadEnd> readEndsOf(ExportLine line) {
+        List<?> ends = line.fields().get("read_to") instanceof List<?> listed ? listed : List.of();
+        return ends.stream().map(ExportLine::of).map(end -> {
+            long epoch = end.number("leader_epoch");
+            if (epoch < 0 || epoch > Integer.MAX_VALUE) {
+                throw new IllegalArgumentException(epoch + " is not a leader epoch");
+            }
+            return new ReadEnd(end.number("offset"), (int) epoch);
+        });
     }
 
     private static Lead leadOf(ExportLine line) {

@@ -3,6 +3,7 @@ package dev.tidewater.engine.control.savepoints;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.checkpoint.ReadEnd;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Range;
@@ -193,9 +194,10 @@ final class StageStart {
                     if (mode != Mode.RESUME) {
                         return placed.withOffsets(_ -> offsetOf(partition, 0));
                     }
-                    return lossIn(partition).isEmpty()
+                    Checkpoint resumed = lossIn(partition).isEmpty()
                             ? placed
                             : placed.withOffsets(offset -> nearestInLog(partition, offset));
+                    return resumed.withReadEnds(readEndsOf(partition));
                 })
                 .toList();
     }
@@ -217,7 +219,14 @@ final class StageStart {
                         .map(layer -> new Layer(layer.run(), layer.slice().intersect(slice)))
                         .toList();
                 parts.add(new Checkpoint(
-                        new Epoch(0), rangeOf(partition, slice), offset, watermark, List.of(), within, List.of()));
+                                new Epoch(0),
+                                rangeOf(partition, slice),
+                                offset,
+                                watermark,
+                                List.of(),
+                                within,
+                                List.of())
+                        .withReadEnds(readEndsOf(partition)));
                 from = until;
             }
         }
@@ -319,6 +328,13 @@ final class StageStart {
             case SAID_TO_BE_OTHER -> extents.get(partition).start();
             case INTERNAL -> extents.get(partition).end();
         };
+    }
+
+    /** The new job checks them as the old one would have, unless the operator has just accepted that the tail is lost. */
+    private Stream<ReadEnd> readEndsOf(int partition) {
+        boolean holds = mode == Mode.RESUME
+                && saved.furthest(partition) <= extentOf(partition).end();
+        return holds ? saved.readEndsOf(partition).stream() : Stream.empty();
     }
 
     private long nearestInLog(int partition, long offset) {

@@ -2,6 +2,7 @@ package dev.tidewater.engine.worker.processing;
 
 import dev.tidewater.api.Timer;
 import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.checkpoint.ReadEnd;
 import dev.tidewater.engine.commit.JournalRecord;
 import dev.tidewater.engine.input.InputBatch;
 import dev.tidewater.engine.input.InputQueue;
@@ -27,6 +28,7 @@ import dev.tidewater.engine.worker.committing.CommitDraft;
 import dev.tidewater.engine.worker.committing.Rejects;
 import dev.tidewater.engine.worker.vitals.Pulse;
 import dev.tidewater.engine.worker.vitals.Sampler;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -141,10 +143,12 @@ public final class Processor {
     Optional<JournalRecord.Section> seal(long commit, long seekOffset) {
         long offset = position();
         long watermark = watermark();
-        if (offset == sealed.offset() && watermark == sealed.watermark() && changes.isEmpty()) {
+        List<ReadEnd> readEnds = input.readEnds();
+        boolean firstSight = sealed.readEnds().isEmpty() && !readEnds.isEmpty();
+        if (offset == sealed.offset() && watermark == sealed.watermark() && changes.isEmpty() && !firstSight) {
             return Optional.empty();
         }
-        sealed = sealed.advancedTo(offset, watermark);
+        sealed = sealed.advancedTo(offset, watermark).withReadEnds(readEnds.stream());
         byte[] groups = changes.drain();
         if (groups.length > 0) {
             workshop.facilities().shelf().uploadPace().onChanges(groups.length);
@@ -155,7 +159,7 @@ public final class Processor {
             counted = counted.advancedTo(offset, watermark);
             tally.commitsBeforeLanding += beforeLanding ? 1 : 0;
         });
-        return Optional.of(new JournalRecord.Section(sealed.epoch(), offset, watermark, groups));
+        return Optional.of(new JournalRecord.Section(sealed.epoch(), offset, watermark, groups, readEnds));
     }
 
     /** As of the last commit sealed. */

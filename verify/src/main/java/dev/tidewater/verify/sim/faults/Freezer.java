@@ -43,14 +43,15 @@ public final class Freezer {
     private Ports tap(Ports ports) {
         Log log = (Log) Proxy.newProxyInstance(
                 Log.class.getClassLoader(), new Class<?>[] {Log.class}, (_, method, arguments) -> {
-                    boolean isRead = method.getName().equals("read")
+                    boolean isRead = method.getName().startsWith("read")
                             && ((Partition) arguments[0]).topic().equals(Ledger.INPUT);
                     if (!isRead) {
                         return method.invoke(ports.log(), arguments);
                     }
                     @SuppressWarnings("unchecked")
-                    Consumer<Object> then = (Consumer<Object>) arguments[3];
-                    arguments[3] = (Consumer<Object>) answer -> pass(Victim.INPUT, ports, () -> then.accept(answer));
+                    Consumer<Object> then = (Consumer<Object>) arguments[arguments.length - 1];
+                    arguments[arguments.length - 1] =
+                            (Consumer<Object>) answer -> pass(Victim.INPUT, ports, () -> then.accept(answer));
                     return method.invoke(ports.log(), arguments);
                 });
         Tasks tasks = new Tasks() {

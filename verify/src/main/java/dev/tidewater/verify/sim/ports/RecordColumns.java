@@ -25,7 +25,7 @@ final class RecordColumns {
         return rows.add(new Row(offset, millis, entry));
     }
 
-    Records finish(long nextOffset, long endOffset) {
+    Records finish(long nextOffset, long endOffset, int leaderEpoch) {
         int room = rows.size() + 1;
         Records records = new Records(
                 rows.size(),
@@ -37,7 +37,8 @@ final class RecordColumns {
                 new int[room],
                 new int[room],
                 nextOffset,
-                endOffset);
+                endOffset,
+                leaderEpoch);
         int at = PADDING;
         for (int i = 0; i < rows.size(); i++) {
             Row row = rows.get(i);

@@ -91,11 +91,18 @@ public final class SimLog implements Log {
 
     @Override
     public void read(Partition partition, long offset, int maxBytes, Consumer<Result<Records>> then) {
+        readOn(partition, offset, Records.NO_EPOCH, maxBytes, then);
+    }
+
+    @Override
+    public void readOn(
+            Partition partition, long offset, int leaderEpoch, int maxBytes, Consumer<Result<Records>> then) {
         call(
                 partition,
                 then,
                 (leader, answer) -> leader.read(
                         offset,
+                        leaderEpoch,
                         maxBytes,
                         result -> answer.accept(
                                 leader.isFrozen() && result instanceof Result.Failed

@@ -109,6 +109,14 @@ public final class SimPartition {
         return epoch == leaderEpoch() ? writtenEnd() : Math.max(start, epochEnds.get(epoch));
     }
 
+    private int epochAt(long offset) {
+        int epoch = leaderEpoch();
+        while (epoch > 0 && epochEnds.get(epoch - 1) > offset) {
+            epoch--;
+        }
+        return epoch;
+    }
+
     private long endOf(int count) {
         return count == 0 ? 0 : batches.get(count - 1).end();
     }
@@ -314,6 +322,7 @@ public final class SimPartition {
     public void truncate(long offset) {
         batches.subList(firstEndingAfter(batches, offset), batches.size()).clear();
         replicatedBatches = Math.min(replicatedBatches, batches.size());
+        epochEnds.replaceAll(end -> Math.min(end, writtenEnd()));
     }
 
     public Result<Result.Done> trim(long offset) {
@@ -324,15 +333,15 @@ public final class SimPartition {
         return Result.ok(Result.Done.DONE);
     }
 
-    void read(long offset, int maxBytes, Consumer<Result<Records>> then) {
+    void read(long offset, int namedEpoch, int maxBytes, Consumer<Result<Records>> then) {
         if (offset < hidden.stableEnd(extent().end()) || offset > endOf(batches.size())) {
-            then.accept(fetch(offset, maxBytes));
+            then.accept(fetch(offset, namedEpoch, maxBytes));
             return;
         }
         Runnable answer = new Runnable() {
             @Override
             public void run() {
-                then.accept(fetch(offset, maxBytes));
+                then.accept(fetch(offset, namedEpoch, maxBytes));
             }
         };
         readers.add(answer);
@@ -343,9 +352,15 @@ public final class SimPartition {
         });
     }
 
-    private Result<Records> fetch(long offset, int maxBytes) {
+    private Result<Records> fetch(long offset, int namedEpoch, int maxBytes) {
         if (offset < start) {
             return Result.failed(Result.Fault.TRIMMED, name + " starts at " + start + ", after " + offset);
+        }
+        if (namedEpoch > leaderEpoch()) {
+            return Result.failed(Result.Fault.UNAVAILABLE, name + " has not heard of epoch " + namedEpoch);
+        }
+        if (namedEpoch != Records.NO_EPOCH && endOfEpoch(namedEpoch) < offset) {
+            return Result.failed(Result.Fault.TRUNCATED, name + " was cut back to offset " + endOfEpoch(namedEpoch));
         }
         if (offset > endOf(batches.size())) {
             return Result.failed(Result.Fault.REFUSED, name + " ends before " + offset);
@@ -354,9 +369,10 @@ public final class SimPartition {
         int mostBatches = world.dice().chance(0.2) ? world.dice().between(1, 8) : Integer.MAX_VALUE;
         RecordColumns columns = new RecordColumns();
         long next = offset;
+        int epoch = epochAt(offset);
         for (int i = firstEndingAfter(batches, offset); i < replicatedBatches && mostBatches-- > 0; i++) {
             StoredBatch batch = batches.get(i);
-            if (batch.base() >= hidden.stableEnd(Long.MAX_VALUE)) {
+            if (batch.base() >= hidden.stableEnd(Long.MAX_VALUE) || batch.base() >= endOfEpoch(epoch)) {
                 break;
             }
             for (long at = Math.max(offset, batch.base());
@@ -364,12 +380,12 @@ public final class SimPartition {
                     at++) {
                 if (!hidden.isRemoved(at)
                         && !columns.add(at, batch.millis(), batch.entries().get((int) (at - batch.base())), maxBytes)) {
-                    return Result.ok(columns.finish(at, extent().end()));
+                    return Result.ok(columns.finish(at, extent().end(), epoch));
                 }
             }
             next = batch.end();
         }
-        return Result.ok(columns.finish(next, extent().end()));
+        return Result.ok(columns.finish(next, extent().end(), next > offset ? epoch : Records.NO_EPOCH));
     }
 
     /** What it remembers may be unreplicated, so then the answer waits, and is lost with the tail. */

@@ -1,0 +1,21 @@
+package dev.tidewater.engine.checkpoint;
+
+import dev.tidewater.engine.wire.Field;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * How far a partition had been read within one leader epoch. Two logs that both have this epoch up to this offset are the
+ * same up to there. So it shows a lost tail even after the log has grown over the loss.
+ */
+public record ReadEnd(@Field(1) long offset, @Field(2) int leaderEpoch) {
+    /** The furthest of each epoch, oldest epoch first, without those that end before an offset. */
+    public static List<ReadEnd> from(long offset, Stream<ReadEnd> ends) {
+        TreeMap<Integer, ReadEnd> byEpoch = new TreeMap<>();
+        ends.filter(end -> end.offset >= offset)
+                .forEach(end ->
+                        byEpoch.merge(end.leaderEpoch, end, (one, other) -> one.offset > other.offset ? one : other));
+        return List.copyOf(byEpoch.values());
+    }
+}
