@@ -95,6 +95,10 @@ final class Candidates {
                 .allMatch(term -> !roster.isAlive(term) || roster.reportOf(term).isPresent());
     }
 
+    boolean isOutdated(Term term) {
+        return state.isOutdated(state.member(term));
+    }
+
     boolean hasOrphans() {
         return state.tenures().stream().anyMatch(tenure -> tenure.isCurrent() && !roster.isAlive(tenure.owner()));
     }

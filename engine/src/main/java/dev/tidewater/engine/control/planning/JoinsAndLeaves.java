@@ -101,8 +101,15 @@ final class JoinsAndLeaves {
             if (!workers.isEmpty() && (workers.size() == room() || admissions.isQuiet())) {
                 plans.enact(joined(workers), true);
             }
+        } else if (staying.stream().allMatch(candidates::isOutdated)) {
+            // None of them may take what newer code has held, so somebody else must, even if that makes one too many.
+            int count = Math.max(staying.size() + 1, candidates.wanted());
+            List<Term> workers = candidates.fill(staying, count, List.of(Role.SPARE, Role.LEAVING));
+            plans.enact(proposer.failover(workers, workers).wanting(wantedWith(workers)), true);
         } else {
-            boolean isShared = sharedFailover.beginIfWorthIt(staying);
+            // An outdated worker is given none of the lost ranges, so it cannot share them.
+            boolean isShared =
+                    staying.stream().noneMatch(candidates::isOutdated) && sharedFailover.beginIfWorthIt(staying);
             int count = isShared ? staying.size() : Math.max(staying.size(), candidates.wanted());
             Proposal.Change failover = proposer.failover(staying, candidates.fill(staying, count, List.of(Role.SPARE)));
             plans.enact(failover.wanting(wantedWith(failover.workers())), !isShared);
@@ -138,7 +145,8 @@ final class JoinsAndLeaves {
                 .map(Tenure::owner)
                 .collect(Collectors.toSet());
         List<Term> workers = staying.stream()
-                .sorted(Comparator.comparing(term -> !owners.contains(term)))
+                .sorted(Comparator.comparing((Term term) -> !owners.contains(term))
+                        .thenComparing(candidates::isOutdated))
                 .limit(room())
                 .toList();
         return Optional.of(proposer.balance("a replaced worker is back", candidates.wanted(), workers));

@@ -232,6 +232,12 @@ public final class Overview {
         if (obstacles.isEmpty()) {
             shortage(workers).ifPresent(problems::add);
         }
+        if (!unowned.isEmpty()
+                && !state.members().isEmpty()
+                && state.members().stream().allMatch(state::isOutdated)) {
+            problems.add(
+                    "the failover waits for a worker with the newest code, since none that is here can read what that code wrote; start one");
+        }
         problems.addAll(admissions.problems());
         problems.addAll(topicSettings.problems());
         Stalls stalls = new Stalls();

@@ -1,0 +1,93 @@
+package dev.tidewater.verify.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.ValueSpec;
+import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.JobStatus.Role;
+import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.verify.sim.cluster.Machine;
+import dev.tidewater.verify.sim.cluster.Scenario;
+import java.util.Optional;
+import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Test;
+
+/** The only worker with the new code dies in the middle of an upgrade. */
+class UpgradeFailoverTest {
+    private static final ValueSpec<Long> ADDED = new ValueSpec<>("added", Codecs.LONG);
+
+    @Nested
+    class WithMuchState extends StagedUpgrade {
+        WithMuchState() {
+            super(Scenario.ofFleet(
+                    8, Sizes.settings(Settings.DEFAULTS.commitBytes(), Settings.DEFAULTS.cacheBytes(), 2)));
+        }
+
+        @Test
+        void aSpareWithTheNewCodeTakesOverAlthoughTheOldWorkersCouldShare() {
+            startAndServeEveryKey();
+            deploy("new", ledgerWith(ADDED, state -> state.state(ADDED).set(1L)));
+            Machine first = upgradeOneWorker();
+            serveEveryKey();
+            var _ = cluster.addWorker("second");
+            await("the second new worker", () -> having(Role.SPARE).contains("second"));
+
+            await(
+                    "the ranges' sizes",
+                    () -> status().ranges().stream()
+                            .noneMatch(range -> range.load().isEmpty()));
+            first.retire();
+
+            await("the failover", () -> having(Role.ACTIVE).contains("second"));
+            serveEveryKey();
+            assertThat(having(Role.ACTIVE)).hasSize(scenario.workers());
+        }
+
+        @Test
+        void theStatusSaysWhatTheFailoverWaitsForAndItEndsOnceThatIsThere() {
+            startAndServeEveryKey();
+            deploy("new", ledgerWith(ADDED, state -> state.state(ADDED).set(1L)));
+
+            upgradeOneWorker().retire();
+
+            await(
+                    "the reason",
+                    () -> status().problems().stream()
+                            .anyMatch(problem -> problem.contains("waits for a worker with the newest code")));
+            var _ = cluster.addWorker("second");
+            serveEveryKey();
+        }
+    }
+
+    @Nested
+    class WithAnIdleWorker extends StagedUpgrade {
+        WithAnIdleWorker() {
+            super(Scenario.ofFleet(2));
+        }
+
+        @Test
+        void aSpareWithTheNewCodeTakesOverAlthoughAnOldWorkerIsIdle() {
+            startAndServeEveryKey();
+            cluster.ensureWorkers(8);
+            await("more workers", () -> status().workers().size() == 8);
+            carryOut(new Command.Rescale(8));
+            deploy("new", ledgerWith(ADDED, state -> state.state(ADDED).set(1L)));
+            Machine first = upgradeOneWorker();
+            // This leaves an old worker with no range, so a failover has no need of a spare to balance the load.
+            carryOut(new Command.Merge(Optional.of(1L)));
+            serveEveryKey();
+            var _ = cluster.addWorker("second");
+            await("the second new worker", () -> having(Role.SPARE).contains("second"));
+
+            await(
+                    "the ranges' sizes",
+                    () -> status().ranges().stream()
+                            .noneMatch(range -> range.load().isEmpty()));
+            first.retire();
+
+            await("the failover", () -> having(Role.ACTIVE).contains("second"));
+            serveEveryKey();
+        }
+    }
+}
