@@ -22,7 +22,11 @@ public record Service<Q, A>(String name, Handler<Q, A> handler, Duration timeout
         A handle(Q request) throws Exception;
     }
 
+    /** Stands for any longer timeout, which could not be counted in nanoseconds. */
+    private static final Duration LONGEST = Duration.ofDays(100 * 365);
+
     public Service {
+        timeout = timeout.compareTo(LONGEST) > 0 ? LONGEST : timeout;
         if (timeout.isNegative() || timeout.isZero() || maxInFlight < 1) {
             throw new IllegalArgumentException("service '" + name + "' needs a positive timeout and limit, not "
                     + timeout + " and " + maxInFlight);

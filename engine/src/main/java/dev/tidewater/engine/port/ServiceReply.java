@@ -9,7 +9,8 @@ public record ServiceReply(
     public static ServiceReply of(Callable<?> request) {
         try {
             return new ServiceReply(request.call(), null);
-        } catch (Exception | AssertionError | LinkageError | StackOverflowError e) {
+        } catch (Throwable e) {
+            JobFailure.passOnIfFatal(e);
             return failed(e);
         }
     }

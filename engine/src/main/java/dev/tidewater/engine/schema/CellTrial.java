@@ -10,6 +10,7 @@ import dev.tidewater.api.ValueSpec;
 import dev.tidewater.engine.cell.CellNames;
 import dev.tidewater.engine.cell.CellReader;
 import dev.tidewater.engine.cell.Groups;
+import dev.tidewater.engine.port.JobFailure;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
@@ -49,9 +50,9 @@ public final class CellTrial {
                 try {
                     stage.keyCodec().decode(group.array(), group.keyStart(), group.keyLength());
                     decode(spec);
-                } catch (RuntimeException | LinkageError | AssertionError e) {
+                } catch (Throwable e) {
                     obstacle = Optional.of("its stage %s cannot decode a stored sample of the state '%s': %s"
-                            .formatted(stage.name(), spec.name(), e));
+                            .formatted(stage.name(), spec.name(), JobFailure.of(e)));
                 }
             }
         }

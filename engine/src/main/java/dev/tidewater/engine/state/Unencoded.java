@@ -6,8 +6,9 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A copy of a state's or an upsert's value whose encoding is put off, because a later event of the same commit is likely
- * to replace it.
+ * A copy of a state's or an upsert's value that stays out of pages and batches for now, because a later event of the same
+ * commit is likely to replace it. Its bytes are made at once: when the commit is sealed, a codec that threw could no longer
+ * fail its event.
  */
 public final class Unencoded<T> {
     /** Room has to be set aside for each, so values that may be larger are encoded at once. */
@@ -15,19 +16,30 @@ public final class Unencoded<T> {
 
     private final byte[] name;
     private final CopyingCodec<T> codec;
+    private final int maxBytes;
     private T value;
+    private byte[] encoded;
 
-    private Unencoded(byte[] name, CopyingCodec<T> codec, T value) {
+    private Unencoded(byte[] name, CopyingCodec<T> codec, int maxBytes, T value, byte[] encoded) {
+        this.maxBytes = maxBytes;
+        this.encoded = encoded;
         this.name = name;
         this.codec = codec;
         this.value = value;
     }
 
-    /** Null if the codec does not allow it. */
+    /** Null if the codec does not allow it, or breaks its own bound. */
     public static <T> @Nullable Unencoded<T> of(byte[] name, Codec<T> codec, T value) {
-        return codec instanceof CopyingCodec<T> copying && copying.maxBytes() <= MOST_BYTES
-                ? new Unencoded<>(name, copying, copying.copy(value))
-                : null;
+        if (!(codec instanceof CopyingCodec<T> copying)) {
+            return null;
+        }
+        int maxBytes = copying.maxBytes();
+        if (maxBytes > MOST_BYTES) {
+            return null;
+        }
+        T copy = copying.copy(value);
+        byte[] encoded = copying.encode(copy);
+        return encoded.length <= maxBytes ? new Unencoded<>(name, copying, maxBytes, copy, encoded) : null;
     }
 
     /** The cell's name, or the record's key. */
@@ -36,26 +48,22 @@ public final class Unencoded<T> {
     }
 
     public int mostBytes() {
-        return name.length + codec.maxBytes();
+        return name.length + maxBytes;
     }
 
     /** Takes the value of a newer one, if that is for the same thing. */
-    @SuppressWarnings("unchecked") // The same codec has the same type.
+    @SuppressWarnings({"unchecked", "ReferenceEquality"}) // The same codec has the same type; equals is the job's code.
     public boolean replaceWith(Unencoded<?> newer) {
-        boolean same = codec.equals(newer.codec) && Arrays.equals(name, newer.name);
+        boolean same = codec == newer.codec && Arrays.equals(name, newer.name);
         if (same) {
             value = (T) newer.value;
+            encoded = newer.encoded;
         }
         return same;
     }
 
     public byte[] encode() {
-        byte[] bytes = codec.encode(value);
-        if (bytes.length > codec.maxBytes()) {
-            throw new IllegalStateException(codec.getClass().getName() + " wrote " + bytes.length
-                    + " bytes, but its maxBytes() is " + codec.maxBytes() + "; correct one or the other");
-        }
-        return bytes;
+        return encoded;
     }
 
     /** Reads the value's header, for {@link KeyTable#warm}. */

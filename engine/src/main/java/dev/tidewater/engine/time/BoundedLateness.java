@@ -2,8 +2,10 @@ package dev.tidewater.engine.time;
 
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.EventTime;
+import dev.tidewater.engine.port.JobFailure;
 import dev.tidewater.engine.port.Records;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 
@@ -31,7 +33,7 @@ public final class BoundedLateness<V> implements WatermarkRule {
         this.takesTombstones = takesTombstones;
         this.time = time;
         this.codec = codec;
-        this.latenessMillis = time.lateness().toMillis();
+        this.latenessMillis = Math.min(TimeUnit.MILLISECONDS.convert(time.lateness()), Long.MAX_VALUE / 2);
         this.timestamps = time.timestamp() == null ? this::timeOf : guard.apply(this::timeOf);
     }
 
@@ -55,7 +57,8 @@ public final class BoundedLateness<V> implements WatermarkRule {
         try {
             V event = codec.decode(records.data(), records.valueStarts()[index], length);
             return time.millisOf(event, records.timestamps()[index]);
-        } catch (Exception | AssertionError | LinkageError | StackOverflowError _) {
+        } catch (Throwable e) {
+            JobFailure.passOnIfFatal(e);
             // The range that owns the record meets the same error, and rejects it or holds at it.
             return NONE;
         }
@@ -66,7 +69,7 @@ public final class BoundedLateness<V> implements WatermarkRule {
         Duration timeout = time.idleTimeout();
         quietSinceNanos = quiet ? quietSinceNanos : answeredNanos;
         quiet = true;
-        return timeout == null || answeredNanos - quietSinceNanos < timeout.toNanos()
+        return timeout == null || answeredNanos - quietSinceNanos < TimeUnit.NANOSECONDS.convert(timeout)
                 ? NONE
                 : behind(askedMillis - Math.floorMod(askedMillis, IDLE_STEP_MILLIS));
     }

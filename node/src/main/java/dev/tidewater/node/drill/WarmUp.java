@@ -3,6 +3,7 @@ package dev.tidewater.node.drill;
 import dev.tidewater.adapters.transport.MutualTls;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
+import dev.tidewater.engine.port.JobFailure;
 import dev.tidewater.node.setup.LoadedJob;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -95,8 +96,8 @@ public final class WarmUp {
             if (loaded.job().stages().stream().allMatch(Stage::warmsUp)) {
                 drillTheJob(first, sampler.join());
             }
-        } catch (RuntimeException | LinkageError | AssertionError e) {
-            LOG.warn("The warm-up could not build the job again, so the first move may be felt more", e);
+        } catch (Throwable e) {
+            LOG.warn("The warm-up could not build the job again, so the first move may be felt more", JobFailure.of(e));
         }
         first.awaitEnd();
         warm = true;

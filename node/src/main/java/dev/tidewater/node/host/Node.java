@@ -10,6 +10,7 @@ import dev.tidewater.engine.control.Controller;
 import dev.tidewater.engine.control.savepoints.Origin;
 import dev.tidewater.engine.control.storage.Site;
 import dev.tidewater.engine.port.Disk;
+import dev.tidewater.engine.port.JobFailure;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Store;
 import dev.tidewater.engine.protocol.WorkerInfo;
@@ -29,6 +30,7 @@ import dev.tidewater.node.problem.ProblemException;
 import dev.tidewater.node.security.Defences;
 import dev.tidewater.node.setup.Endpoint;
 import dev.tidewater.node.setup.Inheritance;
+import dev.tidewater.node.setup.Jobs;
 import dev.tidewater.node.state.SavepointRoutes;
 import dev.tidewater.node.state.StateRoutes;
 import java.io.IOException;
@@ -63,7 +65,7 @@ public final class Node {
 
     private Node(NodeConfig config) {
         Logs.start();
-        Thread.setDefaultUncaughtExceptionHandler((_, failure) -> crash(failure));
+        Thread.setDefaultUncaughtExceptionHandler(Node::onUncaught);
         this.config = config;
         this.defences = Defences.raise(config.protection(), config.listen(), config.http());
         if (!config.kafka().isEncrypted() && defences.peers().isPresent()) {
@@ -245,6 +247,14 @@ public final class Node {
     private static ProblemException cannotListen(String option, Endpoint endpoint, IOException cause) {
         return new ProblemException(
                 "cannot listen at " + endpoint + " (" + cause.getMessage() + "); choose another " + option, cause);
+    }
+
+    private static void onUncaught(Thread thread, Throwable failure) {
+        if (Jobs.endedOwnThread(failure)) {
+            LOG.error("The job's own thread {} failed", thread.getName(), JobFailure.of(failure));
+        } else {
+            crash(failure);
+        }
     }
 
     /** Nothing that is committed depends on this process, so it is safer dead than in a state that nobody foresaw. */

@@ -8,6 +8,7 @@ import static java.net.HttpURLConnection.HTTP_INTERNAL_ERROR;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
+import dev.tidewater.engine.port.JobFailure;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -94,10 +95,11 @@ public final class ApiServer implements AutoCloseable {
             return step.get();
         } catch (IllegalArgumentException e) {
             return Optional.of(Response.error(HTTP_BAD_REQUEST, String.valueOf(e.getMessage())));
-        } catch (RuntimeException e) {
-            LOG.error("Could not answer {} {}", request.method(), request.rawPath(), e);
-            return Optional.of(
-                    Response.error(HTTP_INTERNAL_ERROR, "this is a bug in Tidewater; the node's log has the details"));
+        } catch (Throwable e) {
+            // Some routes run the job's codecs.
+            LOG.error("Could not answer {} {}", request.method(), request.rawPath(), JobFailure.of(e));
+            return Optional.of(Response.error(
+                    HTTP_INTERNAL_ERROR, "this is a bug in Tidewater or in the job; the node's log has the details"));
         }
     }
 

@@ -4,6 +4,7 @@ import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 
 import com.sun.net.httpserver.Headers;
 import dev.tidewater.adapters.transport.UnauthenticatedLimit;
+import dev.tidewater.engine.port.JobFailure;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -188,8 +189,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         var _ = channel.writeAndFlush(withHeaders(start, response));
         try (OutputStream out = new BufferedOutputStream(new Chunks(), CHUNK_BYTES)) {
             response.stream().orElseThrow().writeTo(out);
-        } catch (IOException | RuntimeException e) {
-            LOG.warn("The answer to {} was cut short: {}", request.rawPath(), e.toString());
+        } catch (Throwable e) {
+            LOG.warn(
+                    "The answer to {} was cut short: {}",
+                    request.rawPath(),
+                    JobFailure.of(e).toString());
         }
         var _ = channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT).addListener(ChannelFutureListener.CLOSE);
     }

@@ -9,6 +9,8 @@ import java.net.URLClassLoader;
  * ours. The API is always ours, even if a jar has a copy. It is no sandbox: a job can do all that the JDK allows.
  */
 final class JobClassLoader extends URLClassLoader {
+    static final String NAME = "job";
+
     private static final String API = Job.class.getPackageName() + ".";
 
     static {
@@ -16,7 +18,7 @@ final class JobClassLoader extends URLClassLoader {
     }
 
     JobClassLoader(URL[] jars) {
-        super("job", jars, ClassLoader.getPlatformClassLoader());
+        super(NAME, jars, ClassLoader.getPlatformClassLoader());
     }
 
     @Override

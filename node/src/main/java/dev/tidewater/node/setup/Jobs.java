@@ -23,6 +23,8 @@ public final class Jobs {
     /** A dot would let one job's topic pass for another's. */
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_-]{0,99}");
 
+    private static final Pattern HOST = Pattern.compile("dev\\.tidewater\\.(engine|adapters|node)\\..*");
+
     private Jobs() {}
 
     /** @param base what relative paths start from */
@@ -62,6 +64,23 @@ public final class Jobs {
         } finally {
             Thread.currentThread().setContextClassLoader(own);
         }
+    }
+
+    /**
+     * Whether an uncaught failure has ended a thread that a job's jars started for themselves: their code is on its stack,
+     * and none of ours is. No work of the node's is lost with such a thread.
+     */
+    public static boolean endedOwnThread(Throwable failure) {
+        List<StackTraceElement> frames = List.of(failure.getStackTrace());
+        return !(failure instanceof OutOfMemoryError)
+                && frames.stream().anyMatch(Jobs::isInJars)
+                && frames.stream()
+                        .noneMatch(frame -> !isInJars(frame)
+                                && HOST.matcher(frame.getClassName()).matches());
+    }
+
+    private static boolean isInJars(StackTraceElement frame) {
+        return JobClassLoader.NAME.equals(frame.getClassLoaderName());
     }
 
     private static JobProvider choose(JobChoice choice, ClassLoader loader) {

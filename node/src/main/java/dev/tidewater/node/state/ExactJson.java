@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
+import dev.tidewater.engine.port.JobFailure;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -97,7 +98,8 @@ final class ExactJson {
             // A node that exports must not feed a binary codec text, which it could take for a huge length.
             boolean isStoredAsJson = Arrays.equals(shown, bytes);
             return Arrays.equals(bytes, encode(json, type, isStoredAsJson));
-        } catch (IOException | RuntimeException e) {
+        } catch (Throwable e) {
+            JobFailure.passOnIfFatal(e);
             isLossy = true;
             return false;
         }

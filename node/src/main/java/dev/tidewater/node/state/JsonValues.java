@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.tidewater.api.Codec;
+import dev.tidewater.engine.port.JobFailure;
 import java.io.IOException;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
@@ -36,7 +37,8 @@ final class JsonValues {
         Object value;
         try {
             value = codec == null ? null : codec.decode(bytes, offset, length);
-        } catch (RuntimeException e) {
+        } catch (Throwable thrown) {
+            Throwable e = JobFailure.of(thrown);
             writeBytes(out, Arrays.copyOfRange(bytes, offset, offset + length), Optional.of(e.toString()));
             return;
         }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
+import dev.tidewater.engine.port.JobFailure;
 import java.util.Map;
 import java.util.function.Function;
 
@@ -27,7 +28,8 @@ final class KeyText {
         try {
             Function<String, byte[]> parser = PARSERS.get(codec);
             return parser != null ? parser.apply(text) : codec.encode(codec.decode(typed, 0, typed.length));
-        } catch (RuntimeException e) {
+        } catch (Throwable thrown) {
+            Throwable e = JobFailure.of(thrown);
             throw new IllegalArgumentException("'" + text + "' does not suit its codec: " + e.getMessage(), e);
         }
     }

@@ -12,6 +12,7 @@ import dev.tidewater.api.StoredState;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.engine.cell.CellNames;
 import dev.tidewater.engine.cell.CellReader;
+import dev.tidewater.engine.port.JobFailure;
 import dev.tidewater.engine.protocol.Selection;
 import dev.tidewater.engine.schema.JobSchema;
 import dev.tidewater.engine.wire.ByteWriter;
@@ -103,7 +104,8 @@ record NamedState(String name, @Nullable StateSpec spec) {
     private static @Nullable Object decode(Codec<?> codec, CellReader cell) {
         try {
             return codec.decode(cell.array(), cell.valueStart(), cell.valueLength());
-        } catch (RuntimeException shownWithTheBytes) {
+        } catch (Throwable shownWithTheBytes) {
+            JobFailure.passOnIfFatal(shownWithTheBytes);
             return null;
         }
     }

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -23,6 +24,7 @@ class JobsTest {
             import dev.tidewater.api.*;
             public class Mine implements JobProvider {
                 public String name() { return "mine"; }
+                public static class Own implements Runnable { public void run() { throw new Error("own"); } }
                 public Job job(Parameters parameters) {
                     String topic = com.fasterxml.jackson.core.JsonFactory.onlyInTheirs() + parameters.integer("n", 0);
                     if (Thread.currentThread().getContextClassLoader() != Mine.class.getClassLoader()) {
@@ -60,7 +62,19 @@ class JobsTest {
         Files.writeString(services.resolve(JobProvider.class.getName()), "Mine");
         Files.writeString(
                 Files.createDirectories(classes.resolve("dev/tidewater/api")).resolve("Job.class"), "stale");
-        tool("jar", "cf", directory.resolve("job.jar"), "-C", classes, "Mine.class", "-C", classes, "META-INF");
+        tool(
+                "jar",
+                "cf",
+                directory.resolve("job.jar"),
+                "-C",
+                classes,
+                "Mine.class",
+                "-C",
+                classes,
+                "Mine$Own.class",
+                "-C",
+                classes,
+                "META-INF");
         tool("jar", "cf", directory.resolve("library.jar"), "-C", classes, "com", "-C", classes, "dev");
     }
 
@@ -79,6 +93,24 @@ class JobsTest {
         }
         assertThat(loader.resources("META-INF/services/" + JobProvider.class.getName()))
                 .hasSize(1);
+    }
+
+    @Test
+    void aThreadThatTheJobStartedIsToldFromOneOfOurs() throws Exception {
+        Runnable own = (Runnable) load(null, "job.jar library.jar", null, null)
+                .loader()
+                .loadClass("Mine$Own")
+                .getConstructor()
+                .newInstance();
+        AtomicReference<Throwable> uncaught = new AtomicReference<>();
+
+        Thread.ofPlatform()
+                .uncaughtExceptionHandler((_, failure) -> uncaught.set(failure))
+                .start(own)
+                .join();
+
+        assertThat(uncaught.get()).matches(Jobs::endedOwnThread);
+        assertThatThrownBy(own::run).matches(failure -> !Jobs.endedOwnThread(failure));
     }
 
     @Test

@@ -23,6 +23,7 @@ import dev.tidewater.api.View;
 import dev.tidewater.engine.cell.PageQuery;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.Coroutine;
+import dev.tidewater.engine.port.JobFailure;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.ServiceReply;
 import dev.tidewater.engine.protocol.Layout;
@@ -206,8 +207,8 @@ public final class JobCall<K, V> implements Context {
                 answer[0] = view.read(stage.keyCodec().decode(ofKey.bytes(), 0, ofKey.bytes().length), access);
             } catch (BadRecordException e) {
                 return Outcome.DONE;
-            } catch (Exception | Parking.Abandoned | AssertionError | LinkageError | StackOverflowError e) {
-                return new Outcome.Failed(e);
+            } catch (Throwable e) {
+                return new Outcome.Failed(JobFailure.of(e));
             }
             return Outcome.DONE;
         });
@@ -308,7 +309,8 @@ public final class JobCall<K, V> implements Context {
             // would depend on where a commit happened to begin.
             keyIsHot = false;
             return runCode();
-        } catch (Exception | Parking.Abandoned | AssertionError | LinkageError | StackOverflowError e) {
+        } catch (Throwable e) {
+            JobFailure.passOnIfFatal(e);
             return parking.isAbandoned() ? Outcome.DONE : outcomeOf(e);
         } finally {
             access.dropLoaded();
@@ -382,9 +384,10 @@ public final class JobCall<K, V> implements Context {
         if (thrown instanceof BadRecordException) {
             return new Outcome.Rejected(String.valueOf(thrown.getMessage()));
         }
+        Throwable failure = JobFailure.of(thrown);
         return stage.onFailure() == OnFailure.DEAD_LETTER
-                ? new Outcome.Rejected("the function threw " + thrown)
-                : new Outcome.Failed(thrown);
+                ? new Outcome.Rejected("the function threw " + failure)
+                : new Outcome.Failed(failure);
     }
 
     private KeyState keyState() {

@@ -1,7 +1,6 @@
 package dev.tidewater.engine.worker.committing;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Codecs;
@@ -25,7 +24,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A hot key's values are encoded when the commit is sealed, and nothing but the cost may show it. */
+/** A hot key's values are stored when the commit is sealed, and nothing but the cost may show it. */
 class LateEncodingTest {
     private int encodings;
 
@@ -68,7 +67,7 @@ class LateEncodingTest {
     }
 
     @Test
-    void onlyTheLastOfManyValuesIsEncoded() {
+    void onlyTheLastOfManyValuesIsStoredAndNoCodecRunsOutsideACall() {
         for (int i = 0; i < 100; i++) {
             event(context -> {
                 StringBuilder next = text("" + (Integer.parseInt(read(context, first)) + 1));
@@ -78,9 +77,10 @@ class LateEncodingTest {
             });
         }
 
+        encodings = 0;
         assertThat(journaled()).isEqualTo(Map.of("first", "100"));
         assertThat(published()).containsExactly("k=100");
-        assertThat(encodings).isEqualTo(2);
+        assertThat(encodings).isZero();
         event(context -> assertThat(read(context, first)).isEqualTo("100"));
     }
 
@@ -124,10 +124,10 @@ class LateEncodingTest {
     }
 
     @Test
-    void aCodecThatBreaksItsBoundIsNamed() {
+    void aValueThatBreaksItsCodecsBoundIsStoredAllTheSame() {
         event(context -> context.state(first).set(text("far too long")));
 
-        assertThatThrownBy(commit.changes::drain).hasMessageContaining("wrote 12 bytes, but its maxBytes() is 8");
+        assertThat(journaled()).isEqualTo(Map.of("first", "far too long"));
     }
 
     private void event(Consumer<Context> action) {

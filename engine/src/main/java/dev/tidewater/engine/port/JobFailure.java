@@ -1,0 +1,44 @@
+package dev.tidewater.engine.port;
+
+/** Whatever a job's code throws is a failure of that piece of work and not of the node, unless the heap is exhausted. */
+public final class JobFailure {
+    private static final int MOST_CHARS = 4000;
+    private static final int MOST_CAUSES = 32;
+
+    private JobFailure() {}
+
+    /**
+     * To be called in every {@code catch (Throwable)} around a job's code. Returns what was thrown, or a stand-in if it
+     * cannot be logged and shown, since its message is the job's code too.
+     *
+     * @throws OutOfMemoryError if that is what it is, because the work that meets it need not be the work that is to blame
+     */
+    public static Throwable of(Throwable thrown) {
+        passOnIfFatal(thrown);
+        try {
+            Throwable cause = thrown;
+            for (int depth = 0; cause != null && depth < MOST_CAUSES; depth++) {
+                var _ = cause.getMessage();
+                cause = cause.getCause();
+            }
+            String text = thrown.toString();
+            return text.length() <= MOST_CHARS ? thrown : standIn(thrown, text.substring(0, MOST_CHARS) + "...");
+        } catch (Throwable unprintable) {
+            passOnIfFatal(unprintable);
+            return new IllegalStateException(thrown.getClass().getName() + ", which cannot say what it is about");
+        }
+    }
+
+    /** For where nothing is said of the failure. */
+    public static void passOnIfFatal(Throwable thrown) {
+        if (thrown instanceof OutOfMemoryError exhausted) {
+            throw exhausted;
+        }
+    }
+
+    private static Throwable standIn(Throwable thrown, String text) {
+        Throwable standIn = new IllegalStateException(text);
+        standIn.setStackTrace(thrown.getStackTrace());
+        return standIn;
+    }
+}

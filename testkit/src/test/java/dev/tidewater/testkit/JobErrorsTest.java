@@ -1,0 +1,153 @@
+package dev.tidewater.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.CopyingCodec;
+import dev.tidewater.api.EventTime;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.OnFailure;
+import dev.tidewater.api.Output;
+import dev.tidewater.api.Service;
+import dev.tidewater.api.Stage;
+import dev.tidewater.api.ValueSpec;
+import java.io.IOError;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.Map;
+import java.util.ServiceConfigurationError;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** An error that left the engine would end a worker's process. Here it would come out of the call that sends. */
+class JobErrorsTest {
+    private static final Output<String, String> OUT = Output.appends("out", Codecs.STRING, Codecs.STRING);
+
+    @SuppressWarnings("OverrideThrowableToString") // A job may.
+    private static final class Unprintable extends Error {
+        private static final long serialVersionUID = 1L;
+
+        @Override
+        public String getMessage() {
+            throw new UnsupportedOperationException();
+        }
+    }
+
+    static Stream<Supplier<Error>> errors() {
+        return Stream.of(
+                () -> new Error("unreachable"),
+                () -> new ServiceConfigurationError("no provider"),
+                () -> new IOError(new IOException()),
+                InternalError::new,
+                Unprintable::new);
+    }
+
+    @ParameterizedTest
+    @MethodSource("errors")
+    void anErrorOfAFunctionFailsOnlyItsEvent(Supplier<Error> error) {
+        requireOneDeadLetter(() -> stage().process((key, word, context) -> context.emit(OUT, key, check(word, error))));
+    }
+
+    @ParameterizedTest
+    @MethodSource("errors")
+    void anErrorOfAnEventTimeFunctionFailsOnlyItsEvent(Supplier<Error> error) {
+        requireOneDeadLetter(() -> stage().eventTime(
+                        EventTime.<String>of(word -> check(word, error).length(), Duration.ofDays(1))
+                                .aheadAtMost(Duration.ofDays(1)))
+                .process((key, word, context) -> context.emit(OUT, key, word)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("errors")
+    void anErrorOfAServiceFailsOnlyItsEvent(Supplier<Error> error) {
+        Service<String, String> service = Service.of("check", word -> check(word, error));
+        requireOneDeadLetter(
+                () -> stage().process((key, word, context) -> context.emit(OUT, key, context.call(service, word))));
+    }
+
+    @ParameterizedTest
+    @MethodSource("errors")
+    void anErrorOfAHotKeysCodecFailsOnlyItsEvent(Supplier<Error> error) {
+        Codec<String> codec = new CopyingCodec<>() {
+            @Override
+            public byte[] encode(String word) {
+                return Codecs.STRING.encode(check(word, error));
+            }
+
+            @Override
+            public String decode(byte[] bytes, int offset, int length) {
+                return Codecs.STRING.decode(bytes, offset, length);
+            }
+
+            @Override
+            public String copy(String word) {
+                return word;
+            }
+
+            @Override
+            public int maxBytes() {
+                return 16;
+            }
+        };
+        requireOneDeadLetter(() -> stage().process((key, word, context) -> {
+            context.state(new ValueSpec<>("last", codec)).set(word);
+            context.emit(OUT, key, word);
+        }));
+    }
+
+    @ParameterizedTest
+    @MethodSource("errors")
+    void anErrorOfAViewFailsOnlyItsRead(Supplier<Error> error) {
+        JobHarness job = JobHarness.start(() -> stage().answering((key, _) -> Codecs.STRING.encode(check(key, error)))
+                .process((_, _, _) -> {}));
+
+        assertThatThrownBy(() -> job.view("in", "bad")).hasMessageContaining("the job's view threw");
+        assertThat(job.view("in", "good")).hasValue("good");
+    }
+
+    @Test
+    void anExhaustedHeapIsNotBlamedOnAnEvent() {
+        JobHarness job = JobHarness.start(() -> stage().process((_, word, _) -> check(word, OutOfMemoryError::new)));
+
+        assertThatThrownBy(() -> job.input("in", Codecs.STRING, Codecs.STRING).send("k", "bad"))
+                .isInstanceOf(OutOfMemoryError.class);
+    }
+
+    @Test
+    void aTimeoutOfForEverCanBeCountedInNanoseconds() {
+        Service<String, String> service =
+                Service.<String, String>of("echo", word -> word).withTimeout(ChronoUnit.FOREVER.getDuration());
+
+        assertThat(service.timeout().toNanos()).isPositive();
+    }
+
+    private static Stage.Builder<String, String> stage() {
+        return Job.reading("in", Codecs.STRING, Codecs.STRING)
+                .writing(OUT)
+                .deadLetters("rejects")
+                .onFailure(OnFailure.DEAD_LETTER);
+    }
+
+    private static String check(String word, Supplier<Error> error) {
+        if (word.equals("bad")) {
+            throw error.get();
+        }
+        return word;
+    }
+
+    private static void requireOneDeadLetter(Supplier<Job> jobs) {
+        JobHarness job = JobHarness.start(jobs);
+        Input<String, String> input = job.input("in", Codecs.STRING, Codecs.STRING);
+
+        job.atOnce(() -> input.send("k", "good").send("k", "bad"));
+
+        assertThat(job.take(OUT)).containsExactly(Map.entry("k", "good"));
+        assertThat(job.takeRejects("rejects")).hasSize(1);
+    }
+}
