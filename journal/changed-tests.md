@@ -40,7 +40,7 @@ differences from `v0.1.0`, with one question for each: could a real bug hide beh
 ## Milder than it was
 With Kafka's default `quota.window.num`, a broker once paused the job for 189 s after its quota was lifted, and the fault check gave up. The window was then shortened,
 which made the fault milder, so the default is back. But the quota also rose, from 20 kB a second to 70 for the metering job and 200 for the shop at the default rate, and
-`deposed-broker` no longer comes with a quota on fetches. No check of answers was relaxed.
+`deposed-broker` no longer comes with a quota on fetches. No check of answers was relaxed. [The quota has since been put back](bug-K59-milder-quota.md).
 
 `lost-objects` now tests only freshly restarted workers, and `deposed-broker` usually spares the control log and the journal.
 

@@ -21,6 +21,9 @@ record Drills(Operator operator) {
     private static final Duration TO_JOIN = Duration.ofSeconds(20);
     private static final Duration UNDER_A_QUOTA = Duration.ofSeconds(20);
 
+    /** How many records, at least, must go all the way through the job while a follower is slow. */
+    private static final int LEAST_SLOW_RECORDS = 200;
+
     /** Says whether the job runs after each. */
     boolean run() throws IOException {
         return operator.drill(Operation.DEPOSED_BROKER, this::deposedBroker)
@@ -40,6 +43,13 @@ record Drills(Operator operator) {
     private boolean slowFollower() throws IOException {
         operator.operations().during(Operation.SLOW_FOLLOWER, () -> {
             Routine.sleep(TO_SLOW_DOWN.toMillis());
+            long before = inputRead();
+            operator.await(
+                    "input comes in spite of a slow follower",
+                    () -> inputRead() - before >= LEAST_SLOW_RECORDS
+                            ? Optional.empty()
+                            : Optional.of("under " + LEAST_SLOW_RECORDS
+                                    + " records have, so the drill would prove too little"));
             operator.await(
                     "results come in spite of a slow follower",
                     operator.workload().backlog());
@@ -95,6 +105,13 @@ record Drills(Operator operator) {
                 operator.cluster().loseRuns());
         operator.restartFromNothing();
         return true;
+    }
+
+    private long inputRead() {
+        Workload workload = operator.workload();
+        return workload.follower().positions(workload.inputs()).values().stream()
+                .mapToLong(Long::longValue)
+                .sum();
     }
 
     private Set<Long> terms() {

@@ -167,9 +167,16 @@ final class ShopWorkload implements Workload {
         saver.begin(random);
     }
 
-    /** Replaces the job with one that starts from a savepoint, and has other output topics. */
-    void bequeath(Cluster cluster) throws IOException {
-        Entry.Export export = saver.chooseOne();
+    /**
+     * Replaces the job with one that starts from a savepoint, and has other output topics. It says no if there is no savepoint,
+     * for which the verdict fails the run.
+     */
+    boolean bequeath(Cluster cluster) throws IOException {
+        Optional<Entry.Export> chosen = saver.chooseOne();
+        if (chosen.isEmpty()) {
+            return false;
+        }
+        Entry.Export export = chosen.get();
         follower().close();
         cluster.stopJob();
         setting.recorder().add(new Entry.Heir(setting.recorder().nanos(), export.id()));
@@ -178,6 +185,7 @@ final class ShopWorkload implements Workload {
                 .toList());
         start = new Saved(export.id(), export.lines());
         consumer = consumer.ofHeir();
+        return true;
     }
 
     @Override

@@ -296,8 +296,7 @@ final class Trial implements AutoCloseable {
             cluster.ifPresent(_ -> goals.require(TIDINESS, "garbage runs are gone", () -> footprint.excess(ranges)));
         }
         goals.require(CONVERGENCE, "every output is consumed", this::readToTheEnd);
-        if (converged && workload instanceof ShopWorkload shop && cluster.isPresent()) {
-            shop.bequeath(cluster.get());
+        if (converged && workload instanceof ShopWorkload shop && cluster.isPresent() && shop.bequeath(cluster.get())) {
             disturbHeir();
         }
         if (converged && options.operations().contains(Operation.DOUBLED_PARTITIONS)) {

@@ -75,12 +75,18 @@ public final class Saver {
         return left.isEmpty() ? Optional.empty() : Optional.of(left + " cannot be exported");
     }
 
-    /** One from well before the end, so that a job which starts from it has work to do. Call {@link #exportAll} first. */
-    public Entry.Export chooseOne() {
+    /**
+     * One from well before the end, so that a job which starts from it has work to do, unless none was completed. Call
+     * {@link #exportAll} first.
+     */
+    public Optional<Entry.Export> chooseOne() {
+        if (complete.isEmpty()) {
+            return Optional.empty();
+        }
         String id = complete.get(Math.max(
                 (complete.size() - 1) * 2 / 3,
                 oldestUsable.map(complete::indexOf).orElse(0)));
-        return new Entry.Export(id, true, Objects.requireNonNull(exportedAtTheEnd.get(id)));
+        return Optional.of(new Entry.Export(id, true, Objects.requireNonNull(exportedAtTheEnd.get(id))));
     }
 
     /** The latest to have been exported. No earlier one is chosen after this, so their input may go. For any thread. */

@@ -28,6 +28,9 @@ public final class Operations {
     /** Each way, so a write waits for two to four times this, which keeps the follower in sync. */
     private static final int FOLLOWER_DELAY_MILLIS = 1200;
 
+    /** In bytes a second. Under it, a broker has paused the job for 189 s. */
+    private static final long LOOSEST_QUOTA = 20_000;
+
     private static final List<Integer> BROKER_IDS = List.of(1, 2, 3);
 
     /** What the operations need of the job's clients. Any thread may call these. */
@@ -259,7 +262,7 @@ public final class Operations {
 
     private Repair limit(String quota) {
         recorder.note("the job's clients get a " + quota);
-        kafka.setQuota(quota, (double) clients.tightQuota());
+        kafka.setQuota(quota, (double) Math.min(clients.tightQuota(), LOOSEST_QUOTA));
         return () -> kafka.setQuota(quota, 1e12);
     }
 

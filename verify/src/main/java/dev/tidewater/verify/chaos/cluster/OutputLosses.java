@@ -5,12 +5,15 @@ import static java.util.stream.Collectors.toMap;
 import dev.tidewater.verify.chaos.clients.Administrator;
 import dev.tidewater.verify.chaos.clients.Follower;
 import dev.tidewater.verify.chaos.clients.Routine;
+import dev.tidewater.verify.chaos.record.Entry;
 import dev.tidewater.verify.chaos.record.Recorder;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.random.RandomGenerator;
@@ -22,6 +25,8 @@ import org.apache.kafka.common.TopicPartition;
  * not read, so a lost or doubled record still shows.
  */
 public final class OutputLosses {
+    private static final Duration TO_EXPIRE = Duration.ofMinutes(3);
+
     private final Cluster cluster;
     private final Nemesis nemesis;
     private final Administrator kafka;
@@ -120,8 +125,14 @@ public final class OutputLosses {
     private void letExpire() {
         Map<TopicPartition, Long> ends = readToTheEnd();
         kafka.configure(clients.outputs(), Map.of("retention.ms", "1"));
-        Administrator.until(
-                "the outputs expire", () -> kafka.starts(ends.keySet()).equals(ends));
+        long startNanos = recorder.nanos();
+        Optional<String> otherwise = new Expiry(ends, () -> kafka.starts(ends.keySet())).await(TO_EXPIRE);
+        // That fails the run, which goes on all the same, so that its answers are judged.
+        otherwise.ifPresent(what -> {
+            long millis = Duration.ofNanos(recorder.nanos() - startNanos).toMillis();
+            recorder.add(new Entry.Goal(Entry.Goal.Kind.OPERATIONS, "the outputs expire", millis, what));
+            recorder.note("the outputs did not expire as they should: " + what);
+        });
         kafka.configure(clients.outputs(), Map.of("retention.ms", ""));
     }
 

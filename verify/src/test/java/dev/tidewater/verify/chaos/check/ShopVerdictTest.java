@@ -137,6 +137,20 @@ class ShopVerdictTest {
         assertThat(report()).doesNotContain("not exercised", "BROKEN", "too little");
     }
 
+    @Test
+    void aRunInWhichNoJobStartedFromASavepointProvesTooLittle() throws IOException {
+        ofJob.removeIf(Entry.Heir.class::isInstance);
+
+        assertThat(report()).contains("This run proves too little: no job started from a savepoint");
+    }
+
+    @Test
+    void outputsThatDidNotExpireFailTheRunWhoseAnswersAreStillJudged() throws IOException {
+        ofJob.add(new Entry.Goal(Kind.OPERATIONS, "the outputs expire", 0, "ledger-0 grew"));
+
+        assertThat(report()).containsPattern("P15 operations +BROKEN").containsPattern("P1 exactly once +held");
+    }
+
     @ParameterizedTest(name = "{0} rejects {1}")
     @MethodSource({"doctoredOutputs", "doctoredReads", "doctoredSavepoints"})
     void aDoctoredRecordBreaksItsPromise(String promise, Consumer<ShopVerdictTest> doctor, String complaint)

@@ -3,6 +3,7 @@ package dev.tidewater.verify.sim.check;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.ReadAnswer;
@@ -31,6 +32,22 @@ class CheckersTest {
         checker.check(total(1));
 
         assertThatThrownBy(() -> checker.check(total(1))).hasMessageContainingAll("P1", "twice");
+    }
+
+    @Test
+    void whatARemedyMayRepeatDoesNotExcuseTheResultOfALaterEvent() {
+        ExactlyOnceChecker checker = new ExactlyOnceChecker(oracle);
+        checker.check(total(1));
+        checker.allowRepeats(total(1).topic(), 2);
+        checker.check(total(1));
+        checker.check(total(2));
+        oracle.apply(key, new LedgerEvent(LedgerEvent.Kind.PUT, 3, 0, 1), 30, 0);
+        checker.check(total(3));
+
+        KnownBug.expectFailure(
+                "K67",
+                "Expecting code to raise a throwable",
+                () -> assertThatThrownBy(() -> checker.check(total(3))).hasMessageContainingAll("P1", "twice"));
     }
 
     @Test

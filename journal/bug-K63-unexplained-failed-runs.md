@@ -1,0 +1,20 @@
+# K63. Failed fault runs that have no explanation
+
+**Open.** Rank check, weak check. Five runs of `tidewater chaos --job shop` caught up too late or did not level off, and nobody has proved why, though none gave a wrong answer. Leave a job with several stages cores to spare, and watch the size of its store.
+
+## How it showed
+- At `40240f7`, [the store's files had not levelled off](shop-failures.md) (P7) in seed 6.
+- At `c7c3d43`, [378 results were late](shop-failures.md) in seed 5.
+- [Seed 784039](warm-up-on-real-input.md) caught up too late.
+- At `6bfbb9f`, seeds 7310001 (`--operations`) and 7310003 (`--disasters --tls`) had not caught up 120 s after a storm of four minutes. Both were working through a backlog, on four cores, and caught up with every answer right once the load had stopped.
+
+[The long runs](long-runs.md) also have a store that was still growing by 21%, and four reads of runs that were missing.
+
+## Cause
+It is not known. In seed 7310003 the cores were 98 to 100% busy throughout, so that one was probably short of processor time. A seed fixes the order of faults but not their timing, and the records were not kept.
+
+## Fix
+Nothing has been tried yet. Record the processors' load in every run, so that a starved run can be told from a slow engine. Keep the record of each run that fails, and run the shop job for an hour on idle cores to judge P7.
+
+## Test
+There is none, since none of these failures can be repeated at will.
