@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import dev.tidewater.adapters.tls.Authority;
 import dev.tidewater.adapters.tls.Identity;
 import dev.tidewater.adapters.tls.Membership;
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Network.Lane;
 import java.io.IOException;
@@ -132,6 +133,27 @@ class MutualTlsTest extends NetworkContract {
         old.send(node, Lane.URGENT, new byte[] {3});
         assertThat(node.next()).isEqualTo(new byte[] {3});
         assertThat(old.mail).isEmpty();
+    }
+
+    @Test
+    void theHolderOfAStolenKeyIsNotHeardOnceItsAuthorityIsRemoved() throws Exception {
+        MutualTls renewed = new MutualTls(member);
+        Node node = new Node(0, Optional.of(renewed));
+        Node thief = new Node(0);
+        thief.send(node, Lane.URGENT, new byte[] {1});
+        node.next();
+
+        renewed.renew(new Authority(TOMORROW).issue(NAME, TOMORROW));
+        thief.send(node, Lane.URGENT, new byte[] {2});
+        await().atMost(Duration.ofSeconds(50)).until(() -> !node.mail.isEmpty() || !thief.mail.isEmpty());
+        List.copyOf(node.mail).forEach(Runnable::run);
+
+        KnownBug.expectFailure(
+                "K47",
+                "Expecting empty but was: [[2]]",
+                () -> assertThat(node.heard)
+                        .filteredOn(byte[].class::isInstance)
+                        .isEmpty());
     }
 
     /** The sender's socket fills only if TLS stops reading too, rather than decrypting into a queue of its own. */

@@ -2,8 +2,10 @@ package dev.tidewater.node.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.Result;
@@ -58,6 +60,32 @@ class ApiServerTest {
     @AfterEach
     void stop() {
         server.close();
+    }
+
+    @Test
+    void aPathThatDoesNotExistIsNotTakenForAKeyWithNoState() {
+        byte[] key = "k".getBytes(UTF_8);
+        assertThat(remote.read(key, false)).isPresent();
+        RemoteJob astray = new RemoteJob(List.of(server.url() + "/v1"));
+
+        KnownBug.expectFailure(
+                "N13",
+                "Expecting code to raise a throwable",
+                () -> assertThatThrownBy(() -> astray.read(key, false)).isInstanceOf(ProblemException.class));
+    }
+
+    @Test
+    void aReadGoesOnToTheNextNodeIfTheFirstIsStarting() throws IOException {
+        try (ApiServer starting = ApiServer.bind(
+                new InetSocketAddress("127.0.0.1", 0), "127.0.0.1", Optional.empty(), (_, _) -> Optional.empty())) {
+            RemoteJob both = new RemoteJob(List.of(starting.url(), server.url()));
+
+            KnownBug.expectFailure(
+                    "N13",
+                    "this node is starting",
+                    () -> assertThatCode(() -> both.read("k".getBytes(UTF_8), false))
+                            .doesNotThrowAnyException());
+        }
     }
 
     @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.adapters.tls.Membership;
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.node.http.ApiServer;
 import dev.tidewater.node.http.Response;
 import dev.tidewater.node.http.Route;
@@ -85,6 +86,42 @@ class DefencesTest {
 
         assertThat(answer).startsWith("HTTP/1.1 " + code).doesNotContainIgnoringCase("Access-Control-Allow");
         assertThat(answer).containsIgnoringCase("X-Frame-Options: DENY");
+    }
+
+    @Test
+    void aTrustedNetworkDoesNotLetInAPageWhoseNameWasRebound() throws IOException {
+        serve(Defences.raise(plain(true), EVERYWHERE, EVERYWHERE));
+        assertThat(send("POST /operate", JSON)).startsWith("HTTP/1.1 200");
+
+        String answer = send("POST /operate", JSON, "Host: evil.example:8", "Origin: http://evil.example:8");
+
+        KnownBug.expectFailure("N9", "HTTP/1.1 200", () -> assertThat(answer).startsWith("HTTP/1.1 403"));
+    }
+
+    @Test
+    void aReplacedTokenEndsEvenIfTheOtherFileIsGone() throws Exception {
+        Secrets mounted = newSecrets("mounted");
+        String oldToken = bearer(mounted, Secrets.OPERATE_TOKENS);
+        Keyring keyring = new Keyring(mounted);
+        serve(keyring, mounted);
+
+        copy(newSecrets("next"), mounted, Secrets.OPERATE_TOKENS);
+        Files.delete(mounted.directory().resolve(Secrets.READ_TOKENS));
+        keyring.reread();
+        String answer = send("POST /operate", oldToken, JSON);
+
+        KnownBug.expectFailure("N13", "HTTP/1.1 200", () -> assertThat(answer).startsWith("HTTP/1.1 401"));
+    }
+
+    @Test
+    void aNodeThatIsStartingTellsAProbeWithNoTokenThatItIsNotReady() throws Exception {
+        Secrets secrets = newSecrets("job");
+        serve(new Keyring(secrets), secrets);
+        assertThat(send("GET /v1/ready", bearer(secrets, Secrets.READ_TOKENS))).startsWith("HTTP/1.1 503");
+
+        String answer = send("GET /v1/ready");
+
+        KnownBug.expectFailure("N13", "HTTP/1.1 401", () -> assertThat(answer).startsWith("HTTP/1.1 503"));
     }
 
     @ParameterizedTest

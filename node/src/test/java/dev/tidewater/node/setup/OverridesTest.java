@@ -3,6 +3,7 @@ package dev.tidewater.node.setup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.node.problem.ProblemException;
 import java.io.IOException;
@@ -32,6 +33,16 @@ class OverridesTest {
                                 .filter(row -> !row.startsWith("cache-bytes="))
                                 .toList()))
                 .isEqualTo(Settings.DEFAULTS);
+    }
+
+    /** Four chunks are counted in an int, so this one is taken for none. */
+    @Test
+    void aChunkThatNoMoveCouldUseIsRefused() {
+        KnownBug.expectFailure(
+                "N13",
+                "Expecting code to raise a throwable",
+                () -> assertThatThrownBy(() -> Overrides.apply(Settings.DEFAULTS, List.of("transfer-chunk-bytes=1GiB")))
+                        .hasMessageContaining("transfer-chunk-bytes"));
     }
 
     @Test

@@ -1,8 +1,9 @@
 package dev.tidewater.verify.sim;
 
 import dev.tidewater.engine.protocol.Settings;
+import java.time.Duration;
 
-/** For tests that need the default settings with other sizes. */
+/** For tests that need the default settings with other sizes or times. */
 final class Sizes {
     private Sizes() {}
 
@@ -19,6 +20,23 @@ final class Sizes {
                 usual.transferBytesPerSecond(),
                 usual.moveDeadline(),
                 usual.failureTimeout(),
+                usual.collectionInterval(),
+                usual.callTimeout());
+    }
+
+    static Settings timed(Duration commitInterval, Duration failureTimeout) {
+        Settings usual = Settings.DEFAULTS;
+        return new Settings(
+                commitInterval,
+                usual.commitBytes(),
+                usual.cacheBytes(),
+                usual.snapshotJournalBytes(),
+                usual.snapshotAge(),
+                usual.blockBytes(),
+                usual.transferChunkBytes(),
+                usual.transferBytesPerSecond(),
+                usual.moveDeadline(),
+                failureTimeout,
                 usual.collectionInterval(),
                 usual.callTimeout());
     }

@@ -11,6 +11,7 @@ import dev.tidewater.engine.port.Network;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.protocol.WorkerInfo;
 import dev.tidewater.engine.scaling.Scaling;
@@ -72,6 +73,7 @@ public final class Cluster {
     };
     private Scaling scaling = Scaling.MANUAL;
     private long warmUpNanos;
+    private Optional<Settings> workerSettings = Optional.empty();
     private Supplier<Build> builds;
     private Optional<Origin> origin = Optional.empty();
     private Site site = Site.UNNAMED;
@@ -181,8 +183,14 @@ public final class Cluster {
             world.coverage().reached(Situation.WORKER_DISMISSED);
             machine.retire();
         });
-        Worker worker =
-                Worker.start(ports, scenario.settings(), TOPICS.job(), build.job(), info, controllerAddresses(), exit);
+        Worker worker = Worker.start(
+                ports,
+                workerSettings.orElse(scenario.settings()),
+                TOPICS.job(),
+                build.job(),
+                info,
+                controllerAddresses(),
+                exit);
         AtomicBoolean hasServed = new AtomicBoolean();
         worker.whenGranted(() -> hasServed.set(true));
         worker.introduce(Code.of(build.job(), build.name(), List.of()), why -> {
@@ -247,6 +255,11 @@ public final class Cluster {
     public void operate(Scaling scaling, Duration warmUp) {
         this.scaling = scaling;
         this.warmUpNanos = warmUp.toNanos();
+    }
+
+    /** Gives the workers that start from now on other settings than the controllers have. */
+    public void configureWorkers(Settings settings) {
+        workerSettings = Optional.of(settings);
     }
 
     /** Shows the listener every message that a controller sends or hears. */
