@@ -1,15 +1,15 @@
-# K66. Changes to fault tests that no second reader has checked
+# K66. Changes to fault tests had had no second reader
 
-**Open.** Rank check, weak check. Of the 26 commits that changed tests between `40240f7` and `6bfbb9f`, most have had no second reader, so one may have loosened a check. Read them before you rely on a test that they touched.
+**Fixed.** Rank check, weak check.
 
 ## How it showed
-It was found by reading [the record of such checks](changed-tests.md), which stops at `40240f7` but for `a48038d`.
+It was found by reading [the record of such checks](changed-tests.md), which stopped at `40240f7` but for `a48038d`. Since then 26 commits had changed tests or the simulator.
 
 ## Cause
 The rule that somebody else checks a changed test is kept by hand.
 
 ## Fix
-`5d955d3` has since been read: it keeps what `default-compaction` is for, and loses only the rolling of other topics. The rest must be read in the same way.
+Somebody who wrote none of them [has now read them](changed-tests.md#a-fourth-reader-from-40240f7-to-6bfbb9f). Two changes are milder, both with reason, and none hides a wrong answer. That covers the commits up to `6bfbb9f`, and no later one.
 
 ## Test
-There is none. No test can show that a change has not been read.
+There is none. No test can show whether a change has been read.

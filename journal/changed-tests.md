@@ -114,7 +114,7 @@ The operation set the brokers' `log.roll.ms` to a second, so that a topic which 
 Thirteen minutes later each broker had 80,000 files and died at its limit of 20,000 descriptors, which is less time than a full run of the shop job has left by then.
 
 It now sets `log.cleaner.max.compaction.lag.ms` to a second, which rolls only compacted topics. On 3.9.2 and 4.4.0, a topic that inherited the policy kept 5 and 9 of 100 records of one key that were sent over
-ten seconds. A topic with its own policy kept all 100, in one segment. What is lost is the incidental rolling of topics that are not compacted. **Nobody but its author has checked this change yet.**
+ten seconds. A topic with its own policy kept all 100, in one segment. What is lost is the incidental rolling of topics that are not compacted. [A fourth reader](#a-fourth-reader-from-40240f7-to-6bfbb9f) has checked this change.
 
 ## The ways out, against each other
 Each way out had been tested alone. Reading them in pairs found five faults, each of which now has a test that fails without its fix.
@@ -138,3 +138,18 @@ a fresh commit settled the doubt, and the producer's next batch got a lower offs
 
 A batch now counts only if it also lies within the doubt's leader epoch or an earlier one. That differs from the old check only when the log has been cut below the doubt's offset since, and then only for batches written after that cut.
 A second reader traced all three seeds, and found that the old and the new check agree in 3,000 other seeds and on both planted bugs.
+
+## A fourth reader, from `40240f7` to `6bfbb9f`
+This reader wrote none of those 26 commits. It read their net change: every changed line of the simulator and the fault check, and every place where a test lost or changed a line. Tests that were only added were not read, and no bug was planted.
+
+| change | verdict |
+| --- | --- |
+| `ProgressChecker` lost its second minute, and `FlushLimit` went | **Stricter.** It made [seed 10611728](bug-K65-seed-10611728.md) fail. |
+| `default-compaction` rolls only compacted topics | **Milder but justified.** A topic that inherits compaction is still compacted within seconds, which is what the operation is for. |
+| `ResumptionChecker` judges by leader epoch too | **Weaker but justified**, as the section above says. It excuses only batches that were written after a cut. |
+| `SimLog` takes a tightly compressed batch for a third of its size | **As strict** for other batches. But no simulated record is incompressible, so only real brokers show a tight batch that does not shrink. |
+| `LedgerSenders` sends a flood that is due as the storm ends | **Stricter.** |
+| `LocalDiskTest` lost `aWriteSaysWhatToDoIfTheDirectoryIsGone` | **As strict.** The directory is now made again, which `WorkerDirectoryTest` and `DeletedDirectoryIT` require. |
+| The planted bug `keep-calls-after-a-release` is hunted in `REQUESTS`, and `run-a-skipped-record-ahead` patches another line | **As strict.** Each must still be caught by the same checker. |
+| `BacklogTest` halved a bound, and `RunAheadMemoryTest` gained a case | **Stricter.** |
+| The tests of the `Log` port name a compression; `SlowFollowerIT` shares its brokers; `OperationsIT` expects new words; helpers moved in `LateOutputTest`, `UpkeepTest`, `BlockedOutputsIT` and `Sizes` | **As strict.** No requirement went. |
