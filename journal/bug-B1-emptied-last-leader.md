@@ -9,7 +9,7 @@ then stayed without a leader. After one more restart the emptied broker led them
 ## Cause
 This is from the sources of Kafka 4.4. A broker that registers after a crash is taken out of the in-sync and the eligible replicas (`handleBrokerShutdown`). When both sets are empty,
 `PartitionChangeBuilder.canElectLastKnownLeader` elects the last leader, even with unclean elections off. It was a race only in who is fenced last, and so is the last leader.
-The first start elects nobody, because the partition is still assigned to the id of the lost disk, and nothing holds an election when that is corrected. The roll call guarded only the vote in the quorum.
+The first start can elect nobody while the partition is still assigned to the id of the lost disk, and nothing holds an election when that is corrected. The roll call guarded only the vote in the quorum.
 
 The order can be forced. Keep one replica behind with a replication throttle, crash the second, wait until the leader alone is in sync, and then crash the leader.
 
@@ -29,6 +29,6 @@ the best one needs no help from Kafka. The other brokers call the waiting one, o
 **Not covered.** Kafka 3.9, a cluster with one voter, and a Kafka that is not `tidewater broker`. [The documents](../docs/brokers.md#your-own-kafka) give its operators the rule.
 
 ## Test
-`StaleDiskIT.anEmptiedLastLeaderCopiesTheBestLogBeforeItLeads` forces the order. Without the fix the partition never gets a leader.
+`StaleDiskIT.anEmptiedLastLeaderCopiesTheBestLogBeforeItLeads` forces the order. Without the fix all ten acknowledged records are gone.
 `aClusterThatIsRebootedFindsTheOldDiskOfItsLastLeader` does the same with an old disk, and loses records without the fix. `theOthersGoOnWithAllThatTheyHaveOnceTheLastLeaderIsGivenUp` covers the option, and `LogEndTest` the comparison.
 The first reproduction, run again, kept all 6,000 records and needed no second restart.

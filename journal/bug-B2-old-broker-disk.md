@@ -17,10 +17,10 @@ Any other disk is held at the `RollCall`. It goes on when the quorum commits a n
 and copies the best log of the quorum. It then starts in a later epoch than any of them knows, so it cannot vote twice in one. Its partitions are guarded as in [B1](bug-B1-emptied-last-leader.md).
 
 **Cost.** After a reboot, or in a container that gets a new `/dev/shm`, a broker does not start while a second of three is down. `--give-up` is the way out. A start that is not proven takes up to a second longer.
-Each directory leaves a file of 4 KiB in `/dev/shm` until the next reboot.
+Each node keeps a file of 4 KiB in `/dev/shm`, which any broker's start removes once the node's directory is gone.
 
 **Not covered.** A snapshot of the block device that is taken within the last tick before a crash, and is put back without a reboot, passes for the disk. It can lack those 20 ms.
-So does a virtual machine that is restored together with its memory, and a directory in which only some logs were changed by hand. Kafka 3.9 and other people's brokers are as in B1.
+So does a virtual machine that is restored together with its memory, a node that goes back to its former machine and disk after it has run on another, and a directory in which only some logs were changed by hand. Kafka 3.9 and other people's brokers are as in B1.
 
 ## Test
 `StaleDiskIT.anOldDiskWaitsForTheOnlyWholeOneAndCopiesFromIt` loses records without the fix. The other tests of that class restart one broker while another is down. `ContinuityTest` covers the proof.

@@ -37,7 +37,7 @@ final class CarefulStart {
     /** Returns once the node serves clients, and has its vote if it is a voter. */
     KafkaRaftServer start() throws IOException, InterruptedException {
         new Witness(node.id(), clusterId, node.disk()).start(this::whereOthersMayWait);
-        Continuity continuity = new Continuity(node.disk(), Continuity.SHARED_MEMORY);
+        Continuity continuity = new Continuity(node.self(), node.disk(), Continuity.SHARED_MEMORY);
         KafkaRaftServer server =
                 givenUp.isEmpty() && continuity.isProven() ? startAtOnce(continuity) : startAfterChecks(continuity);
         if (node.votes()) {
@@ -46,7 +46,7 @@ final class CarefulStart {
         return server;
     }
 
-    private KafkaRaftServer startAtOnce(Continuity continuity) throws IOException {
+    private KafkaRaftServer startAtOnce(Continuity continuity) {
         continuity.keepProving();
         KafkaRaftServer server = joinQuorum();
         server.startup();

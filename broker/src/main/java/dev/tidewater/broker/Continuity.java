@@ -9,6 +9,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,17 +25,20 @@ import java.util.UUID;
 final class Continuity {
     static final Path SHARED_MEMORY = Path.of("/dev/shm");
 
+    private static final String PREFIX = "tidewater-broker-";
     private static final Duration TICK = Duration.ofMillis(20);
 
     private final Disk disk;
+    private final Path memory;
     private final Path onDisk;
     private final Path inMemory;
 
-    Continuity(Disk disk, Path memory) {
+    /** A node has one proof, whatever its directory, so a run on another disk ends the proof of the first. */
+    Continuity(Voter node, Disk disk, Path memory) {
         this.disk = disk;
+        this.memory = memory;
         onDisk = disk.logs().resolve("tidewater.ticks");
-        String place = disk.logs().normalize().toString();
-        inMemory = memory.resolve("tidewater-broker-" + UUID.nameUUIDFromBytes(place.getBytes(UTF_8)));
+        inMemory = memory.resolve(PREFIX + UUID.nameUUIDFromBytes((network() + node).getBytes(UTF_8)));
     }
 
     /** Whether the disk is just as the last run left it, and that run had caught up. */
@@ -54,12 +58,16 @@ final class Continuity {
     }
 
     /** Before an unproven disk is used, since the proven one may come back afterwards. */
-    void forget() throws IOException {
-        Files.deleteIfExists(inMemory);
+    void forget() {
+        try {
+            Files.deleteIfExists(inMemory);
+        } catch (IOException e) {
+            // Then it is another user's, and proves nothing to this one.
+        }
     }
 
     /** Ticks until the process ends. Where that cannot be done, the next start has no proof. */
-    void keepProving() throws IOException {
+    void keepProving() {
         try {
             Ticker ticker = begin();
             Thread.ofPlatform().name("continuity").daemon().start(ticker::run);
@@ -70,13 +78,39 @@ final class Continuity {
     }
 
     Ticker begin() throws IOException {
-        byte[] run = (identity() + UUID.randomUUID()).getBytes(UTF_8);
+        byte[] run = (identity() + UUID.randomUUID() + "\n" + onDisk).getBytes(UTF_8);
         byte[] first =
                 ByteBuffer.allocate(Long.BYTES + run.length).putLong(0).put(run).array();
         forget();
+        sweep();
         Files.write(onDisk, first);
         Files.write(inMemory, first, CREATE_NEW, WRITE);
         return new Ticker(FileChannel.open(onDisk, CREATE, WRITE), FileChannel.open(inMemory, WRITE, NOFOLLOW_LINKS));
+    }
+
+    /** Frees the memory of clusters that have been deleted. A mistake costs another node no more than a check. */
+    private void sweep() throws IOException {
+        try (DirectoryStream<Path> proofs = Files.newDirectoryStream(memory, PREFIX + "*")) {
+            for (Path proof : proofs) {
+                try {
+                    String run = Files.isRegularFile(proof, NOFOLLOW_LINKS) ? run(Files.readAllBytes(proof)) : "";
+                    if (run.contains("\n") && Files.notExists(Path.of(run.substring(run.indexOf('\n') + 1)))) {
+                        Files.delete(proof);
+                    }
+                } catch (IOException | IllegalArgumentException e) {
+                    // It is another user's, or is just being written.
+                }
+            }
+        }
+    }
+
+    /** Nodes in different network namespaces can have the same address and the same shared memory. */
+    private static String network() {
+        try {
+            return Files.readSymbolicLink(Path.of("/proc/self/ns/net")).toString();
+        } catch (IOException e) {
+            return "";
+        }
     }
 
     /** No program can choose a file's inode or its time of change. */

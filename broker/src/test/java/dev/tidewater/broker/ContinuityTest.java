@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ContinuityTest {
+    private static final Voter NODE = new Voter(1, "127.0.0.1", 9093);
+
     @TempDir
     Path directory;
 
@@ -23,10 +26,8 @@ class ContinuityTest {
 
     @BeforeEach
     void formatTheDisk() throws IOException {
-        disk = new Disk(directory);
-        Files.createDirectories(disk.logs());
-        Files.writeString(disk.label(), "node.id=1");
-        continuity = new Continuity(disk, memory);
+        disk = formatted(directory);
+        continuity = new Continuity(NODE, disk, memory);
         ticks = disk.logs().resolve("tidewater.ticks");
     }
 
@@ -42,7 +43,7 @@ class ContinuityTest {
     @Test
     void nothingIsProvenAfterAReboot(@TempDir Path freshMemory) throws IOException {
         run();
-        assertThat(new Continuity(disk, freshMemory).isProven()).isFalse();
+        assertThat(new Continuity(NODE, disk, freshMemory).isProven()).isFalse();
     }
 
     @Test
@@ -72,6 +73,40 @@ class ContinuityTest {
         Path original = Files.move(disk.label(), directory.resolve("original"));
         Files.copy(original, disk.label(), COPY_ATTRIBUTES);
         assertThat(continuity.isProven()).isFalse();
+    }
+
+    @Test
+    void aRunOnAnotherDiskEndsTheProofButAnotherNodeDoesNot(@TempDir Path elsewhere) throws IOException {
+        run();
+        Disk other = formatted(elsewhere);
+        new Continuity(new Voter(2, "127.0.0.1", 9094), other, memory).begin().close();
+        assertThat(continuity.isProven()).isTrue();
+        new Continuity(NODE, other, memory).begin().close();
+        assertThat(continuity.isProven()).isFalse();
+    }
+
+    @Test
+    void theProofOfADeletedDiskIsRemovedAtAnyNodesStart(@TempDir Path elsewhere) throws IOException {
+        Disk deleted = formatted(elsewhere);
+        new Continuity(new Voter(2, "127.0.0.1", 9094), deleted, memory).begin().close();
+        Utils.delete(deleted.logs().toFile());
+        run();
+        assertThat(memory.toFile().list()).hasSize(1);
+    }
+
+    @Test
+    void withoutSharedMemoryANodeRunsUnproven() {
+        Continuity without = new Continuity(NODE, disk, memory.resolve("absent"));
+        without.forget();
+        without.keepProving();
+        assertThat(without.isProven()).isFalse();
+    }
+
+    private static Disk formatted(Path directory) throws IOException {
+        Disk disk = new Disk(directory);
+        Files.createDirectories(disk.logs());
+        Files.writeString(disk.label(), "node.id=1");
+        return disk;
     }
 
     private void run() throws IOException {
