@@ -92,7 +92,7 @@ class DeploymentIT {
                 .replace(":8000", ":" + httpPort)
                 .replace((String) config.get("bootstrap"), kafka.jobAddress())
                 .replace((String) config.get("store"), s3.location())
-                .replace("partitions: 40", "partitions: 4");
+                .replace("partitions: 40", "partitions: 4\n  replicas: 1");
         kubelet = closing(new Kubelet(directory.resolve("pods")));
         kubelet.put("metering-config", Map.of("tidewater.yaml", text));
         kubelet.put("metering-tls", files(secrets, Secrets.AUTHORITIES, Secrets.CHAIN, Secrets.KEY));

@@ -139,6 +139,11 @@ public final class KafkaLog implements Log, AutoCloseable {
         io.submit(() -> cluster.describeTopic(topic, io.onLoop(then)));
     }
 
+    /** Has {@link #checkSettings} take this many replicas for enough, because the operator has said so. */
+    public void acceptReplicas(int replicas) {
+        io.submit(() -> settings.acceptReplicas(replicas));
+    }
+
     @Override
     public void checkSettings(String topic, TopicUse use, Consumer<Result<List<String>>> then) {
         io.submit(() -> settings.check(topic, use, io.onLoop(then)));

@@ -6,11 +6,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.OptionalInt;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -20,6 +20,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
@@ -27,14 +28,15 @@ import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.InvalidReplicationFactorException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
 
 /** Creates and checks a job's topics before it starts. Every method blocks, and may throw {@link KafkaSetupException}. */
 public final class KafkaTopics implements AutoCloseable {
     private static final int FIRST_JOURNAL_PARTITIONS = 16;
-    private static final int MOST_REPLICAS = 3;
     private static final Duration TIMEOUT = Duration.ofSeconds(8);
     private static final Duration KAFKAS_TIMEOUT = Duration.ofSeconds(60);
 
@@ -71,30 +73,56 @@ public final class KafkaTopics implements AutoCloseable {
         }
     }
 
-    /** Creates whichever topics do not exist, the job's with this many partitions, and then checks them all. */
+    /** With as many replicas as are safe. */
     public void createMissing(Topics topics, List<String> jobTopics, int partitions) {
-        short replicas = (short) Math.min(MOST_REPLICAS, brokersToExpect());
-        Map<String, String> internal = TopicSettings.forNewTopic(TopicUse.COMMITS, replicas);
-        List<NewTopic> wanted = new ArrayList<>();
-        wanted.add(new NewTopic(topics.control(), 1, replicas).configs(internal));
-        wanted.add(new NewTopic(topics.journal(), FIRST_JOURNAL_PARTITIONS, replicas).configs(internal));
-        for (String name : new LinkedHashSet<>(jobTopics)) {
-            wanted.add(new NewTopic(name, partitions, replicas)
-                    .configs(TopicSettings.forNewTopic(topics.useOf(name), replicas)));
-        }
+        createMissing(topics, jobTopics, partitions, OptionalInt.empty());
+    }
+
+    /**
+     * Creates whichever topics do not exist, the job's with this many partitions, and then checks them all.
+     *
+     * @param askedReplicas the operator's choice, if there is one
+     */
+    public void createMissing(Topics topics, List<String> jobTopics, int partitions, OptionalInt askedReplicas) {
+        Map<String, Integer> missing = new LinkedHashMap<>();
+        missing.put(topics.control(), 1);
+        missing.put(topics.journal(), FIRST_JOURNAL_PARTITIONS);
+        jobTopics.forEach(name -> missing.put(name, partitions));
         // Asking only for what is missing needs no right to create topics when nothing is.
-        Set<String> present = await("list its topics", admin.listTopics().names());
-        wanted.removeIf(topic -> present.contains(topic.name()));
+        missing.keySet().removeAll(await("list its topics", admin.listTopics().names()));
+        if (!missing.isEmpty()) {
+            create(
+                    topics,
+                    missing,
+                    askedReplicas.orElseGet(() -> isMeantToBeAlone() ? 1 : TopicSettings.SAFE_REPLICAS));
+        }
+        requirePresent(topics, jobTopics);
+    }
+
+    private void create(Topics topics, Map<String, Integer> partitions, int replicas) {
+        List<NewTopic> wanted = new ArrayList<>();
+        partitions.forEach((name, count) -> wanted.add(new NewTopic(name, count, (short) replicas)
+                .configs(TopicSettings.forNewTopic(topics.useOf(name), replicas))));
         admin.createTopics(wanted).values().forEach((name, created) -> {
             try {
                 await("create topic " + name, created);
             } catch (KafkaSetupException e) {
+                if (e.getCause() instanceof InvalidReplicationFactorException cause) {
+                    throw tooFewBrokers(replicas, cause);
+                }
                 if (!(e.getCause() instanceof TopicExistsException)) {
                     throw e;
                 }
             }
         });
-        requirePresent(topics, jobTopics);
+    }
+
+    private KafkaSetupException tooFewBrokers(int replicas, InvalidReplicationFactorException cause) {
+        return new KafkaSetupException(
+                "Kafka at " + bootstrap + " has too few brokers up to create topics with " + replicas
+                        + " replicas. Start the others. If one lost disk may cost acknowledged events, give controllers"
+                        + " --replicas=N instead, or 'up' --controller-option=--replicas=N",
+                cause);
     }
 
     /** Checks that every topic exists, and that the job's own are set up to keep what they acknowledge. */
@@ -131,23 +159,44 @@ public final class KafkaTopics implements AutoCloseable {
         admin.close(Duration.ZERO);
     }
 
-    /** A cluster that is still starting shows only some of its brokers, and topics made for those would stay short of copies. */
-    private int brokersToExpect() {
-        Collection<Node> up = await("list its brokers", admin.describeCluster().nodes());
-        if (up.isEmpty() || up.size() >= MOST_REPLICAS) {
-            return MOST_REPLICAS;
+    /**
+     * Whether Kafka is a single node that is set up to keep one copy, as a lone {@code tidewater broker} is. How many
+     * brokers are up says nothing, since others may be restarting, and neither does Kafka's own default of one copy.
+     */
+    private boolean isMeantToBeAlone() {
+        Collection<Node> brokers = knownBrokers();
+        if (brokers.size() != 1) {
+            return false;
         }
-        ConfigResource broker = new ConfigResource(
-                ConfigResource.Type.BROKER, up.iterator().next().idString());
+        String id = brokers.iterator().next().idString();
+        ConfigResource broker = new ConfigResource(ConfigResource.Type.BROKER, id);
         try {
             Config config = await(
                     "describe a broker",
                     admin.describeConfigs(List.of(broker)).all().thenApply(all -> all.get(broker)));
-            ConfigEntry usual = config.get("default.replication.factor");
-            return usual == null ? up.size() : Math.max(up.size(), Integer.parseInt(usual.value()));
+            ConfigEntry copies = config.get("default.replication.factor");
+            ConfigEntry voters = config.get("controller.quorum.voters");
+            return copies != null
+                    && !copies.isDefault()
+                    && "1".equals(copies.value())
+                    && voters != null
+                    && String.valueOf(voters.value()).matches(id + "@[^,]+");
         } catch (KafkaSetupException e) {
             if (e.getCause() instanceof AuthorizationException) {
-                return up.size();
+                return false;
+            }
+            throw e;
+        }
+    }
+
+    /** With those that are down, which Kafka 3.9 does not tell. */
+    private Collection<Node> knownBrokers() {
+        try {
+            DescribeClusterOptions all = new DescribeClusterOptions().includeFencedBrokers(true);
+            return await("list its brokers", admin.describeCluster(all).nodes());
+        } catch (KafkaSetupException e) {
+            if (e.getCause() instanceof UnsupportedVersionException) {
+                return await("list its brokers", admin.describeCluster().nodes());
             }
             throw e;
         }

@@ -2,6 +2,7 @@ package dev.tidewater.adapters.kafka;
 
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.TopicUse;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,10 +22,15 @@ import org.apache.kafka.common.requests.MetadataResponse;
 final class SettingsChecks {
     private final Brokers brokers;
     private final Connections connections;
+    private int enoughReplicas = TopicSettings.SAFE_REPLICAS;
 
     SettingsChecks(Brokers brokers, Connections connections) {
         this.brokers = brokers;
         this.connections = connections;
+    }
+
+    void acceptReplicas(int replicas) {
+        enoughReplicas = Math.min(replicas, TopicSettings.SAFE_REPLICAS);
     }
 
     void check(String topic, TopicUse use, Consumer<Result<List<String>>> then) {
@@ -40,13 +46,25 @@ final class SettingsChecks {
                     .mapToInt(partition -> partition.replicaNodes().size())
                     .min()
                     .orElse(1);
+            int possible = Math.min(enoughReplicas, response.brokers().size());
             describe(
                     broker,
                     topic,
-                    settings -> then.accept(settings.map(actual -> TopicSettings.corrections(use, actual, replicas))));
+                    settings -> then.accept(settings.map(actual -> corrections(use, actual, replicas, possible))));
         });
         MetadataRequest.Builder request = MetadataRequest.Builder.forTopicNames(List.of(topic), false);
         connections.send(broker, Lane.QUERY, request, Connections.TIMEOUT_MILLIS, MetadataResponse.class, answer);
+    }
+
+    /** Too few replicas stop no node from starting, since a job that already has them is better off running. */
+    private List<String> corrections(TopicUse use, Map<String, String> actual, int replicas, int possible) {
+        if (replicas >= possible || !TopicSettings.trustsOneDisk(actual, replicas)) {
+            return TopicSettings.corrections(use, actual, replicas);
+        }
+        List<String> corrections = new ArrayList<>();
+        corrections.add(enoughReplicas + " replicas (by a reassignment; a controller's --replicas accepts fewer)");
+        corrections.addAll(TopicSettings.corrections(use, actual, enoughReplicas));
+        return corrections;
     }
 
     private void describe(Endpoint broker, String topic, Consumer<Result<Map<String, String>>> then) {

@@ -13,6 +13,9 @@ import org.apache.kafka.common.record.TimestampType;
 
 /** The settings that we give to new topics, and those that a job's own topics cannot do without. */
 final class TopicSettings {
+    /** Two can have every acknowledged record while the third restarts. */
+    static final int SAFE_REPLICAS = 3;
+
     /** Trimming frees only whole segments, and every journal partition has one open. */
     private static final int SEGMENT_BYTES = 32 << 20;
 
@@ -48,6 +51,11 @@ final class TopicSettings {
         return corrections;
     }
 
+    /** Whether a record may be acknowledged while only one disk has it. */
+    static boolean trustsOneDisk(Map<String, String> actual, int replicas) {
+        return replicas == 1 || "1".equals(actual.get(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG));
+    }
+
     private static Map<String, String> needed(TopicUse use, int replicas) {
         Map<String, String> settings = new TreeMap<>();
         settings.put(TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG, "false");
@@ -67,7 +75,7 @@ final class TopicSettings {
     }
 
     private static String minInSync(int replicas) {
-        return replicas >= 3 ? "2" : "1";
+        return replicas >= SAFE_REPLICAS ? "2" : "1";
     }
 
     private static boolean willDo(String name, String actual, String wanted) {

@@ -4,6 +4,7 @@ import dev.tidewater.node.host.Node;
 import dev.tidewater.node.problem.ProblemException;
 import dev.tidewater.node.setup.Endpoint;
 import java.util.Optional;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,6 +28,14 @@ final class ControllerCommand implements Runnable {
             description = "Creates missing topics, with this many partitions.")
     private @Nullable Integer partitions;
 
+    @Option(
+            names = "--replicas",
+            paramLabel = "N",
+            description =
+                    "Of the topics that it creates. With fewer than 3, one lost disk can lose acknowledged events."
+                            + " Default: 3, or 1 on a lone 'tidewater broker'.")
+    private @Nullable Short replicas;
+
     @Mixin
     private NodeOptions node;
 
@@ -38,6 +47,13 @@ final class ControllerCommand implements Runnable {
         if (partitions != null && partitions < 1) {
             throw new ProblemException("--partitions must be at least 1, not " + partitions);
         }
-        Node.runController(node.toConfig(listen), Optional.ofNullable(partitions), scaling.toScaling());
+        if (replicas != null && replicas < 1) {
+            throw new ProblemException("--replicas must be at least 1, not " + replicas);
+        }
+        Node.runController(
+                node.toConfig(listen),
+                Optional.ofNullable(partitions),
+                replicas == null ? OptionalInt.empty() : OptionalInt.of(replicas),
+                scaling.toScaling());
     }
 }

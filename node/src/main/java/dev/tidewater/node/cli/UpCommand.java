@@ -109,7 +109,11 @@ final class UpCommand implements Runnable {
         blueprint
                 .bootstrap()
                 .ifPresent(kafka -> Services.requireKafka(
-                        blueprint.security().accessTo(kafka), loaded.name(), definition, blueprint.partitions()));
+                        blueprint.security().accessTo(kafka),
+                        loaded.name(),
+                        definition,
+                        blueprint.partitions(),
+                        blueprint.replicas()));
         blueprint.store().ifPresent(Services::requireStore);
         Status status = cluster.up(blueprint, workers != null);
         output.print(status, () -> describe(status, definition));

@@ -1,5 +1,6 @@
 package dev.tidewater.node.host;
 
+import dev.tidewater.adapters.kafka.KafkaLog;
 import dev.tidewater.adapters.runtime.EventLoop;
 import dev.tidewater.adapters.runtime.LowPriority;
 import dev.tidewater.adapters.runtime.ResidentCode;
@@ -38,6 +39,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -98,16 +100,17 @@ public final class Node {
     }
 
     /** Never returns. */
-    public static void runController(NodeConfig config, Optional<Integer> partitionsOfNewTopics, Scaling scaling) {
-        new Node(config).control(partitionsOfNewTopics, scaling);
+    public static void runController(
+            NodeConfig config, Optional<Integer> partitionsOfNewTopics, OptionalInt replicas, Scaling scaling) {
+        new Node(config).control(partitionsOfNewTopics, replicas, scaling);
     }
 
     private void work(String id, Path directory, Disk disk, Optional<WarmUp> drill, Duration drainTimeout) {
         TcpNetwork network = bindNetwork();
         Services.awaitKafka(config, api::waitsFor);
         Services.awaitController(config, api::waitsFor);
-        Services.prepareTopics(config, Optional.empty(), api::waitsFor);
-        Ports ports = ports(network, disk);
+        Services.prepareTopics(config, Optional.empty(), OptionalInt.empty(), api::waitsFor);
+        Ports ports = ports(Services.openLog(config, loop), network, disk);
         WorkerInfo info = new WorkerInfo(
                 id, network.address(), api.url(), ProcessHandle.current().pid(), directory.toString());
         ResidentCode.lock();
@@ -154,15 +157,17 @@ public final class Node {
         }
     }
 
-    private void control(Optional<Integer> partitionsOfNewTopics, Scaling scaling) {
+    private void control(Optional<Integer> partitionsOfNewTopics, OptionalInt replicas, Scaling scaling) {
         Thread.ofPlatform().name("planner-drill").daemon().start(PlannerDrill::run);
         Services.awaitKafka(config, api::waitsFor);
-        Services.prepareTopics(config, partitionsOfNewTopics, api::waitsFor);
+        Services.prepareTopics(config, partitionsOfNewTopics, replicas, api::waitsFor);
         Site site = new Site(
                 Services.kafkaClusterId(config, api::waitsFor),
                 config.loaded().choice().inheritance().abandonedJobs());
         TcpNetwork network = bindNetwork();
-        Ports ports = ports(network, new ScratchDisk());
+        KafkaLog log = Services.openLog(config, loop);
+        replicas.ifPresent(log::acceptReplicas);
+        Ports ports = ports(log, network, new ScratchDisk());
         LOG.info(
                 "A controller of {} listens at {}, with its API at {}", config.jobName(), network.address(), api.url());
         run(() -> true, () -> {
@@ -216,10 +221,10 @@ public final class Node {
         }
     }
 
-    private Ports ports(TcpNetwork network, Disk disk) {
+    private Ports ports(KafkaLog log, TcpNetwork network, Disk disk) {
         // A seed from the clock would be the same in processes that start together.
         SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
-        return new Ports(loop, Services.openLog(config, loop), network, new TaskPools(loop), disk, store, random);
+        return new Ports(loop, log, network, new TaskPools(loop), disk, store, random);
     }
 
     private TcpNetwork bindNetwork() {

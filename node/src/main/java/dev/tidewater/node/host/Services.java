@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
@@ -39,10 +40,10 @@ public final class Services {
     private Services() {}
 
     /** Creates the job's missing topics, or throws: it does not wait for Kafka. */
-    public static void requireKafka(KafkaAccess access, String jobName, Job job, int partitions) {
+    public static void requireKafka(KafkaAccess access, String jobName, Job job, int partitions, OptionalInt replicas) {
         Logs.start();
         unreachable(access.bootstrap())
-                .or(() -> tryTopics(KafkaTopics::connect, access, jobName, job, Optional.of(partitions)))
+                .or(() -> tryTopics(KafkaTopics::connect, access, jobName, job, Optional.of(partitions), replicas))
                 .ifPresent(obstacle -> {
                     throw new ProblemException(obstacle);
                 });
@@ -95,7 +96,11 @@ public final class Services {
     }
 
     /** Throws if a topic is missing, unless there is a number of partitions to create it with. */
-    static void prepareTopics(NodeConfig config, Optional<Integer> partitions, Consumer<Optional<String>> waitsFor) {
+    static void prepareTopics(
+            NodeConfig config,
+            Optional<Integer> partitions,
+            OptionalInt replicas,
+            Consumer<Optional<String>> waitsFor) {
         // The first attempt is short, so that the log soon says what is wrong.
         AtomicBoolean tried = new AtomicBoolean();
         await(
@@ -105,7 +110,8 @@ public final class Services {
                         config.kafka(),
                         config.jobName(),
                         config.job(),
-                        partitions));
+                        partitions,
+                        replicas));
     }
 
     static String kafkaClusterId(NodeConfig config, Consumer<Optional<String>> waitsFor) {
@@ -127,10 +133,11 @@ public final class Services {
             KafkaAccess access,
             String jobName,
             Job job,
-            Optional<Integer> partitions) {
+            Optional<Integer> partitions,
+            OptionalInt replicas) {
         try (KafkaTopics kafka = connect.apply(access.clientConfig())) {
             if (partitions.isPresent()) {
-                kafka.createMissing(new Topics(jobName), new Topics(jobName).usedBy(job), partitions.get());
+                kafka.createMissing(new Topics(jobName), new Topics(jobName).usedBy(job), partitions.get(), replicas);
             } else {
                 kafka.requirePresent(new Topics(jobName), new Topics(jobName).usedBy(job));
             }

@@ -3,6 +3,9 @@ package dev.tidewater.node.local;
 import dev.tidewater.node.setup.JobChoice;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * How a local cluster was asked to be. Later commands start their processes from it.
@@ -27,6 +30,13 @@ public record Blueprint(
         List<String> workerJvmOptions,
         List<String> controllerOptions,
         LocalSecurity security) {
+
+    /** What its controllers are told, which also goes for the topics that a command creates before they start. */
+    public OptionalInt replicas() {
+        Matcher option =
+                Pattern.compile("--replicas[= ]([1-9][0-9]{0,3})\\b").matcher(String.join(" ", controllerOptions));
+        return option.find() ? OptionalInt.of(Integer.parseInt(option.group(1))) : OptionalInt.empty();
+    }
 
     Blueprint withJob(JobChoice choice) {
         return new Blueprint(

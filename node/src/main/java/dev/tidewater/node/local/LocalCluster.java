@@ -80,7 +80,8 @@ public final class LocalCluster {
                     blueprint.security().accessTo(record, directory),
                     loaded.name(),
                     loaded.job(),
-                    blueprint.partitions());
+                    blueprint.partitions(),
+                    blueprint.replicas());
             new Upgrade(directory, loaded.choice(), this::job, progress).run();
             return record;
         });
