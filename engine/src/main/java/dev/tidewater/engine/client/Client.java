@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -82,8 +83,17 @@ public final class Client {
 
     /** Reads any stage's view or cells, with the same guarantees. */
     public void read(Request.Read request, Consumer<Result<ReadAnswer>> then) {
+        read(request, () -> true, then);
+    }
+
+    /** @param isWanted once it is false, the read is not tried again, and may never be answered */
+    public void read(Request.Read request, BooleanSupplier isWanted, Consumer<Result<ReadAnswer>> then) {
         this.<Response.Value>persist(
-                attempt -> tryRead(request, attempt),
+                attempt -> {
+                    if (isWanted.getAsBoolean()) {
+                        tryRead(request, attempt);
+                    }
+                },
                 deadline(),
                 result -> then.accept(result.map(Response.Value::answer)));
     }
@@ -154,7 +164,7 @@ public final class Client {
             return;
         }
         exchange.call(known.get(), instance, request, Response.Value.class, callTimeout, result -> {
-            if (result instanceof Result.Ok) {
+            if (isFinal(result)) {
                 then.accept(result);
             } else {
                 locate(request, why -> then.accept(result));
@@ -208,10 +218,16 @@ public final class Client {
         persist(attempt, deadlineNanos, Optional.empty(), then);
     }
 
+    /** Whether to ask again would only get the same. */
+    private static boolean isFinal(Result<?> result) {
+        return !(result instanceof Result.Failed<?> failed) || failed.detail().startsWith(ReadAnswer.TOO_LARGE);
+    }
+
     /** A refusal to start explains every other failure. After it come a leader's, a standby's trouble, and silence. */
     private static int worth(Result<?> result) {
         return switch (result) {
             case Result.Ok<?> _ -> 5;
+            case Result.Failed<?> failed when isFinal(failed) -> 5;
             case Result.Failed<?> failed when failed.detail().contains(REFUSES) -> 4;
             case Result.Failed<?> failed when failed.detail().endsWith(NOT_LEADING) -> 0;
             case Result.Failed<?> failed when failed.fault() != Result.Fault.REFUSED -> 1;
@@ -227,7 +243,7 @@ public final class Client {
             Consumer<Result<T>> then) {
         attempt.accept(latest -> {
             Result<T> result = earlier.filter(it -> worth(it) > worth(latest)).orElse(latest);
-            if (result instanceof Result.Ok || loop.nanos() >= deadlineNanos) {
+            if (isFinal(result) || loop.nanos() >= deadlineNanos) {
                 then.accept(result);
             } else {
                 loop.schedule(PAUSE, () -> persist(attempt, deadlineNanos, Optional.of(result), then));

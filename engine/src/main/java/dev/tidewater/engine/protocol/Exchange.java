@@ -42,6 +42,9 @@ public final class Exchange implements Network.Listener {
      */
     private static final int FETCH_EXTENSIONS = 8;
 
+    /** What {@link Network#send} takes. */
+    private static final int MOST_MESSAGE_BYTES = 32 << 20;
+
     private record Pending(Address peer, Consumer<Result<Response>> then) {}
 
     private final Loop loop;
@@ -162,10 +165,20 @@ public final class Exchange implements Network.Listener {
     private void reply(Message.Call call, Response response) {
         Lane lane = switch (response) {
             case Response.Bytes _, Response.Sections _, Response.WorkingSet _ -> Lane.BULK;
+            case Response.Value(ReadAnswer answer) when answer.bytes() > ReadAnswer.SMALL_BYTES -> Lane.BULK;
             default -> Lane.URGENT;
         };
-        int payloadBytes = response instanceof Response.Bytes(byte[] bytes) ? bytes.length : 0;
-        network.send(call.caller(), lane, Message.FORMAT.encode(new Message.Reply(call.id(), response), payloadBytes));
+        int payloadBytes = switch (response) {
+            case Response.Bytes(byte[] bytes) -> bytes.length;
+            case Response.Value(ReadAnswer answer) -> answer.bytes();
+            default -> 0;
+        };
+        byte[] message = Message.FORMAT.encode(new Message.Reply(call.id(), response), payloadBytes);
+        if (message.length > MOST_MESSAGE_BYTES) {
+            reply(call, new Response.Declined(ReadAnswer.TOO_LARGE + "it has " + message.length + " bytes"));
+        } else {
+            network.send(call.caller(), lane, message);
+        }
     }
 
     private void onTimeout(long id, Duration timeout, int extensions) {

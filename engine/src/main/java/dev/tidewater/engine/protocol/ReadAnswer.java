@@ -8,4 +8,17 @@ import java.util.Optional;
 public record ReadAnswer(
         @Field(1) Optional<byte[]> view,
         @Field(2) Epoch epoch,
-        @Field(3) long offset) {}
+        @Field(3) long offset) {
+    /** The largest view, which leaves room in a message for the rest. */
+    public static final int MOST_BYTES = 31 << 20;
+
+    /** A larger answer must not hold up heartbeats, and counts against its owner's limit even if it may be stale. */
+    public static final int SMALL_BYTES = 64 << 10;
+
+    /** Begins the reason for declining what would be declined again. */
+    public static final String TOO_LARGE = "the answer is too large: ";
+
+    public int bytes() {
+        return view.map(bytes -> bytes.length).orElse(0);
+    }
+}

@@ -3,6 +3,8 @@ package dev.tidewater.engine.worker;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.cell.PageQuery;
 import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.port.Loop;
+import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.Selection;
@@ -16,37 +18,81 @@ import dev.tidewater.engine.worker.call.Outcome;
 import dev.tidewater.engine.worker.processing.HeldRange;
 import dev.tidewater.engine.worker.processing.Processor;
 import dev.tidewater.engine.worker.processing.Workshop;
+import java.time.Duration;
 import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
  * Answers reads by key. A read sees the current state, and its answer is held until a commit sealed after that counts.
  * By then what it saw is committed, and the term cannot have been fenced before the read came.
+ *
+ * <p>Readers choose how much is asked, so all that reads hold has a limit: their number, their loads, the pages that they
+ * pin, and the answers that wait.
  */
 final class Reads {
     private static final int MOST_WAITING = 10_000;
+    private static final long MOST_WAITING_BYTES = 32 << 20;
+    private static final long LEAST_PINNED_LIMIT = 64 << 20;
+
+    /** Nobody knows the size of a value before it is loaded, and it may be megabytes. */
+    private static final int MOST_LOADS = 8;
+
+    /** A load that takes longer gives up its place, so that one range's trouble does not stop the reads of the others. */
+    private static final Duration LOAD_TURN = Duration.ofMillis(250);
+
+    /** By then the reader has given up. */
+    private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+    /** A read that has not been evaluated to its end. It starts again after each miss, since its key may have changed. */
+    private static final class Reading {
+        final Request.Read request;
+        final Consumer<Response> reply;
+        final PinnedPages pins = new PinnedPages();
+
+        /** Its share of {@link Reads#pinnedBytes}. */
+        long pinnedBytes;
+
+        boolean hasMissed;
+        boolean hasEnded;
+
+        Reading(Request.Read request, Consumer<Response> reply) {
+            this.request = request;
+            this.reply = reply;
+        }
+    }
 
     private final Workshop workshop;
+    private final Loop loop;
     private final Collection<HeldRange> ranges;
+    private final long mostPinnedBytes;
+    private final Set<Reading> awaitingTurn = new LinkedHashSet<>();
+    private final Set<Object> loads = new HashSet<>();
     private int waiting;
+    private long waitingBytes;
+    private long pinnedBytes;
 
     Reads(Workshop workshop, Collection<HeldRange> ranges) {
         this.workshop = workshop;
+        this.loop = workshop.facilities().ports().loop();
         this.ranges = ranges;
+        this.mostPinnedBytes =
+                Math.max(LEAST_PINNED_LIMIT, workshop.facilities().settings().cacheBytes() / 4);
     }
 
-    /** A read starts again after each miss, since its key may have changed. What it has read stays until it has ended. */
     void serve(Request.Read read, Consumer<Response> reply) {
-        PinnedPages pins = new PinnedPages();
-        pins.removeLimit();
-        serve(read, pins, response -> {
-            pins.release();
-            reply.accept(response);
-        });
+        attempt(new Reading(read, reply));
     }
 
-    private void serve(Request.Read read, PinnedPages pins, Consumer<Response> reply) {
+    /** Ownership is looked up afresh each time, since the range may have been released meanwhile. */
+    private void attempt(Reading reading) {
+        if (reading.hasEnded) {
+            return;
+        }
+        Request.Read read = reading.request;
         int partition = workshop.stages()
                 .named(read.stage())
                 .map(call -> call.partitionOf(read.key()))
@@ -57,23 +103,27 @@ final class Reads {
                 .flatMap(range -> range.whileOpen().stream())
                 .findFirst();
         if (owner.isEmpty()) {
-            reply.accept(new Response.Declined("the key's range is changing hands"));
-        } else if (waiting >= MOST_WAITING || owner.get().state().cache().loadsInFlight() >= MOST_WAITING) {
-            reply.accept(new Response.Declined("too many reads are waiting"));
+            decline(reading, "the key's range is changing hands");
+        } else if (waiting >= MOST_WAITING
+                || waitingBytes >= MOST_WAITING_BYTES
+                || owner.get().state().cache().loadsInFlight() >= MOST_WAITING) {
+            decline(reading, "too many reads are waiting");
         } else {
-            evaluate(owner.get(), workshop.stages().of(partition), read, pins, reply);
+            // It pins again what it still needs, before anything can be evicted.
+            unpin(reading);
+            reading.pins.removeLimit();
+            evaluate(owner.get(), workshop.stages().of(partition), reading);
         }
     }
 
-    private void evaluate(
-            Processor owner, JobCall<?, ?> call, Request.Read read, PinnedPages pins, Consumer<Response> reply) {
+    private void evaluate(Processor owner, JobCall<?, ?> call, Reading reading) {
+        Request.Read read = reading.request;
         RangeCache cache = owner.state().cache();
         CachedKey key = cache.key(read.key());
         if (read.cells().isPresent()) {
             Selection cells = read.cells().get();
             if (isUnreadable(call.stage(), cells)) {
-                reply.accept(
-                        new Response.Declined("this node's code is too old to decode that state; ask a newer one"));
+                decline(reading, "this node's code is too old to decode that state; ask a newer one");
                 return;
             }
             CellRange.read(
@@ -81,16 +131,14 @@ final class Reads {
                             cells.from(),
                             cells.until(),
                             cells.limit(),
-                            pins,
-                            found -> answer(owner, key, Optional.of(found), read.allowStale(), reply))
-                    .ifPresent(query -> cache.load(key, query, () -> serve(read, pins, reply)));
+                            reading.pins,
+                            found -> answer(owner, key, Optional.of(found), reading))
+                    .ifPresent(query -> onMiss(reading, cache, key, query));
             return;
         }
-        switch (call.view(key, pins, view -> answer(owner, key, view, read.allowStale(), reply))) {
-            // Ownership is looked up afresh after the load, since the range may have been released meanwhile.
-            case Outcome.Missed(PageQuery query) -> cache.load(key, query, () -> serve(read, pins, reply));
-            case Outcome.Failed(Throwable error) ->
-                reply.accept(new Response.Declined("the job's view threw " + error));
+        switch (call.view(key, reading.pins, view -> answer(owner, key, view, reading))) {
+            case Outcome.Missed(PageQuery query) -> onMiss(reading, cache, key, query);
+            case Outcome.Failed(Throwable error) -> decline(reading, "the job's view threw " + error);
             case Outcome.Done _, Outcome.Rejected _, Outcome.Late _, Outcome.Asks _ -> {}
         }
     }
@@ -102,19 +150,99 @@ final class Reads {
                         .canRead(JobSchema.describe(spec).values().written()));
     }
 
-    private void answer(
-            Processor owner, CachedKey key, Optional<byte[]> view, boolean allowStale, Consumer<Response> reply) {
+    private void onMiss(Reading reading, RangeCache cache, CachedKey key, PageQuery query) {
+        reading.pinnedBytes = reading.pins.bytes();
+        pinnedBytes += reading.pinnedBytes;
+        if (!reading.hasMissed) {
+            reading.hasMissed = true;
+            waiting++;
+            loop.schedule(PATIENCE, () -> decline(reading, "the key's state was not loaded in time"));
+        }
+        if (reading.pinnedBytes > mostPinnedBytes) {
+            decline(
+                    reading,
+                    ReadAnswer.TOO_LARGE + "the view reads more than " + (mostPinnedBytes >> 20)
+                            + " MiB of this key's state; read that by name, a page at a time");
+        } else if (pinnedBytes > mostPinnedBytes) {
+            decline(reading, "too many reads are waiting");
+        } else if (loads.size() >= MOST_LOADS) {
+            awaitingTurn.add(reading);
+        } else {
+            Object load = new Object();
+            loads.add(load);
+            loop.schedule(LOAD_TURN, () -> endTurn(load));
+            cache.load(key, query, () -> {
+                // A read that has begun goes on before any other begins, so that few hold pages at a time.
+                loads.remove(load);
+                attempt(reading);
+                endTurn(load);
+                // Only a step evicts.
+                workshop.wake().run();
+            });
+        }
+    }
+
+    private void endTurn(Object load) {
+        loads.remove(load);
+        while (loads.size() < MOST_LOADS && !awaitingTurn.isEmpty()) {
+            Reading next = awaitingTurn.iterator().next();
+            awaitingTurn.remove(next);
+            attempt(next);
+        }
+    }
+
+    private void answer(Processor owner, CachedKey key, Optional<byte[]> view, Reading reading) {
+        boolean allowStale = reading.request.allowStale();
         boolean atOnce = allowStale && key.lastCommit() <= workshop.committer().counted();
-        Response value = new Response.Value(owner.answer(view, key.hash(), atOnce));
+        ReadAnswer answer = owner.answer(view, key.hash(), atOnce);
+        int bytes = answer.bytes();
+        if (bytes > ReadAnswer.MOST_BYTES) {
+            decline(
+                    reading,
+                    ReadAnswer.TOO_LARGE + "the view of this key has " + bytes + " bytes, and the limit is "
+                            + ReadAnswer.MOST_BYTES + "; read its state by name, a page at a time");
+            return;
+        }
+        end(reading);
+        Consumer<Response> reply = reading.reply;
         if (atOnce) {
-            reply.accept(value);
+            reply.accept(new Response.Value(answer));
+            if (bytes > ReadAnswer.SMALL_BYTES) {
+                // The network holds it now.
+                waitingBytes += bytes;
+                loop.schedule(workshop.facilities().settings().commitInterval(), () -> waitingBytes -= bytes);
+            }
             return;
         }
         waiting++;
+        waitingBytes += bytes;
         workshop.committer().afterNextCommit(() -> {
             waiting--;
-            reply.accept(value);
+            waitingBytes -= bytes;
+            reply.accept(new Response.Value(answer));
         });
         workshop.wake().run();
+    }
+
+    private void decline(Reading reading, String why) {
+        if (!reading.hasEnded) {
+            end(reading);
+            reading.reply.accept(new Response.Declined(why));
+        }
+    }
+
+    private void end(Reading reading) {
+        reading.hasEnded = true;
+        unpin(reading);
+        if (reading.hasMissed) {
+            waiting--;
+            awaitingTurn.remove(reading);
+        }
+    }
+
+    private void unpin(Reading reading) {
+        reading.pins.release();
+        pinnedBytes -= reading.pinnedBytes;
+        reading.pinnedBytes = 0;
     }
 }

@@ -11,11 +11,11 @@ import dev.tidewater.engine.protocol.RemedyAnswer;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.Verdict;
+import dev.tidewater.node.http.AnswerRoom;
 import dev.tidewater.node.http.JobAccess;
 import dev.tidewater.node.state.EngineAccess;
 import java.time.Duration;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -43,8 +43,9 @@ final class LoopAccess implements JobAccess, EngineAccess {
     }
 
     @Override
-    public Result<ReadAnswer> read(byte[] key, boolean allowStale) {
-        return ask(then -> client.read(key, allowStale, then));
+    public Result<ReadAnswer> read(byte[] key, boolean allowStale, AnswerRoom.Claim room) {
+        return readAll(List.of(new Request.Read(key, allowStale)), Long.MAX_VALUE, room)
+                .map(List::getFirst);
     }
 
     @Override
@@ -72,19 +73,12 @@ final class LoopAccess implements JobAccess, EngineAccess {
     }
 
     @Override
-    public Result<List<ReadAnswer>> readAll(List<Request.Read> reads) {
+    public Result<List<ReadAnswer>> readAll(List<Request.Read> reads, long mostBytes, AnswerRoom.Claim room) {
         return ask(then -> {
-            TreeMap<Integer, ReadAnswer> answers = new TreeMap<>();
+            ReadBatch batch = new ReadBatch(reads.size(), mostBytes, room, then);
             for (int i = 0; i < reads.size(); i++) {
                 int index = i;
-                client.read(reads.get(i), result -> {
-                    if (result instanceof Result.Ok<ReadAnswer>(ReadAnswer answer)) {
-                        answers.put(index, answer);
-                    }
-                    if (result instanceof Result.Failed || answers.size() == reads.size()) {
-                        then.accept(result.map(_ -> List.copyOf(answers.values())));
-                    }
-                });
+                client.read(reads.get(i), batch::isOpen, result -> batch.add(index, result));
             }
         });
     }

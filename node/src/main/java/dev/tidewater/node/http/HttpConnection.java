@@ -8,6 +8,7 @@ import dev.tidewater.engine.port.JobFailure;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -52,13 +53,17 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     private final Channel channel;
     private final UnauthenticatedLimit.Account account;
+    private final AnswerRoom room;
     private final Function<Request, Reply> replies;
     private final ByteArrayOutputStream body = new ByteArrayOutputStream();
     private @Nullable HttpRequest head;
     private boolean answering;
+    private boolean sending;
     private boolean keepAlive;
 
-    HttpConnection(Channel channel, UnauthenticatedLimit.Account account, Function<Request, Reply> replies) {
+    HttpConnection(
+            Channel channel, UnauthenticatedLimit.Account account, AnswerRoom room, Function<Request, Reply> replies) {
+        this.room = room;
         this.channel = channel;
         this.account = account;
         this.replies = replies;
@@ -98,7 +103,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (event instanceof IdleStateEvent && !answering) {
+        // A caller that does not take its answer would keep its room for ever.
+        if (event instanceof IdleStateEvent idle && (!answering || (sending && !idle.isFirst()))) {
             var _ = context.close();
         }
     }
@@ -131,13 +137,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 if (withBody && response.stream().isPresent()) {
                     stream(request, response);
                 } else {
-                    sendFromOtherThread(response, withBody);
+                    request.room().keepAtMost(response.body().length);
+                    sendFromOtherThread(response, withBody, request.room());
                 }
             });
         } else {
             Response response = reply.answer().get();
             account.charge(response.body().length);
-            send(response, withBody);
+            var _ = send(response, withBody);
         }
     }
 
@@ -148,31 +155,35 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         }
         Headers headers = new Headers();
         wire.headers().forEach(header -> headers.add(header.getKey(), header.getValue()));
-        return new Request(wire.method().name(), uri, headers, body.toByteArray());
+        return new Request(wire.method().name(), uri, headers, body.toByteArray(), room.newClaim());
     }
 
     private void refuse(String why) {
         answering = true;
         keepAlive = false;
-        send(Response.error(HTTP_BAD_REQUEST, why), true);
+        var _ = send(Response.error(HTTP_BAD_REQUEST, why), true);
     }
 
-    private void sendFromOtherThread(Response response, boolean withBody) {
+    private void sendFromOtherThread(Response response, boolean withBody, AnswerRoom.Claim claim) {
         try {
-            channel.eventLoop().execute(() -> send(response, withBody));
+            channel.eventLoop().execute(() -> {
+                var _ = send(response, withBody).addListener(_ -> claim.release());
+            });
         } catch (RejectedExecutionException _) {
             // The server has closed, and this connection with it.
         }
     }
 
-    private void send(Response response, boolean withBody) {
+    private ChannelFuture send(Response response, boolean withBody) {
         HttpResponse whole = new DefaultFullHttpResponse(
                 HttpVersion.HTTP_1_1,
                 HttpResponseStatus.valueOf(response.code()),
                 withBody ? Unpooled.wrappedBuffer(response.body()) : Unpooled.EMPTY_BUFFER);
         HttpUtil.setContentLength(whole, response.body().length);
         HttpUtil.setKeepAlive(whole, keepAlive);
-        var _ = channel.writeAndFlush(withHeaders(whole, response)).addListener(sent -> {
+        sending = true;
+        return channel.writeAndFlush(withHeaders(whole, response)).addListener(sent -> {
+            sending = false;
             if (sent.isSuccess() && keepAlive) {
                 answering = false;
             } else {

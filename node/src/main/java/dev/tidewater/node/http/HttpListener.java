@@ -28,6 +28,7 @@ final class HttpListener implements AutoCloseable {
     private static final Duration REQUEST_DEADLINE = Duration.ofSeconds(10);
 
     private static final int HEAP_SHARES = 16;
+    private static final int ANSWER_HEAP_SHARES = 8;
     private static final int IDLE_SECONDS = 30;
 
     /** Callers with no token can take only half of them. */
@@ -37,6 +38,7 @@ final class HttpListener implements AutoCloseable {
             1, Thread.ofPlatform().name("http").daemon().factory(), NioIoHandler.newFactory());
     private final UnauthenticatedLimit limit =
             new UnauthenticatedLimit(Runtime.getRuntime().maxMemory() / HEAP_SHARES, REQUEST_DEADLINE);
+    private final AnswerRoom room = new AnswerRoom(Runtime.getRuntime().maxMemory() / ANSWER_HEAP_SHARES);
     private final Optional<SSLContext> tls;
     private final Function<Request, HttpConnection.Reply> replies;
     private int connections;
@@ -88,7 +90,7 @@ final class HttpListener implements AutoCloseable {
                         new IdleStateHandler(0, 0, IDLE_SECONDS),
                         new RequestDecoder(),
                         new HttpResponseEncoder(),
-                        new HttpConnection(channel, account, replies));
+                        new HttpConnection(channel, account, room, replies));
     }
 
     private static SslHandler accepting(SSLContext context) {

@@ -10,7 +10,7 @@ import dev.tidewater.engine.protocol.Verdict;
 
 /** The engine's client for threads other than its loop. Each call blocks, for a few seconds at most. */
 public interface JobAccess {
-    Result<ReadAnswer> read(byte[] key, boolean allowStale);
+    Result<ReadAnswer> read(byte[] key, boolean allowStale, AnswerRoom.Claim room);
 
     Result<JobStatus> status();
 

@@ -11,8 +11,17 @@ import java.nio.charset.Charset;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** A request, with its whole body. */
-public record Request(String method, URI uri, Headers headers, byte[] body) {
+/**
+ * A request, with its whole body.
+ *
+ * @param room for its answer, if the caller chooses how large that is
+ */
+public record Request(String method, URI uri, Headers headers, byte[] body, AnswerRoom.Claim room) {
+    /** One that shares its room with no other. */
+    public Request(String method, URI uri, Headers headers, byte[] body) {
+        this(method, uri, headers, body, new AnswerRoom(0).newClaim());
+    }
+
     /** The path as it came off the wire, with its percent escapes. */
     public String rawPath() {
         return uri.getRawPath();

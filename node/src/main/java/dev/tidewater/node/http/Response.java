@@ -1,9 +1,11 @@
 package dev.tidewater.node.http;
 
+import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.node.document.Failure;
 import dev.tidewater.node.document.Json;
 import java.io.IOException;
@@ -44,11 +46,17 @@ public record Response(int code, Map<String, String> headers, byte[] body, Optio
         return new Response(code, Map.of(), Json.write(new Failure(message)));
     }
 
-    /** Every doubt is a 503. */
+    public static Response error(Result.Failed<?> failed) {
+        return error(
+                failed.detail().startsWith(ReadAnswer.TOO_LARGE) ? HTTP_BAD_REQUEST : HTTP_UNAVAILABLE,
+                failed.detail());
+    }
+
+    /** Every doubt is a 503. An answer that is too large is no doubt, and must not be asked for again. */
     public static <T> Response unlessFailed(Result<T> result, Function<T, Response> then) {
         return switch (result) {
             case Result.Ok<T> ok -> then.apply(ok.value());
-            case Result.Failed<T> failed -> error(HTTP_UNAVAILABLE, failed.detail());
+            case Result.Failed<T> failed -> error(failed);
         };
     }
 

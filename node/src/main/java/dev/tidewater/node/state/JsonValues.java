@@ -12,9 +12,11 @@ import java.io.IOException;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -26,20 +28,24 @@ import org.jspecify.annotations.Nullable;
 final class JsonValues {
     static final JsonFactory FACTORY = new JsonFactory();
 
-    /** Also ends a cycle. */
     private static final int DEEPEST = 32;
+
+    /** Parts that are shared are shown each time, so a few bytes could become any amount of JSON. */
+    private static final int MOST_BYTES_PER_BYTE = 64;
+
+    private static final int LEAST_LIMIT = 1 << 20;
+    private static final int GREATEST_LIMIT = 32 << 20;
 
     private JsonValues() {}
 
-    /** Bytes that have no codec, or that it refuses, are shown as they are. */
+    /** Bytes that have no codec, or that it refuses, or whose value cannot be shown, are shown as they are. */
     static void write(JsonGenerator out, @Nullable Codec<?> codec, byte[] bytes, int offset, int length)
             throws IOException {
         Object value;
         try {
             value = codec == null ? null : codec.decode(bytes, offset, length);
-        } catch (Throwable thrown) {
-            Throwable e = JobFailure.of(thrown);
-            writeBytes(out, Arrays.copyOfRange(bytes, offset, offset + length), Optional.of(e.toString()));
+        } catch (Throwable e) {
+            writeFailure(out, e, bytes, offset, length);
             return;
         }
         if (value == null) {
@@ -47,12 +53,31 @@ final class JsonValues {
         } else if (value instanceof CharSequence
                 || value instanceof Number
                 || !copyIfJson(out, bytes, offset, length)) {
-            write(out, value, 0);
+            writeDecoded(out, value, bytes, offset, length);
         }
     }
 
+    /** Shows a value or else, if its own code throws or it has no end, the bytes that it came from. */
+    static void writeDecoded(JsonGenerator out, @Nullable Object value, byte[] bytes, int offset, int length)
+            throws IOException {
+        if (value == null || value instanceof String || value instanceof Long || value instanceof byte[]) {
+            write(out, value, List.of());
+            return;
+        }
+        LimitedBuffer shown = new LimitedBuffer(
+                Math.clamp((long) MOST_BYTES_PER_BYTE * length, LEAST_LIMIT, GREATEST_LIMIT), _ -> true);
+        try (JsonGenerator apart = FACTORY.createGenerator(shown)) {
+            write(apart, value, List.of());
+        } catch (Throwable e) {
+            writeFailure(out, e, bytes, offset, length);
+            return;
+        }
+        out.writeRawValue(new String(shown.toByteArray(), UTF_8));
+    }
+
+    /** For what is known to be a tree, and has none of a job's objects. */
     static void write(JsonGenerator out, @Nullable Object value) throws IOException {
-        write(out, value, 0);
+        write(out, value, List.of());
     }
 
     /** Returns false, having written nothing, unless the bytes are one object or array. */
@@ -76,10 +101,11 @@ final class JsonValues {
         return true;
     }
 
-    private static void write(JsonGenerator out, @Nullable Object value, int depth) throws IOException {
+    /** @param path the objects that hold this one. A reference back to one of them is shown as "...". */
+    private static void write(JsonGenerator out, @Nullable Object value, List<Object> path) throws IOException {
         switch (value) {
             case null -> out.writeNull();
-            case Object _ when depth > DEEPEST -> out.writeString("...");
+            case Object _ when path.size() > DEEPEST || isAmong(value, path) -> out.writeString("...");
             case Boolean flag -> out.writeBoolean(flag);
             case Double number -> out.writeNumber(number);
             case Float number -> out.writeNumber(number);
@@ -87,26 +113,13 @@ final class JsonValues {
             case Enum<?> constant -> out.writeString(constant.name());
             case CharSequence text -> out.writeString(text.toString());
             case byte[] bytes -> writeBytes(out, bytes, Optional.empty());
-            case Optional<?> optional -> write(out, optional.orElse(null), depth + 1);
-            case Collection<?> items -> write(out, items.toArray(), depth);
-            case Map<?, ?> map -> {
-                out.writeStartObject();
-                for (Map.Entry<?, ?> entry : map.entrySet()) {
-                    out.writeFieldName(String.valueOf(entry.getKey()));
-                    write(out, entry.getValue(), depth + 1);
-                }
-                out.writeEndObject();
-            }
-            case Object array
-            when array.getClass().isArray() -> {
-                out.writeStartArray();
-                for (int i = 0; i < Array.getLength(array); i++) {
-                    write(out, Array.get(array, i), depth + 1);
-                }
-                out.writeEndArray();
-            }
+            case Optional<?> optional -> write(out, optional.orElse(null), with(path, optional));
+            case Collection<?> items -> writeArray(out, items.toArray(), with(path, items));
+            case Map<?, ?> map -> writeObject(out, map, with(path, map));
+            case Object array when array.getClass().isArray() -> writeArray(out, array, with(path, array));
             case Object plain
-            when plain instanceof Record || !describesItself(plain) -> write(out, fieldsOf(plain), depth);
+            when plain instanceof Record || !describesItself(plain) ->
+                writeObject(out, fieldsOf(plain), with(path, plain));
             default -> {
                 byte[] text = value.toString().getBytes(UTF_8);
                 if (!copyIfJson(out, text, 0, text.length)) {
@@ -114,6 +127,48 @@ final class JsonValues {
                 }
             }
         }
+    }
+
+    private static void writeObject(JsonGenerator out, Map<?, ?> fields, List<Object> path) throws IOException {
+        out.writeStartObject();
+        for (Map.Entry<?, ?> entry : fields.entrySet()) {
+            out.writeFieldName(String.valueOf(entry.getKey()));
+            write(out, entry.getValue(), path);
+        }
+        out.writeEndObject();
+    }
+
+    private static void writeArray(JsonGenerator out, Object array, List<Object> path) throws IOException {
+        out.writeStartArray();
+        for (int i = 0; i < Array.getLength(array); i++) {
+            write(out, Array.get(array, i), path);
+        }
+        out.writeEndArray();
+    }
+
+    @SuppressWarnings("ReferenceEquality") // An equal part is no cycle, and equals could follow one.
+    private static boolean isAmong(Object value, List<Object> path) {
+        for (Object holder : path) {
+            if (holder == value) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static List<Object> with(List<Object> path, Object holder) {
+        List<Object> longer = new ArrayList<>(path.size() + 1);
+        longer.addAll(path);
+        longer.add(holder);
+        return longer;
+    }
+
+    private static void writeFailure(JsonGenerator out, Throwable thrown, byte[] bytes, int offset, int length)
+            throws IOException {
+        String why = thrown instanceof LimitedBuffer.FullException
+                ? thrown.getMessage()
+                : JobFailure.of(thrown).toString();
+        writeBytes(out, Arrays.copyOfRange(bytes, offset, offset + length), Optional.ofNullable(why));
     }
 
     private static boolean describesItself(Object value) {

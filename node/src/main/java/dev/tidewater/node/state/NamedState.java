@@ -82,7 +82,7 @@ record NamedState(String name, @Nullable StateSpec spec) {
     void writeValue(JsonGenerator out, CellReader cell) throws IOException {
         Codec<?> codec = valueCodec();
         if (codec != null && !storedName().equals(name) && decode(codec, cell) instanceof Stamped<?> stamped) {
-            JsonValues.write(out, stamped.value());
+            JsonValues.writeDecoded(out, stamped.value(), cell.array(), cell.valueStart(), cell.valueLength());
             if (stamped.value() != null) {
                 out.writeNumberField("expires", stamped.endMillis());
             }

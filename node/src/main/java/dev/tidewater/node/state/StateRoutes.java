@@ -14,14 +14,16 @@ import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.protocol.Request.Read;
 import dev.tidewater.engine.protocol.Selection;
+import dev.tidewater.node.http.AnswerRoom;
 import dev.tidewater.node.http.Request;
 import dev.tidewater.node.http.Response;
 import dev.tidewater.node.http.Route;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
 /** Reads a named state, or a stage's view, for some keys. Each key is read as it would be alone. */
@@ -30,6 +32,15 @@ public final class StateRoutes {
     private static final int KEYS_AT_ONCE = 128;
     private static final int DEFAULT_LIMIT = 1000;
     private static final int MOST_ANSWER_BYTES = 32 << 20;
+
+    /** About what one read takes while it is under way. */
+    private static final int READ_BYTES = 1 << 10;
+
+    private static final int MOST_DECODING = 2;
+    private static final long DECODING_WAIT_SECONDS = 4;
+
+    /** A value's objects may take many times its bytes, and cannot be counted. */
+    private final Semaphore decoding = new Semaphore(MOST_DECODING, true);
 
     private final Job job;
     private final EngineAccess engine;
@@ -58,33 +69,47 @@ public final class StateRoutes {
         if (reads.isEmpty() || reads.size() > MOST_KEYS) {
             throw new IllegalArgumentException("name from 1 to " + MOST_KEYS + " keys, as in ?key=a&key=b");
         }
+        if (!request.room().take((long) READ_BYTES * reads.size())) {
+            return Response.error(HTTP_UNAVAILABLE, AnswerRoom.FULL);
+        }
         try {
-            return answer(stage, state, reads);
+            return answer(stage, state, reads, request.room());
+        } catch (LimitedBuffer.FullException e) {
+            return e.isAtLimit()
+                    ? Response.error(
+                            HTTP_BAD_REQUEST, "the answer is over 32 MiB; ask for fewer keys, or with a lower limit")
+                    : Response.error(HTTP_UNAVAILABLE, AnswerRoom.FULL);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            return Response.error(HTTP_UNAVAILABLE, "this node is stopping");
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    private Response answer(Stage<?, ?> stage, Optional<NamedState> state, List<Read> reads) throws IOException {
-        ByteArrayOutputStream body = new ByteArrayOutputStream();
+    private Response answer(Stage<?, ?> stage, Optional<NamedState> state, List<Read> reads, AnswerRoom.Claim room)
+            throws IOException, InterruptedException {
+        LimitedBuffer body = new LimitedBuffer(MOST_ANSWER_BYTES, room::take);
         try (JsonGenerator out = JsonValues.FACTORY.createGenerator(body)) {
             out.writeStartObject();
             out.writeStringField("stage", stage.name());
             out.writeArrayFieldStart("results");
             for (int from = 0; from < reads.size(); from += KEYS_AT_ONCE) {
                 List<Read> some = reads.subList(from, Math.min(reads.size(), from + KEYS_AT_ONCE));
-                switch (engine.readAll(some)) {
+                switch (engine.readAll(some, MOST_ANSWER_BYTES - body.size(), room)) {
                     case Result.Failed<List<ReadAnswer>> failed -> {
-                        return Response.error(HTTP_UNAVAILABLE, failed.detail());
+                        return Response.error(failed);
                     }
                     case Result.Ok<List<ReadAnswer>>(List<ReadAnswer> answers) -> {
-                        for (int i = 0; i < some.size(); i++) {
-                            writeResult(out, stage, state, some.get(i).key(), answers.get(i));
-                            if (body.size() > MOST_ANSWER_BYTES) {
-                                return Response.error(
-                                        HTTP_BAD_REQUEST,
-                                        "the answer is over 32 MiB; ask for fewer keys, or with a lower limit");
+                        if (!decoding.tryAcquire(DECODING_WAIT_SECONDS, TimeUnit.SECONDS)) {
+                            return Response.error(HTTP_UNAVAILABLE, AnswerRoom.FULL);
+                        }
+                        try {
+                            for (int i = 0; i < some.size(); i++) {
+                                writeResult(out, stage, state, some.get(i).key(), answers.get(i));
                             }
+                        } finally {
+                            decoding.release();
                         }
                     }
                 }

@@ -3,6 +3,7 @@ package dev.tidewater.node.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
@@ -68,6 +69,28 @@ class ApiServerTest {
         assertThat(response.body()).isEqualTo("{\"events\":7}");
         assertThat(response.headers().firstValue("Tidewater-Epoch")).hasValue("5");
         assertThat(response.headers().firstValue("Tidewater-Offset")).hasValue("42");
+    }
+
+    @Test
+    void theRoomThatAnAnswerTookIsFreeOnceItHasBeenSent() throws Exception {
+        server.add(List.of(Route.get(
+                "/all",
+                Route.Access.READ,
+                request -> request.room().take(Runtime.getRuntime().maxMemory())
+                        ? Response.ok("text/plain", new byte[1 << 20])
+                        : Response.error(503, AnswerRoom.FULL))));
+
+        assertThat(send("GET", "/all", "").statusCode()).isEqualTo(200);
+        await().until(() -> send("GET", "/all", "").statusCode() == 200);
+    }
+
+    @Test
+    void anErrorOnARequestsThreadFailsOnlyThatRequest() throws Exception {
+        server.add(List.of(Route.get("/error", Route.Access.READ, _ -> {
+            throw new NoClassDefFoundError("of a codec");
+        })));
+
+        assertThat(send("GET", "/error", "").statusCode()).isEqualTo(500);
     }
 
     @Test
@@ -277,7 +300,7 @@ class ApiServerTest {
         }
 
         @Override
-        public Result<ReadAnswer> read(byte[] key, boolean allowStale) {
+        public Result<ReadAnswer> read(byte[] key, boolean allowStale, AnswerRoom.Claim room) {
             asked.add(HexFormat.of().formatHex(key) + " stale=" + allowStale);
             return readAnswer;
         }

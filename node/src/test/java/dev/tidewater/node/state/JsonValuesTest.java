@@ -10,6 +10,8 @@ import dev.tidewater.api.Codecs;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,6 +25,10 @@ class JsonValuesTest {
         private static final int CONSTANT = 1;
         private final double level = Double.NaN;
         private final Map<Long, byte[]> slots = Map.of(7L, new byte[] {1});
+    }
+
+    private static final class Part {
+        final List<Part> parts = new ArrayList<>();
     }
 
     @Test
@@ -45,6 +51,43 @@ class JsonValuesTest {
     @Test
     void bytesThatTheirCodecRefusesAreShownWithTheReason() throws IOException {
         assertThat(json(Codecs.LONG, "a")).contains("\"base64\":\"YQ==\"", "a long takes 8 bytes");
+    }
+
+    @Test
+    void aPartThatRefersToItsParentDoesNotRepeatIt() throws IOException {
+        Part order = new Part();
+        for (int i = 0; i < 2; i++) {
+            Part line = new Part();
+            line.parts.add(order);
+            order.parts.add(line);
+        }
+
+        assertThat(json(giving(order), "\0")).isEqualTo("{\"parts\":[{\"parts\":[\"...\"]},{\"parts\":[\"...\"]}]}");
+    }
+
+    @Test
+    void aValueWhoseSharedPartsWouldBeShownWithoutEndIsItsBytes() throws IOException {
+        Part whole = new Part();
+        for (int level = 0; level < 8; level++) {
+            Part above = new Part();
+            above.parts.addAll(Collections.nCopies(6, whole));
+            whole = above;
+        }
+
+        assertThat(json(giving(whole), "a")).hasSizeLessThan(200).contains("\"base64\":\"YQ==\"", "bytes as JSON");
+    }
+
+    @Test
+    void aValueWhoseOwnCodeThrowsAnErrorIsItsBytes() throws IOException {
+        Object value = new Object() {
+            @Override
+            public String toString() {
+                throw new StackOverflowError();
+            }
+        };
+
+        assertThat(json(giving(List.of(1, value)), "a"))
+                .isEqualTo("{\"base64\":\"YQ==\",\"error\":\"java.lang.StackOverflowError\"}");
     }
 
     @Test

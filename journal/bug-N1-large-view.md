@@ -1,0 +1,18 @@
+# N1. One read of a view over 32 MiB crashed every worker
+
+**Fixed.** Rank 1, outage.
+
+## How it showed
+One `GET /v1/keys/KEY` for a key whose view had 35 MB ended both workers and the spare. This was also reported as S3.
+
+## Cause
+`Reads` put a view of any size into its reply, and the network threw on the engine's thread. The client then followed the range to each new owner.
+
+## Fix
+A view over 31 MiB is declined, in words that the client does not repeat, and HTTP answers 400. `Exchange` also declines in place of any other reply that is too
+large for a message. An answer over 64 KiB goes on the bulk lane, so that no heartbeat waits behind it. No format changes.
+
+A view that itself builds more than the heap can hold still ends its worker, as any job code that exhausts the heap does (K16).
+
+## Test
+`LargeReadsTest.aViewThatIsTooLargeIsDeclinedOnceAndASmallerOneIsAnswered` fails without the fix.
