@@ -6,7 +6,10 @@ import java.util.Map;
 public interface JobProvider {
     String name();
 
-    /** Every node calls this for itself, so the same parameters must always give the same job. */
+    /**
+     * Every node calls this for itself, so the same parameters must always give the same job. A spare worker also calls it
+     * for its warm-up, on another provider, whose classes it has loaded a second time.
+     */
     Job job(Parameters parameters);
 
     /** Builds the job as a node does, which refuses any parameter that the job does not ask for. */

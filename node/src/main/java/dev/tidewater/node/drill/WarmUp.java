@@ -62,7 +62,7 @@ public final class WarmUp {
             LoadedJob job, String store, Optional<MutualTls> tls, Path directory, Duration patience) {
         WarmUp warmUp =
                 new WarmUp(job, store.startsWith("s3://"), tls, directory, patience.multipliedBy(LONGEST_IN_PATIENCES));
-        Drill first = warmUp.drill(StandIn.job(), InputSample.EMPTY);
+        Drill first = warmUp.drill(StandIn.job(), WarmUp.class.getClassLoader(), InputSample.EMPTY);
         Thread.ofPlatform().name("warm-up").daemon().start(() -> warmUp.run(first));
         first.awaitEnd(patience);
         return warmUp;
@@ -91,7 +91,6 @@ public final class WarmUp {
     }
 
     private void run(Drill first) {
-        loaded.claimThread();
         try {
             if (loaded.job().stages().stream().allMatch(Stage::warmsUp)) {
                 drillTheJob(first, sampler.join());
@@ -104,7 +103,7 @@ public final class WarmUp {
     }
 
     private void drillTheJob(Drill first, Supplier<InputSample> samples) {
-        Job job = null;
+        LoadedJob.Copy copy = null;
         Duration pause = FIRST_PAUSE;
         long drilledPosition = -1;
         while (!stopped.isDone()) {
@@ -112,10 +111,10 @@ public final class WarmUp {
             InputSample sample = samples.get();
             if (!sample.isEmpty() && sample.position() != drilledPosition) {
                 // Its own, since a function may keep scratch fields or a cache, and the real one must not see ours.
-                job = job == null ? StandIn.beside(loaded.another().get()) : job;
+                copy = copy == null ? loaded.another().get() : copy;
                 first.stop("there is input to go on with");
                 first.awaitEnd();
-                if (!drill(job, sample).awaitEnd()) {
+                if (!drill(StandIn.beside(copy.job()), copy.loader(), sample).awaitEnd()) {
                     return;
                 }
                 drilledPosition = sample.position();
@@ -134,8 +133,9 @@ public final class WarmUp {
         }
     }
 
-    private Drill drill(Job job, InputSample sample) {
-        Drill drill = new Drill(job, sample, loaded::claimThread, storeIsS3 && !warm, tls, directory);
+    private Drill drill(Job job, ClassLoader loader, InputSample sample) {
+        Runnable claimThread = () -> Thread.currentThread().setContextClassLoader(loader);
+        Drill drill = new Drill(job, sample, claimThread, storeIsS3 && !warm, tls, directory);
         current = drill;
         if (stopped.isDone()) {
             drill.stop("the worker is needed");

@@ -17,8 +17,20 @@ final class JobClassLoader extends URLClassLoader {
         registerAsParallelCapable();
     }
 
-    JobClassLoader(URL[] jars) {
+    private final boolean isForWarmUp;
+
+    JobClassLoader(URL[] jars, boolean isForWarmUp) {
         super(NAME, jars, ClassLoader.getPlatformClassLoader());
+        this.isForWarmUp = isForWarmUp;
+    }
+
+    /** The JVM gives a native library to one class loader only, which must be the real job's. */
+    @Override
+    protected String findLibrary(String name) {
+        if (isForWarmUp) {
+            throw new UnsatisfiedLinkError("a warm-up does not load the native library " + name);
+        }
+        return super.findLibrary(name);
     }
 
     @Override

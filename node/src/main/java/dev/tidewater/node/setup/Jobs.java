@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.jar.JarFile;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -34,12 +35,9 @@ public final class Jobs {
         }
         List<Path> jars = choice.jars().stream().map(base::resolve).toList();
         Map<String, String> parameters = parse(choice.parameters());
-        ClassLoader loader = jars.isEmpty()
-                ? Jobs.class.getClassLoader()
-                : new JobClassLoader(jars.stream().map(Jobs::urlOf).toArray(URL[]::new));
-        ClassLoader own = Thread.currentThread().getContextClassLoader();
-        Thread.currentThread().setContextClassLoader(loader);
-        try {
+        URL[] urls = jars.stream().map(Jobs::urlOf).toArray(URL[]::new);
+        ClassLoader loader = jars.isEmpty() ? Jobs.class.getClassLoader() : new JobClassLoader(urls, false);
+        return within(loader, () -> {
             JobProvider provider = choose(choice, loader);
             String name = checked(choice.name().orElseGet(provider::name));
             JobChoice named = new JobChoice(
@@ -51,10 +49,27 @@ public final class Jobs {
             return new LoadedJob(
                     name,
                     build(provider, parameters),
-                    () -> build(provider, parameters),
+                    () -> copy(named, urls, parameters),
                     named,
                     Digests.of(jars, parameters),
                     loader);
+        });
+    }
+
+    /**
+     * Has a provider of its own, and classes of its own too, since a job may keep a cache in a static field. The examples on
+     * the class path keep nothing in theirs, and share their classes, so that the compiler's work on them is not lost.
+     */
+    private static LoadedJob.Copy copy(JobChoice choice, URL[] jars, Map<String, String> parameters) {
+        ClassLoader loader = jars.length == 0 ? Jobs.class.getClassLoader() : new JobClassLoader(jars, true);
+        return within(loader, () -> new LoadedJob.Copy(build(choose(choice, loader), parameters), loader));
+    }
+
+    private static <T> T within(ClassLoader loader, Supplier<T> loading) {
+        ClassLoader own = Thread.currentThread().getContextClassLoader();
+        Thread.currentThread().setContextClassLoader(loader);
+        try {
+            return loading.get();
         } catch (ServiceConfigurationError | LinkageError e) {
             throw new ProblemException(
                     "cannot load the job: " + describe(e)

@@ -7,12 +7,15 @@ import java.util.function.Supplier;
 /**
  * A job that is ready to run.
  *
- * @param another builds it again, with functions and codecs of its own
+ * @param another loads and builds it again, so that it shares no object with this one
  * @param choice names its provider and itself, even if the operator did not
  * @param build a hash of its jars and its parameters
  */
 public record LoadedJob(
-        String name, Job job, Supplier<Job> another, JobChoice choice, String build, ClassLoader loader) {
+        String name, Job job, Supplier<Copy> another, JobChoice choice, String build, ClassLoader loader) {
+    /** The job once more, for a warm-up, with the loader of its classes. */
+    public record Copy(Job job, ClassLoader loader) {}
+
     public Code code() {
         return Code.of(job, build, choice.inheritance().abandoned());
     }

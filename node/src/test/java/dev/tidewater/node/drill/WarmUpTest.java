@@ -118,8 +118,9 @@ class WarmUpTest {
     }
 
     private WarmUp begin(Supplier<Job> jobs) {
+        ClassLoader loader = getClass().getClassLoader();
         LoadedJob loaded = new LoadedJob(
-                "test", jobs.get(), jobs, JobChoice.NONE, "", getClass().getClassLoader());
+                "test", jobs.get(), () -> new LoadedJob.Copy(jobs.get(), loader), JobChoice.NONE, "", loader);
         WarmUp warmUp = WarmUp.begin(loaded, "", Optional.empty(), directory.resolve("scratch"), Duration.ofSeconds(1));
         started = Optional.of(warmUp);
         warmUp.sampleWith(() -> {

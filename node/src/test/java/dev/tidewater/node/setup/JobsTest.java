@@ -25,7 +25,12 @@ class JobsTest {
             public class Mine implements JobProvider {
                 public String name() { return "mine"; }
                 public static class Own implements Runnable { public void run() { throw new Error("own"); } }
+                static int builtByClass;
+                int builtByProvider;
                 public Job job(Parameters parameters) {
+                    if (++builtByClass + ++builtByProvider > 2) {
+                        throw new IllegalStateException("this class or provider has built a job before");
+                    }
                     String topic = com.fasterxml.jackson.core.JsonFactory.onlyInTheirs() + parameters.integer("n", 0);
                     if (Thread.currentThread().getContextClassLoader() != Mine.class.getClassLoader()) {
                         throw new IllegalStateException("the thread's class loader is not the job's");
@@ -111,6 +116,18 @@ class JobsTest {
 
         assertThat(uncaught.get()).matches(Jobs::endedOwnThread);
         assertThatThrownBy(own::run).matches(failure -> !Jobs.endedOwnThread(failure));
+    }
+
+    @Test
+    void theCopyForAWarmUpSharesNeitherTheProviderNorItsStaticFields() {
+        LoadedJob loaded = load(null, "job.jar library.jar", "n=7", "renamed");
+
+        LoadedJob.Copy copy = loaded.another().get();
+
+        assertThat(copy.job().stages().getFirst().input()).isEqualTo("theirs7");
+        assertThat(copy.job().stages().getFirst().function().getClass().getClassLoader())
+                .isSameAs(copy.loader())
+                .isNotSameAs(loaded.loader());
     }
 
     @Test

@@ -1,0 +1,22 @@
+# V2. A spare's warm-up shared objects with the real job
+
+**Fixed.** Rank 1, wrong answer.
+
+## How it showed
+A job cached a service's answers in a field of its provider, and cached "unknown" when the service failed. In a warm-up every request fails, so after a rescale onto the spare
+63 of 100 results were "unknown". Another job kept an `Output` in a field, and every range blocked once the spare was needed.
+
+## Cause
+The warm-up built its copy of the job on the provider that had built the real one, and from the same classes.
+
+## Fix
+The copy comes from a new provider, in a new class loader over the same jars, and the warm-up's threads have that loader as theirs. So static fields, those of the job's libraries
+included, are its own too. That loader refuses `System.loadLibrary`, since the JVM gives a native library to one loader only.
+
+It costs speed. The warm-up still compiles the engine, the API's operators and the JDK, but the classes in a job's jars start cold when the spare is given work. This was not measured.
+The examples on the class path, the metering job among them, keep only constants in static fields. They get a new provider and share their classes, so they lose nothing.
+
+What is global to the process is still shared: system properties, ports, files, and a native library that is loaded by a fixed path. A function's own effects are still repeated (K41).
+
+## Test
+`JobsTest.theCopyForAWarmUpSharesNeitherTheProviderNorItsStaticFields` has a provider that throws if it, or its class, builds a second job. It fails without the fix.
