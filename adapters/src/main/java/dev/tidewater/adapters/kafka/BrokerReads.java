@@ -1,5 +1,7 @@
 package dev.tidewater.adapters.kafka;
 
+import dev.tidewater.adapters.kafka.FetchedRecords.Wanted;
+import dev.tidewater.adapters.kafka.Unpackers.Kind;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
@@ -8,10 +10,12 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -30,6 +34,9 @@ import org.apache.kafka.common.requests.FetchResponse;
  *   <li>A read that misses the poll, or is behind the end, goes at once on a connection that never waits. If it finds
  *       nothing it tries again every few milliseconds, until the poll returns and it can join the next.
  * </ul>
+ *
+ * <p>A backlog delays nothing else by much. Its reads take only a part of each request, and are not sent while its {@link
+ * Unpackers} are behind.
  */
 final class BrokerReads {
     private static final int POLL_MILLIS = 100;
@@ -41,11 +48,26 @@ final class BrokerReads {
 
     private static final long NOT_HELD = -1;
 
+    /** How much of one request may be for backlogs, unless a single read is larger. */
+    private static final int BACKLOG_BYTES = 4 << 20;
+
+    /** Kafka's default limit on a batch, and a little more. */
+    private static final int USUAL_LARGEST_BATCH_BYTES = (1 << 20) + 1024;
+
+    private static final int MOST_SEQUELS = 8192;
+
+    private record Place(Partition partition, long offset) {}
+
+    /** What a read that stopped short of the end has learnt for the one that follows on. */
+    private record Sequel(int fetchBytes, boolean deep) {}
+
     private record Read(
             Leader leader,
             long offset,
             OptionalInt epoch,
             int maxBytes,
+            int fetchBytes,
+            Kind kind,
             long madeMillis,
             long dueMillis,
             Consumer<Result<Records>> then) {
@@ -54,7 +76,13 @@ final class BrokerReads {
         }
 
         Read dueAt(long millis) {
-            return new Read(leader, offset, epoch, maxBytes, madeMillis, millis, then);
+            return new Read(leader, offset, epoch, maxBytes, fetchBytes, kind, madeMillis, millis, then);
+        }
+
+        /** Its next batch may be larger than it asked for. */
+        Read crowdedOutAt(long millis) {
+            int more = Math.max(fetchBytes, USUAL_LARGEST_BATCH_BYTES);
+            return new Read(leader, offset, epoch, maxBytes, more, kind, madeMillis, millis, then);
         }
     }
 
@@ -63,7 +91,9 @@ final class BrokerReads {
     private final ReadEpochs epochs;
     private final Connections connections;
     private final Timers timers;
+    private final Unpackers unpackers;
     private final Deque<Read> waiting = new ArrayDeque<>();
+    private final SequencedMap<Place, Sequel> sequels = new LinkedHashMap<>();
 
     /** How far each partition could be read when last seen. */
     private final Map<Partition, Long> stableEnds = new HashMap<>();
@@ -73,17 +103,28 @@ final class BrokerReads {
 
     private long heldSinceMillis = NOT_HELD;
 
-    BrokerReads(Endpoint broker, Offsets offsets, ReadEpochs epochs, Connections connections, Timers timers) {
+    BrokerReads(
+            Endpoint broker,
+            Offsets offsets,
+            ReadEpochs epochs,
+            Connections connections,
+            Timers timers,
+            Unpackers unpackers) {
         this.broker = broker;
         this.offsets = offsets;
         this.epochs = epochs;
         this.connections = connections;
         this.timers = timers;
+        this.unpackers = unpackers;
     }
 
     void add(Leader leader, long offset, OptionalInt epoch, int maxBytes, Consumer<Result<Records>> then) {
         long now = timers.nowMillis();
-        waiting.add(new Read(leader, offset, epoch, maxBytes, now, now, then));
+        Sequel sequel = sequels.remove(new Place(leader.partition(), offset));
+        Kind kind = epoch.isEmpty() ? Kind.LOG : sequel == null ? Kind.FRESH : Kind.BACKLOG;
+        int fetchBytes = sequel != null && kind == Kind.BACKLOG ? sequel.fetchBytes() : maxBytes;
+        boolean deep = sequel != null && sequel.deep();
+        waiting.add(new Read(leader, offset, epoch, maxBytes, fetchBytes, deep ? Kind.DEEP : kind, now, now, then));
         expected.remove(leader.partition());
     }
 
@@ -124,15 +165,25 @@ final class BrokerReads {
     private void send(Lane lane, int waitMillis, Predicate<Read> eligible) {
         Fetch fetch = new Fetch();
         List<Read> sent = new ArrayList<>();
+        long allowedBytes = 0;
+        long backlogBytes = 0;
         for (int left = waiting.size(); left > 0; left--) {
             Read read = waiting.remove();
-            boolean fits =
-                    eligible.test(read) && fetch.add(read.leader(), read.offset(), read.maxBytes(), epochOf(read));
+            boolean behind = read.kind() == Kind.BACKLOG || read.kind() == Kind.DEEP;
+            boolean fits = eligible.test(read)
+                    && unpackers.hasRoom(read.kind())
+                    && !(behind && backlogBytes >= BACKLOG_BYTES)
+                    && fetch.add(read.leader(), read.offset(), read.fetchBytes(), epochOf(read));
             (fits ? sent : waiting).add(read);
+            allowedBytes += fits ? read.maxBytes() : 0;
+            backlogBytes += fits && behind ? read.fetchBytes() : 0;
         }
         if (sent.isEmpty()) {
             return;
         }
+        // Reads may fetch more than they can keep. This keeps the responses of many brokers near their readers'
+        // budgets.
+        fetch.atMost(Math.max(allowedBytes, BACKLOG_BYTES));
         fetch.send(connections, broker, lane, IsolationLevel.READ_COMMITTED, waitMillis, result -> {
             switch (result) {
                 case Result.Ok<FetchResponse> ok -> receive(lane, sent, ok.value());
@@ -153,61 +204,82 @@ final class BrokerReads {
     }
 
     private void receive(Lane lane, List<Read> sent, FetchResponse response) {
-        List<Result<Records>> results = new ArrayList<>();
-        List<Read> inRange = new ArrayList<>();
-        int empty = 0;
+        List<Read> empty = new ArrayList<>();
         for (Read read : sent) {
             PartitionData share = Fetch.share(read.leader(), response);
             if (share.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()) {
                 offsets.explainOutOfRange(read.leader().partitionWithId(), read.offset(), read.then());
-            } else {
-                inRange.add(read);
-                results.add(decode(read, share));
-                empty += isEmpty(read, results.getLast()) ? 1 : 0;
+                continue;
             }
+            Optional<Result<Records>> failure = failureOf(read, share);
+            if (failure.isPresent()) {
+                read.then().accept(failure.get());
+            } else {
+                stableEnds.put(read.partition(), share.lastStableOffset());
+                if (!FetchedRecords.hasWholeBatch(share)) {
+                    empty.add(read);
+                    continue;
+                }
+                unpack(read, share);
+            }
+            expectAgain(lane, read);
         }
-        boolean allEmpty = empty == sent.size();
+        boolean allEmpty = empty.size() == sent.size();
         // Latecomers are taken into one more poll first. Otherwise two groups could take turns missing it for ever.
         boolean quiet = allEmpty && lane == Lane.POLL && waiting.stream().noneMatch(this::isAtEnd);
         long now = timers.nowMillis();
-        for (int index = inRange.size() - 1; index >= 0; index--) {
-            Read read = inRange.get(index);
-            Result<Records> result = results.get(index);
+        for (Read read : empty.reversed()) {
             boolean waitedEnough = quiet || now - read.madeMillis() > PATIENCE_MILLIS;
             boolean crowdedOut = !allEmpty && !isAtEnd(read);
-            if (isEmpty(read, result) && (crowdedOut || !waitedEnough)) {
+            if (crowdedOut || !waitedEnough) {
                 // To the front: only a response's first batch may exceed its limit.
-                waiting.addFirst(read.dueAt(crowdedOut ? now : now + RETRY_MILLIS));
+                waiting.addFirst(crowdedOut ? read.crowdedOutAt(now) : read.dueAt(now + RETRY_MILLIS));
             } else {
-                read.then().accept(result);
-                if (lane == Lane.POLL) {
-                    expected.add(read.partition());
-                }
+                long end = Fetch.share(read.leader(), response).highWatermark();
+                read.then().accept(Result.ok(FetchedRecords.none(read.offset(), end)));
+                expectAgain(lane, read);
             }
         }
     }
 
-    private Result<Records> decode(Read read, PartitionData share) {
+    private void expectAgain(Lane lane, Read read) {
+        if (lane == Lane.POLL) {
+            expected.add(read.partition());
+        }
+    }
+
+    private Optional<Result<Records>> failureOf(Read read, PartitionData share) {
         Errors error = Errors.forCode(share.errorCode());
         if (error != Errors.NONE) {
-            return Answers.failure("read " + read.partition(), error);
+            return Optional.of(Answers.failure("read " + read.partition(), error));
         }
         if (FetchResponse.isDivergingEpoch(share)) {
             epochs.forget(read.leader());
-            return Result.failed(
+            return Optional.of(Result.failed(
                     Result.Fault.TRUNCATED,
                     read.partition() + " was cut back to offset "
-                            + share.divergingEpoch().endOffset() + " after it had been read up to " + read.offset());
+                            + share.divergingEpoch().endOffset() + " after it had been read up to " + read.offset()));
         }
-        stableEnds.put(read.partition(), share.lastStableOffset());
-        Result<Records> result = FetchedRecords.decode(read.partition(), share, read.offset(), read.maxBytes());
-        if (result instanceof Result.Ok<Records>(Records records)) {
-            epochs.remember(read.leader(), records.nextOffset(), share);
-        }
-        return result;
+        return Optional.empty();
     }
 
-    private static boolean isEmpty(Read read, Result<Records> result) {
-        return result instanceof Result.Ok<Records>(Records records) && records.nextOffset() == read.offset();
+    private void unpack(Read read, PartitionData share) {
+        long stableEnd = share.lastStableOffset();
+        Wanted wanted = new Wanted(
+                read.partition(), read.offset(), read.maxBytes(), read.epoch().isPresent());
+        unpackers.unpack(read.kind(), wanted, share, decoded -> {
+            if (decoded.result() instanceof Result.Ok<Records>(Records records)) {
+                epochs.remember(read.leader(), records);
+                if (records.nextOffset() < stableEnd) {
+                    sequels.put(
+                            new Place(read.partition(), records.nextOffset()),
+                            new Sequel(decoded.fetchBytes(), decoded.deep()));
+                    if (sequels.size() > MOST_SEQUELS) {
+                        sequels.pollFirstEntry();
+                    }
+                }
+            }
+            read.then().accept(decoded.result());
+        });
     }
 }

@@ -27,6 +27,7 @@ final class Fetch {
 
     private final SequencedMap<TopicPartition, FetchRequest.PartitionData> wanted = new LinkedHashMap<>();
     private long bytes;
+    private long mostBytes = RESPONSE_BYTES;
     private int withheld;
     private short version = ApiKeys.FETCH.latestVersion();
 
@@ -58,6 +59,11 @@ final class Fetch {
         return true;
     }
 
+    /** Limits the whole response, but for its first batch. */
+    void atMost(long responseBytes) {
+        mostBytes = Math.clamp(responseBytes, 1, RESPONSE_BYTES);
+    }
+
     void send(
             Connections connections,
             Endpoint broker,
@@ -66,7 +72,7 @@ final class Fetch {
             int waitMillis,
             Consumer<Result<FetchResponse>> then) {
         int limit = (int) Math.min(
-                bytes, Math.min(RESPONSE_BYTES, connections.pace(broker, lane).requestBytes()));
+                bytes, Math.min(mostBytes, connections.pace(broker, lane).requestBytes()));
         FetchRequest.Builder request = FetchRequest.Builder.forConsumer(version, waitMillis, 1, wanted)
                 .isolationLevel(isolation)
                 .setMaxBytes(limit);

@@ -1,213 +1,245 @@
 package dev.tidewater.adapters.kafka;
 
+import static dev.tidewater.adapters.kafka.BatchReader.require;
+
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
-import dev.tidewater.engine.wire.ByteReader;
 import dev.tidewater.engine.wire.MalformedException;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
+import java.util.Optional;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
-import org.apache.kafka.common.record.TimestampType;
-import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Turns one partition's fetched batches into {@link Records}. Uncompressed keys and values stay where they arrived, in
- * the response's array. If any batch is compressed, all are unpacked into one new array.
+ * Turns one partition's fetched batches into {@link Records}. It stops at the read's limit, inside a batch if need be, and
+ * the rest is fetched again. So its memory does not depend on what the batches unpack to.
  */
 final class FetchedRecords {
-    /** How many times its limit a read may unpack to. The batches after that are fetched again. */
-    private static final int MOST_EXPANSION = 4;
+    /** What a read may unpack and pass over, on its way to a record or in what it does not keep of one. */
+    static final int MOST_PASSED_BYTES = 8 << 20;
 
-    /** A broker limits only a batch's compressed size, and a megabyte can unpack to more than any heap. */
-    static final int MOST_UNPACKED_BATCH_BYTES = 64 << 20;
+    /** Starting a decompressor takes about as long as unpacking this much. */
+    private static final int TOLL_PER_BATCH = 16 << 10;
 
-    private static final int LEAST_RECORD_BYTES = 7;
+    /** A batch's offset and length. */
+    private static final int PREFIX_BYTES = Long.BYTES + Integer.BYTES;
 
-    /** Where a batch's records lie. */
-    private record Body(DefaultRecordBatch batch, int start, int length) {
-        int count() {
-            return batch.countOrNull();
+    /** @param hard whether even the first record must fit */
+    record Wanted(Partition partition, long offset, int maxBytes, boolean hard) {}
+
+    /**
+     * @param fetchBytes how much the read that follows on had best fetch
+     * @param deep whether that read begins far inside a batch
+     */
+    record Decoded(Result<Records> result, int fetchBytes, boolean deep) {}
+
+    /** Ends a read that has passed over all that it may. */
+    private static final class TooFar extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        TooFar() {
+            super(null, null, false, false);
         }
     }
 
-    private final List<Body> bodies = new ArrayList<>();
-    private final long firstOffset;
-    private byte[] data = new byte[0];
+    private final Wanted wanted;
+    private final PartitionData share;
+    private final @Nullable OpenBatches open;
+    private final Columns columns;
+    private final BufferSupplier buffers = BufferSupplier.create();
+    private final BatchReader.Toll toll = this::pay;
+    private byte[] scratch = new byte[0];
     private long nextOffset;
     private int leaderEpoch = Records.NO_EPOCH;
+    private long batchEnd;
+    private int nextRecordBytes;
+    private long passedBytes;
+    private int usedBytes;
+    private int largestBatchBytes;
+    private boolean stoppedInBatch;
 
-    private FetchedRecords(long offset) {
-        firstOffset = offset;
-        nextOffset = offset;
+    private FetchedRecords(Wanted wanted, PartitionData share, @Nullable OpenBatches open) {
+        this.wanted = wanted;
+        this.share = share;
+        this.open = open;
+        this.columns = new Columns(wanted.maxBytes(), FetchResponse.recordsSize(share));
+        this.nextOffset = wanted.offset();
     }
 
-    static Result<Records> decode(Partition partition, PartitionData share, long offset, int maxBytes) {
-        FetchedRecords fetched = new FetchedRecords(offset);
+    /** Takes some tens of milliseconds at most, and gives nothing if that is not enough to get any further. */
+    static Optional<Decoded> decodeQuickly(Wanted wanted, PartitionData share) {
         try {
-            fetched.findBodies(share);
-            if (fetched.bodies.stream().anyMatch(body -> body.batch().isCompressed())) {
-                fetched.unpack((long) MOST_EXPANSION * maxBytes);
+            return Optional.of(new FetchedRecords(wanted, share, null).decode());
+        } catch (TooFar _) {
+            return Optional.empty();
+        }
+    }
+
+    /** Takes as long as it must to get further. */
+    static Decoded decodePatiently(Wanted wanted, PartitionData share, OpenBatches open) {
+        return new FetchedRecords(wanted, share, open).decode();
+    }
+
+    static Records none(long offset, long highWatermark) {
+        return new Columns(0, 0).finish(offset, Math.max(highWatermark, offset), Records.NO_EPOCH, 0);
+    }
+
+    /** A fetch's limit can cut a batch short. */
+    static boolean hasWholeBatch(PartitionData share) {
+        ByteBuffer bytes = bytesOf(share);
+        return bytes.remaining() >= PREFIX_BYTES
+                && bytes.getInt(bytes.position() + Long.BYTES) <= bytes.remaining() - PREFIX_BYTES;
+    }
+
+    /** The same share in an array of its own. */
+    static PartitionData detach(PartitionData share) {
+        ByteBuffer bytes = bytesOf(share);
+        return new PartitionData()
+                .setHighWatermark(share.highWatermark())
+                .setAbortedTransactions(share.abortedTransactions())
+                .setRecords(MemoryRecords.readableRecords(
+                        ByteBuffer.allocate(bytes.remaining()).put(bytes).flip()));
+    }
+
+    private static ByteBuffer bytesOf(PartitionData share) {
+        return ((MemoryRecords) FetchResponse.recordsOrFail(share)).buffer();
+    }
+
+    private Decoded decode() {
+        boolean cut = true;
+        try {
+            cut = !readBatches();
+        } catch (TooFar e) {
+            if (!hasAdvanced()) {
+                throw e;
             }
-            return Result.ok(fetched.toColumns(share.highWatermark()));
         } catch (KafkaException | IllegalArgumentException | IOException | MalformedException e) {
-            return Answers.refused(
-                    "the records of " + partition + " from offset " + offset + " cannot be read: " + e.getMessage());
-        }
-    }
-
-    private void findBodies(PartitionData share) {
-        MemoryRecords fetched = (MemoryRecords) FetchResponse.recordsOrFail(share);
-        ByteBuffer buffer = fetched.buffer();
-        data = buffer.array();
-        int position = buffer.arrayOffset() + buffer.position();
-        AbortedTransactions aborted = new AbortedTransactions(share.abortedTransactions());
-        long previousEnd = 0;
-        // The iterator stops before a last batch that the size limit cut short.
-        for (RecordBatch each : fetched.batches()) {
-            if (!(each instanceof DefaultRecordBatch batch)) {
-                throw new KafkaException("they are in a format from before Kafka 0.11; copy them to a new topic");
-            }
-            if (nextOffset > firstOffset && batch.partitionLeaderEpoch() != leaderEpoch) {
-                // The reader tells a lost tail by where each epoch begins.
-                break;
-            }
-            leaderEpoch = batch.partitionLeaderEpoch();
-            batch.ensureValid();
-            // The checksum does not cover the base offset.
-            require(
-                    previousEnd <= batch.baseOffset() && batch.baseOffset() < batch.nextOffset(),
-                    "a batch is out of order");
-            require(!(batch.isControlBatch() && batch.isCompressed()), "a transaction's marker is compressed");
-            previousEnd = batch.nextOffset();
-            int header = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
-            if (aborted.admits(batch) && batch.countOrNull() > 0) {
-                bodies.add(new Body(batch, position + header, batch.sizeInBytes() - header));
-            }
-            position += batch.sizeInBytes();
-            // Compaction keeps a batch's last offset even when it removes that record.
-            nextOffset = Math.max(nextOffset, batch.nextOffset());
-        }
-    }
-
-    private void unpack(long limitBytes) throws IOException {
-        List<Body> packed = List.copyOf(bodies);
-        bodies.clear();
-        // Never empty, since it grows by doubling.
-        byte[] unpacked = new byte
-                [1 + MOST_EXPANSION * packed.stream().mapToInt(Body::length).sum()];
-        int size = 0;
-        try (BufferSupplier buffers = BufferSupplier.create()) {
-            for (Body body : packed) {
-                if (size > limitBytes) {
-                    nextOffset = body.batch().baseOffset();
-                    break;
-                }
-                if (body.batch().compressionType() == CompressionType.SNAPPY) {
-                    SnappySizes.check(data, body.start(), body.length());
-                }
-                int start = size;
-                try (InputStream in = body.batch().recordInputStream(buffers)) {
-                    for (int read = 0; read >= 0; read = in.read(unpacked, size, unpacked.length - size)) {
-                        size += read;
-                        if (size - start > MOST_UNPACKED_BATCH_BYTES) {
-                            throw new IOException(
-                                    "the batch at offset " + body.batch().baseOffset()
-                                            + " unpacks to over " + (MOST_UNPACKED_BATCH_BYTES >> 20)
-                                            + " MiB; copy them to a new topic in smaller batches");
-                        }
-                        if (size == unpacked.length) {
-                            long room = Math.min(2L * size, start + MOST_UNPACKED_BATCH_BYTES + 1L);
-                            unpacked = Arrays.copyOf(unpacked, Math.toIntExact(room));
-                        }
-                    }
-                }
-                bodies.add(new Body(body.batch(), start, size - start));
-            }
-        }
-        data = unpacked;
-    }
-
-    private Records toColumns(long highWatermark) {
-        for (Body body : bodies) {
-            require(body.count() <= body.length() / LEAST_RECORD_BYTES, "a batch counts more records than it can hold");
-        }
-        int most = bodies.stream().mapToInt(Body::count).sum();
-        long[] offsets = new long[most];
-        long[] timestamps = new long[most];
-        int[] keyStarts = new int[most];
-        int[] keyLengths = new int[most];
-        int[] valueStarts = new int[most];
-        int[] valueLengths = new int[most];
-        int count = 0;
-        ByteReader in = new ByteReader(data);
-        for (Body body : bodies) {
-            DefaultRecordBatch batch = body.batch();
-            boolean stampedByBroker = batch.timestampType() == TimestampType.LOG_APPEND_TIME;
-            long baseTimestamp = stampedByBroker ? batch.maxTimestamp() : batch.baseTimestamp();
-            long baseOffset = batch.baseOffset();
-            long leastOffset = baseOffset;
-            long lastOffset = batch.lastOffset();
-            in.reset(data, body.start(), body.length());
-            for (int left = body.count(); left > 0; left--) {
-                int end = (int) readSigned(in) + in.position();
-                in.skip(1); // attributes, unused
-                long timestampDelta = readSigned(in);
-                timestamps[count] = stampedByBroker ? baseTimestamp : baseTimestamp + timestampDelta;
-                offsets[count] = baseOffset + readSigned(in);
-                require(leastOffset <= offsets[count] && offsets[count] <= lastOffset, "a record is out of order");
-                leastOffset = offsets[count] + 1;
-                keyLengths[count] = readLength(in);
-                keyStarts[count] = in.skip(Math.max(0, keyLengths[count]));
-                valueLengths[count] = readLength(in);
-                valueStarts[count] = in.skip(Math.max(0, valueLengths[count]));
-                in.skip(end - in.position()); // headers
-                if (offsets[count] >= firstOffset) {
-                    count++;
-                }
+            // What came before the damage is good. The next read meets it first.
+            if (!hasAdvanced()) {
+                return new Decoded(damaged(e), wanted.maxBytes(), false);
             }
         }
         // A new leader's high watermark may trail what its predecessor already served.
-        long endOffset = Math.max(highWatermark, nextOffset);
-        return new Records(
-                count,
-                data,
-                offsets,
-                timestamps,
-                keyStarts,
-                keyLengths,
-                valueStarts,
-                valueLengths,
-                nextOffset,
-                endOffset,
-                nextOffset > firstOffset ? Math.max(leaderEpoch, Records.NO_EPOCH) : Records.NO_EPOCH);
+        long endOffset = Math.max(share.highWatermark(), nextOffset);
+        Records records =
+                columns.finish(nextOffset, endOffset, hasAdvanced() ? leaderEpoch : Records.NO_EPOCH, nextRecordBytes);
+        long likely = Math.min(wanted.maxBytes(), cut ? usedBytes + usedBytes / 4L : 2L * usedBytes);
+        long fetchBytes = Math.min(Integer.MAX_VALUE, Math.max(likely, largestBatchBytes + largestBatchBytes / 4L));
+        return new Decoded(Result.ok(records), (int) fetchBytes, open != null && stoppedInBatch);
     }
 
-    private static void require(boolean holds, String otherwise) {
-        if (!holds) {
-            throw new MalformedException(otherwise);
+    private Result<Records> damaged(Exception cause) {
+        String extent =
+                batchEnd > nextOffset ? ", in a batch whose header says that offset " + batchEnd + " follows," : "";
+        return Result.failed(
+                Result.Fault.DAMAGED,
+                "the records of " + wanted.partition() + " from offset " + nextOffset + extent + " cannot be read: "
+                        + cause.getMessage());
+    }
+
+    private boolean hasAdvanced() {
+        return nextOffset > wanted.offset();
+    }
+
+    /** Returns whether it took them all. */
+    private boolean readBatches() throws IOException {
+        ByteBuffer bytes = bytesOf(share);
+        AbortedTransactions aborted = new AbortedTransactions(share.abortedTransactions());
+        // The iterator stops before a last batch that the size limit cut short.
+        for (RecordBatch each : FetchResponse.recordsOrFail(share).batches()) {
+            if (!(each instanceof DefaultRecordBatch batch)) {
+                throw new KafkaException("they are in a format from before Kafka 0.11; copy them to a new topic");
+            }
+            int epoch = Math.max(batch.partitionLeaderEpoch(), Records.NO_EPOCH);
+            if (hasAdvanced() && epoch != leaderEpoch) {
+                // The reader tells a lost tail by where each epoch begins.
+                return false;
+            }
+            leaderEpoch = epoch;
+            require(
+                    batch.sizeInBytes() >= DefaultRecordBatch.RECORD_BATCH_OVERHEAD,
+                    "a batch is shorter than its header");
+            long previousEnd = batchEnd;
+            batchEnd = batch.nextOffset();
+            batch.ensureValid();
+            // The checksum does not cover the base offset.
+            require(previousEnd <= batch.baseOffset() && batch.baseOffset() < batchEnd, "a batch is out of order");
+            require(!(batch.isControlBatch() && batch.isCompressed()), "a transaction's marker is compressed");
+            int start = bytes.arrayOffset() + bytes.position() + usedBytes;
+            usedBytes += batch.sizeInBytes();
+            largestBatchBytes = Math.max(largestBatchBytes, batch.sizeInBytes());
+            if (aborted.admits(batch) && batch.countOrNull() > 0 && !readBatch(batch, bytes.array(), start)) {
+                return false;
+            }
+            // Compaction keeps a batch's last offset even when it removes that record.
+            nextOffset = Math.max(nextOffset, batchEnd);
+            passedBytes += batch.isCompressed() ? TOLL_PER_BATCH : 0;
+            if (hasDoneEnough()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns whether it took all of it. */
+    private boolean readBatch(DefaultRecordBatch batch, byte[] array, int start) throws IOException {
+        if (batch.isCompressed() && scratch.length == 0) {
+            scratch = new byte[BatchReader.WINDOW_BYTES];
+        }
+        BatchReader reader = (open == null
+                        ? Optional.<BatchReader>empty()
+                        : open.take(wanted.partition(), batch, nextOffset))
+                .orElseGet(() -> new BatchReader(batch, array, start, scratch, buffers));
+        try {
+            stoppedInBatch = !readRecords(reader);
+            return !stoppedInBatch;
+        } finally {
+            if (open != null && stoppedInBatch) {
+                open.keep(wanted.partition(), reader);
+            } else {
+                reader.close();
+            }
         }
     }
 
-    /** -1 for null. */
-    private static int readLength(ByteReader in) {
-        long length = readSigned(in);
-        require(length >= -1 && length <= in.remaining(), "a key or value has an impossible length");
-        return (int) length;
+    private boolean readRecords(BatchReader reader) throws IOException {
+        while (reader.hasRecord()) {
+            if (hasDoneEnough()) {
+                return false;
+            }
+            reader.arrive(toll);
+            if (reader.offset() < nextOffset) {
+                reader.pass(toll);
+                continue;
+            }
+            int bytes = Columns.bytesToAdd(reader);
+            if (!columns.hasRoomFor(bytes) && (wanted.hard() || !columns.isEmpty())) {
+                nextRecordBytes = bytes;
+                return false;
+            }
+            columns.add(reader, toll);
+            nextOffset = reader.offset() + 1;
+            reader.leave();
+        }
+        return true;
     }
 
-    private static long readSigned(ByteReader in) {
-        long zigzag = in.readVarLong();
-        return (zigzag >>> 1) ^ -(zigzag & 1);
+    private boolean hasDoneEnough() {
+        return passedBytes > MOST_PASSED_BYTES && hasAdvanced();
+    }
+
+    private void pay(int bytes) {
+        passedBytes += bytes;
+        if (passedBytes > MOST_PASSED_BYTES && open == null) {
+            throw new TooFar();
+        }
     }
 }

@@ -33,6 +33,7 @@ public final class KafkaLog implements Log, AutoCloseable {
     private final Routes routes;
     private final Offsets offsets;
     private final Trims trims;
+    private final Unpackers unpackers = new Unpackers(this::onIoThread, timers);
     private final Reads reads;
     private final Writes appends;
     private final Writes controlAppends;
@@ -50,7 +51,7 @@ public final class KafkaLog implements Log, AutoCloseable {
         routes = new Routes(brokers, connections, timers);
         offsets = new Offsets(routes, connections, timers);
         trims = new Trims(routes, offsets, connections);
-        reads = new Reads(routes, offsets, connections, timers);
+        reads = new Reads(routes, offsets, connections, timers, unpackers);
         appends = new Writes(Lane.APPEND, routes, connections, clock, timers);
         controlAppends = new Writes(Lane.CONTROL, routes, connections, clock, timers);
         publishes = new Writes(Lane.PUBLISH, routes, connections, clock, timers);
@@ -210,6 +211,11 @@ public final class KafkaLog implements Log, AutoCloseable {
     @Override
     public void close() {
         io.close();
+        unpackers.close();
+    }
+
+    private void onIoThread(Runnable call) {
+        io.submit(call);
     }
 
     private void dispatch() {

@@ -1,14 +1,12 @@
 package dev.tidewater.adapters.kafka;
 
 import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Records;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
-import org.apache.kafka.common.message.FetchResponseData.PartitionData;
-import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.requests.FetchResponse;
 
 /**
  * The leader epoch of the last batch that each recent read returned. The read that follows on names it, and the broker
@@ -24,14 +22,12 @@ final class ReadEpochs {
         return Optional.ofNullable(of(leader).get(offset));
     }
 
-    void remember(Leader leader, long nextOffset, PartitionData share) {
-        for (RecordBatch batch : FetchResponse.recordsOrFail(share).batches()) {
-            if (batch.nextOffset() == nextOffset && batch.partitionLeaderEpoch() >= 0) {
-                SequencedMap<Long, Integer> epochs = of(leader);
-                epochs.put(nextOffset, batch.partitionLeaderEpoch());
-                if (epochs.size() > MAX_OFFSETS_PER_PARTITION) {
-                    epochs.pollFirstEntry();
-                }
+    void remember(Leader leader, Records records) {
+        if (records.leaderEpoch() != Records.NO_EPOCH) {
+            SequencedMap<Long, Integer> epochs = of(leader);
+            epochs.put(records.nextOffset(), records.leaderEpoch());
+            if (epochs.size() > MAX_OFFSETS_PER_PARTITION) {
+                epochs.pollFirstEntry();
             }
         }
     }

@@ -14,17 +14,22 @@ final class Reads {
     private final Offsets offsets;
     private final Connections connections;
     private final Timers timers;
+    private final Unpackers unpackers;
     private final ReadEpochs epochs = new ReadEpochs();
     private final Map<Endpoint, BrokerReads> byBroker = new HashMap<>();
 
-    Reads(Routes routes, Offsets offsets, Connections connections, Timers timers) {
+    Reads(Routes routes, Offsets offsets, Connections connections, Timers timers, Unpackers unpackers) {
         this.routes = routes;
         this.offsets = offsets;
         this.connections = connections;
         this.timers = timers;
+        this.unpackers = unpackers;
     }
 
-    /** @param epoch the leader epoch to name; if empty, that of the last batch that this client read before the offset */
+    /**
+     * @param epoch the leader epoch to name, which a worker gives for its input; if empty, that of the last batch that this
+     *     client read before the offset
+     */
     void add(Partition partition, long offset, OptionalInt epoch, int maxBytes, Consumer<Result<Records>> then) {
         routes.find(
                 partition,
@@ -32,7 +37,8 @@ final class Reads {
                         then,
                         leader -> byBroker.computeIfAbsent(
                                         leader.broker(),
-                                        broker -> new BrokerReads(broker, offsets, epochs, connections, timers))
+                                        broker -> new BrokerReads(
+                                                broker, offsets, epochs, connections, timers, unpackers))
                                 .add(leader, offset, epoch, maxBytes, routes.watching(then))));
     }
 

@@ -1,6 +1,7 @@
 package dev.tidewater.adapters.kafka;
 
 import dev.tidewater.engine.fuzz.FuzzTarget;
+import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
@@ -50,17 +51,21 @@ class FetchedRecordsFuzzIT extends FuzzTarget {
         PartitionData share = new PartitionData()
                 .setAbortedTransactions(List.of(new AbortedTransaction().setProducerId(ABORTING_PRODUCER)))
                 .setRecords(MemoryRecords.readableRecords(withChecksums(input)));
-        Result<Records> result = FetchedRecords.decode(new Partition("topic", 0), share, 1, 1024);
+        Result<Records> result;
+        try (OpenBatches open = new OpenBatches()) {
+            FetchedRecords.Wanted wanted = new FetchedRecords.Wanted(new Partition("topic", 0), 1, 1024, false);
+            result = FetchedRecords.decodePatiently(wanted, share, open).result();
+        }
         if (result instanceof Result.Ok<Records>(Records records)) {
             requireUsable(records);
         }
         return result instanceof Result.Ok;
     }
 
-    /** The array doubles until a batch that is too big shows itself to be. */
+    /** Room is made for a record before its bytes are seen to be there. */
     @Override
     protected long mostAllocatedBytes() {
-        return 3L * FetchedRecords.MOST_UNPACKED_BATCH_BYTES + super.mostAllocatedBytes();
+        return Log.MAX_RECORD_BYTES + super.mostAllocatedBytes();
     }
 
     /** The engine trusts these columns without looking. */

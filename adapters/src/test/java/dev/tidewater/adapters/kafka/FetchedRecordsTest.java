@@ -3,21 +3,35 @@ package dev.tidewater.adapters.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import dev.tidewater.adapters.kafka.FetchedRecords.Wanted;
+import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.xerial.snappy.Snappy;
 
 /** What a healthy broker cannot be made to send at will. */
 class FetchedRecordsTest {
+    private static final Partition PARTITION = new Partition("topic", 0);
+
     @Test
     void aBatchCutShortAtAnyByteIsLeftForTheNextRead() {
         ByteBuffer bytes = twoBatches(Compression.NONE);
@@ -34,13 +48,21 @@ class FetchedRecordsTest {
         bytes.put(500, (byte) 1);
 
         assertThat(decode(bytes, 1 << 20)).isInstanceOfSatisfying(Result.Failed.class, failed -> {
-            assertThat(failed.fault()).isEqualTo(Result.Fault.REFUSED);
+            assertThat(failed.fault()).isEqualTo(Result.Fault.DAMAGED);
             assertThat(failed.detail()).contains("topic-0", "corrupt");
         });
     }
 
     @Test
-    void unpackingStopsWellPastTheLimit() {
+    void theBatchesBeforeADamagedOneAreRead() {
+        ByteBuffer bytes = twoBatches(Compression.NONE);
+        bytes.put(1500, (byte) 1);
+
+        assertThat(records(decode(bytes, 1 << 20)).nextOffset()).isEqualTo(1);
+    }
+
+    @Test
+    void unpackingStopsAtTheLimit() {
         ByteBuffer bytes = twoBatches(Compression.gzip().build());
 
         assertThat(records(decode(bytes, 200)))
@@ -48,20 +70,85 @@ class FetchedRecordsTest {
                 .containsExactly(1, 1L);
         assertThat(records(decode(bytes, 2000)))
                 .extracting(Records::count, Records::nextOffset)
+                .containsExactly(1, 1L);
+        assertThat(records(decode(bytes, 2200)))
+                .extracting(Records::count, Records::nextOffset)
                 .containsExactly(2, 2L);
     }
 
     @Test
-    void aBatchThatUnpacksWithoutBoundIsRefused() {
-        SimpleRecord[] records = new SimpleRecord[(FetchedRecords.MOST_UNPACKED_BATCH_BYTES >> 20) + 1];
-        Arrays.fill(records, new SimpleRecord(1, new byte[1 << 20]));
-        ByteBuffer bomb =
-                MemoryRecords.withRecords(Compression.zstd().build(), records).buffer();
+    void aHardLimitThatFitsNoRecordSaysWhatWould() {
+        PartitionData share = shareOf(twoBatches(Compression.zstd().build()));
 
-        assertThat(decode(bomb, 1 << 20))
-                .isInstanceOfSatisfying(
-                        Result.Failed.class,
-                        failed -> assertThat(failed.detail()).contains("unpacks to over"));
+        Records none = quickly(new Wanted(PARTITION, 0, 200, true), share);
+        Records one = quickly(new Wanted(PARTITION, 0, none.nextRecordBytes(), true), share);
+
+        assertThat(none).extracting(Records::count, Records::nextOffset).containsExactly(0, 0L);
+        assertThat(one).extracting(Records::count, Records::nextOffset).containsExactly(1, 1L);
+    }
+
+    @Test
+    void recordsDoNotKeepTheRestOfTheirResponseInMemory() {
+        ByteBuffer response =
+                ByteBuffer.allocate(1 << 20).put(twoBatches(Compression.NONE)).flip();
+
+        assertThat(records(decode(response, 1 << 20)).data().length).isLessThan(2200);
+    }
+
+    /** If each read began at the start of the batch, they would unpack half a terabyte between them. */
+    @Test
+    @Timeout(60)
+    void aBatchOfAGigabyteIsReadInPiecesAndUnpackedOnce() {
+        SimpleRecord[] records = new SimpleRecord[1024];
+        Arrays.fill(records, new SimpleRecord(1, new byte[1 << 20]));
+        PartitionData share = shareOf(batchOf(Compression.zstd().build(), records));
+
+        try (OpenBatches open = new OpenBatches()) {
+            for (long offset = 0; offset < records.length; offset++) {
+                Wanted wanted = new Wanted(PARTITION, offset, 2 << 20, true);
+                Records read = records(
+                        FetchedRecords.decodePatiently(wanted, share, open).result());
+
+                assertThat(read.offsets()).containsExactly(offset);
+                assertThat(read.nextOffset()).isEqualTo(offset + 1);
+                assertThat(read.valueLengths()).containsExactly(1 << 20);
+                assertThat(read.data().length).isLessThanOrEqualTo(2 << 20);
+            }
+        }
+        assertThat(FetchedRecords.decodeQuickly(new Wanted(PARTITION, 100, 2 << 20, true), share))
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource(CompressionType.class)
+    void aRecordOverTheLimitIsCutShortAndItsNeighboursAreWhole(CompressionType type) {
+        byte[] huge = new byte[Log.MAX_RECORD_BYTES];
+        byte[] small = {7};
+        PartitionData share = shareOf(batchOf(
+                Compression.of(type).build(),
+                new SimpleRecord(1, small, small),
+                new SimpleRecord(1, small, huge),
+                new SimpleRecord(1, huge, null),
+                new SimpleRecord(1, small, small, new Header[] {new RecordHeader("h", huge)}),
+                new SimpleRecord(1, small, small)));
+
+        List<String> seen = new ArrayList<>();
+        try (OpenBatches open = new OpenBatches()) {
+            while (seen.size() < 5) {
+                Wanted wanted = new Wanted(PARTITION, seen.size(), 4096, true);
+                Records read = records(FetchedRecords.decodeQuickly(wanted, share)
+                        .orElseGet(() -> FetchedRecords.decodePatiently(wanted, share, open))
+                        .result());
+                assertThat(read.count()).isPositive();
+                for (int i = 0; i < read.count(); i++) {
+                    Records.Oversized whole = read.oversizedAt(i);
+                    seen.add(read.keyLengths()[i] + "+" + read.valueLengths()[i]
+                            + (whole == null ? "" : " of " + whole.keyBytes() + "+" + whole.valueBytes()));
+                }
+            }
+        }
+
+        assertThat(seen).containsExactly("1+1", "1+1024 of 1+20971520", "1024+-1 of 20971520+-1", "1+1 of 1+1", "1+1");
     }
 
     /** Zeros are as far as Snappy can shrink anything, and librdkafka frames it differently from Java. */
@@ -85,9 +172,26 @@ class FetchedRecordsTest {
         return bytes.flip();
     }
 
+    /** Kafka's own helper would allocate room for them all, unpacked. */
+    private static ByteBuffer batchOf(Compression compression, SimpleRecord... records) {
+        MemoryRecordsBuilder builder =
+                MemoryRecords.builder(ByteBuffer.allocate(1024), compression, TimestampType.CREATE_TIME, 0);
+        Arrays.stream(records).forEach(builder::append);
+        return builder.build().buffer();
+    }
+
+    private static PartitionData shareOf(ByteBuffer bytes) {
+        return new PartitionData().setHighWatermark(2).setRecords(MemoryRecords.readableRecords(bytes));
+    }
+
     private static Result<Records> decode(ByteBuffer bytes, int maxBytes) {
-        PartitionData share = new PartitionData().setHighWatermark(2).setRecords(MemoryRecords.readableRecords(bytes));
-        return FetchedRecords.decode(new Partition("topic", 0), share, 0, maxBytes);
+        return FetchedRecords.decodeQuickly(new Wanted(PARTITION, 0, maxBytes, false), shareOf(bytes))
+                .orElseThrow()
+                .result();
+    }
+
+    private static Records quickly(Wanted wanted, PartitionData share) {
+        return records(FetchedRecords.decodeQuickly(wanted, share).orElseThrow().result());
     }
 
     private static Records records(Result<Records> result) {

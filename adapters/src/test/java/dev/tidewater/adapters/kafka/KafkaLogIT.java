@@ -25,7 +25,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -112,6 +114,49 @@ class KafkaLogIT extends LogContract {
         assertThat(seen.subList(1, seen.size() - 1)).isEqualTo(sent);
         assertThat(List.of(seen.getFirst().value(), seen.getLast().value())).containsExactly("before", "after");
         assertThat(readToEnd(partition, 1234).getFirst()).isEqualTo(sent.get(1233));
+    }
+
+    /** It goes by the order of the answers. The backlog's reads fit one response, and take seconds to unpack. */
+    @Test
+    void aBacklogOfSmallCompressedBatchesHoldsUpNeitherTheJournalNorANewOwnersFirstRead() {
+        String topic = kafka.createTopic(50, Map.of("flush.messages", Long.toString(Long.MAX_VALUE)));
+        List<Partition> backlog = IntStream.range(0, 50)
+                .mapToObj(index -> new Partition(topic, index))
+                .toList();
+        Partition journal = newPartition();
+        Partition fresh = newPartition();
+        append(journal, "first");
+        append(fresh, "new");
+        try (KafkaProducer<String, String> producer =
+                kafka.producer(Map.of("compression.type", "zstd", "batch.size", "0"))) {
+            for (int round = 0; round < 1100; round++) {
+                backlog.forEach(each -> producer.send(new ProducerRecord<>(topic, each.index(), "key", "value")));
+            }
+        }
+        Map<Partition, Long> offsets = new HashMap<>();
+        for (Partition each : backlog) {
+            offsets.put(
+                    each,
+                    valueOf(this.<Records>settle(then -> readInput(each, 0, then)))
+                            .nextOffset());
+        }
+        AtomicInteger answered = new AtomicInteger();
+        CompletableFuture<Integer> answeredBeforeTheOthers = new CompletableFuture<>();
+        Runnable readFresh = () -> readInput(fresh, 0, _ -> answeredBeforeTheOthers.complete(answered.get()));
+        Runnable readJournal = () -> log().read(journal, 0, READ_BYTES, _ -> readFresh.run());
+
+        kafka.loop.execute(() -> offsets.forEach((partition, offset) -> readInput(partition, offset, _ -> {
+            if (answered.incrementAndGet() == 1) {
+                log().append(journal, new byte[1], _ -> readJournal.run());
+            }
+        })));
+
+        Awaitility.await().atMost(Duration.ofSeconds(60)).until(() -> answered.get() == backlog.size());
+        assertThat(KafkaFixture.await(answeredBeforeTheOthers)).isLessThan(backlog.size());
+    }
+
+    private void readInput(Partition partition, long offset, Consumer<Result<Records>> then) {
+        log().readOn(partition, offset, Records.NO_EPOCH, 1 << 20, then);
     }
 
     @Test

@@ -20,15 +20,13 @@ public record InputBatch(
         Records records,
         int[] hashes,
         int bytes) {
-    private static final int BYTES_PER_RECORD = 48;
-
     static InputBatch of(long serial, long askedMillis, Loop loop, long fromOffset, Records records) {
         int[] hashes = new int[records.count()];
         int bytes = 0;
         for (int i = 0; i < hashes.length; i++) {
             int keyLength = records.keyLengths()[i];
             hashes[i] = keyLength >= 0 ? Keys.hash(records.data(), records.keyStarts()[i], keyLength) : 0;
-            bytes += BYTES_PER_RECORD + keyLength + records.valueLengths()[i];
+            bytes += Records.BYTES_PER_RECORD + keyLength + records.valueLengths()[i];
         }
         return new InputBatch(serial, askedMillis, loop.nanos(), loop.jobNanos(), fromOffset, records, hashes, bytes);
     }

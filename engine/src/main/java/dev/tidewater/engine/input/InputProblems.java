@@ -18,10 +18,20 @@ final class InputProblems {
                 failed.detail()
                         + ". Nothing is skipped. Start a new job from a savepoint, or to go on without those records, run "
                         + reset(stage, partition.index() + "=OFFSET") + " with the offset that follows them";
+            case DAMAGED ->
+                failed.detail()
+                        + ". Nothing is skipped. If another replica is sound, make it the leader. To go on without that batch, run "
+                        + reset(stage, partition.index() + "=OFFSET") + " with the offset that follows it";
             case RECREATED -> recreated(failed.detail(), input);
             case TRUNCATED -> truncated(stage, partition);
             default -> "cannot read " + partition + " at offset " + offset + ": " + failed.detail();
         };
+    }
+
+    static String noRoom(Partition partition, long offset, int bytes) {
+        return "the record at offset " + offset + " of " + partition + " takes " + bytes
+                + " bytes, and this worker's room for large records is held by ranges that stand still. Get those going,"
+                + " or add workers";
     }
 
     static String recreated(String what, Layout.Input input) {

@@ -47,6 +47,9 @@ public final class InputQueue {
 
     private static final long UNSEEN = -1;
 
+    /** The objects and array headers of a queued batch. A quiet partition's batches have little else. */
+    private static final int BYTES_PER_BATCH = 400;
+
     private final Range range;
     private final PartitionCheck partitionCheck;
     private final Deque<Share> shares = new ArrayDeque<>();
@@ -58,6 +61,7 @@ public final class InputQueue {
     private long idleWatermark = WatermarkRule.NONE;
     private long endOffset = UNSEEN;
     private long queuedBytes;
+    private int nextRecordBytes;
 
     /** Whether the last read gave nothing although the partition goes on, as it does at an open transaction. */
     private boolean heldBack;
@@ -77,6 +81,9 @@ public final class InputQueue {
     /** Where its partition ended when last asked, while no read could tell. */
     long watchedEnd = UNSEEN;
 
+    /** Its place in the line for room for a large record, or 0. */
+    long loanTicket;
+
     /** Whether the epoch of the record before its offset has been asked for. */
     boolean lookedBack;
 
@@ -95,6 +102,7 @@ public final class InputQueue {
         readOffset = checkpoint.offset();
         readEnds = new ReadEnds(checkpoint.readEnds());
         readWatermark = checkpoint.watermark();
+        nextRecordBytes = 0;
         problem = "";
         retryAtNanos = Long.MIN_VALUE;
         reading = RangeStatus.Reading.UNKNOWN;
@@ -281,6 +289,16 @@ public final class InputQueue {
         return queuedBytes;
     }
 
+    /** The memory that it keeps in use. A batch counts in full for each queue that has it. */
+    long heldBytes() {
+        return queuedBytes + (long) shares.size() * BYTES_PER_BATCH;
+    }
+
+    /** The limit that its next read needs, or 0 if that is not known. */
+    int nextRecordBytes() {
+        return nextRecordBytes;
+    }
+
     /** Until it has seen the end of its partition, it may be. */
     boolean isBehind() {
         return readOffset < endOffset || endOffset == UNSEEN;
@@ -315,7 +333,9 @@ public final class InputQueue {
         }
         reading = RangeStatus.Reading.WELL;
         problem = "";
-        heldBack = batch.fromOffset() == records.nextOffset() && readOffset < records.endOffset();
+        nextRecordBytes = records.nextRecordBytes();
+        heldBack =
+                batch.fromOffset() == records.nextOffset() && readOffset < records.endOffset() && nextRecordBytes == 0;
         if (readOffset < records.nextOffset()) {
             Share share = rule == null || start == null ? shareOf(batch) : timedShareOf(batch, rule, start);
             readOffset = records.nextOffset();
@@ -360,9 +380,14 @@ public final class InputQueue {
         int count = 0;
         for (int i = 0; i < indices.length; i++) {
             long offset = records.offsets()[i];
-            if (isOwn(batch.hashes()[i], offset) && clock.isEvent(records, i)) {
+            boolean whole = !records.isOversized(i);
+            if (isOwn(batch.hashes()[i], offset) && (!whole || clock.isEvent(records, i))) {
                 watermarks[count] = Math.max(readWatermark, from.watermarkAt(offset));
                 indices[count++] = i;
+            }
+            if (!whole) {
+                // It will be rejected, and tells nothing of the time.
+                continue;
             }
             if (offset >= readOffset) {
                 readWatermark = Math.max(readWatermark, clock.after(records, i));

@@ -23,13 +23,14 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Fills one term's input queues. Each answer is offered to every range of its partition, and a range that is just ahead
  * of a read in flight waits for that read, so ranges that are near each other fall into step. One that is far behind,
- * or full, reads on its own and holds nobody up.
+ * or full, reads on its own and holds nobody up. The {@link InputBudget} bounds what they all hold together.
  */
 public final class Inputs {
     private static final Logger LOG = LoggerFactory.getLogger(Inputs.class);
@@ -38,6 +39,7 @@ public final class Inputs {
     private static final int SAMPLE_READS = 8;
     private static final int SAMPLE_BYTES = 16 << 10;
     private static final long WATCH_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long LOAN_PATIENCE_NANOS = Duration.ofSeconds(10).toNanos();
 
     /** Where a read begins, and the leader epoch that it names. */
     private record From(long offset, int epoch) {
@@ -66,7 +68,9 @@ public final class Inputs {
     private final Map<Integer, List<From>> readsInFlight = new HashMap<>();
     private final List<PartitionCheck> partitionChecks = new ArrayList<>();
     private final IdlePartitions idlePartitions;
+    private final InputBudget budget;
     private Layout layout;
+    private long loanTickets;
     private long serial;
     private long lastRoundNanos;
     private long lastWatchNanos;
@@ -95,6 +99,7 @@ public final class Inputs {
         this.layout = layout;
         this.onInput = onInput;
         this.queueBytes = settings.commitBytes();
+        this.budget = new InputBudget(settings);
         this.roundNanos = roundNanos;
         this.earliestMillis = earliestMillis;
         this.retryNanos = settings.heartbeatInterval().toNanos();
@@ -136,6 +141,7 @@ public final class Inputs {
         queues.computeIfPresent(
                 queue.partition(), (partition, open) -> open.remove(queue) && open.isEmpty() ? null : open);
         queue.clear();
+        budget.onClosed(queue);
     }
 
     private PartitionCheck newCheck(int stage) {
@@ -167,18 +173,28 @@ public final class Inputs {
         long now = ports.loop().nanos();
         long intervalNanos = roundNanos.getAsLong();
         boolean roundIsDue = now - lastRoundNanos >= intervalNanos;
+        budget.collectLoans();
+        budget.divide(queues.values());
+        int readBytes = Math.clamp(budget.readBytes(), 1, Math.max(1, queueBytes / 2));
+        List<InputQueue> borrowers = new ArrayList<>();
         for (List<InputQueue> open : queues.values()) {
             open.sort(Comparator.comparingLong(InputQueue::readOffset));
             for (InputQueue queue : open) {
                 if (!wantsRead(queue, now)) {
                     continue;
                 }
-                if (roundIsDue || queue.isBehind()) {
+                if (queue.nextRecordBytes() > readBytes) {
+                    // A range that cannot get to the record at once would only keep others waiting.
+                    if (queue.hasStarted() && queue.isEmpty()) {
+                        queue.loanTicket = queue.loanTicket == 0 ? ++loanTickets : queue.loanTicket;
+                        borrowers.add(queue);
+                    }
+                } else if (roundIsDue || queue.isBehind()) {
                     if (roundIsDue && lastRoundNanos != now) {
                         lastRoundNanos = now;
                         roundReadsLeft = 0;
                     }
-                    read(queue.partition(), From.nextOf(queue));
+                    read(queue.partition(), From.nextOf(queue), readBytes, null);
                 } else if (!roundScheduled) {
                     roundScheduled = true;
                     ports.loop().schedule(lastRoundNanos + intervalNanos - now, () -> {
@@ -186,6 +202,22 @@ public final class Inputs {
                         refill();
                     });
                 }
+            }
+        }
+        readLargeRecords(borrowers, now);
+    }
+
+    private void readLargeRecords(List<InputQueue> borrowers, long now) {
+        borrowers.sort(Comparator.comparingLong(queue -> queue.loanTicket));
+        for (InputQueue queue : borrowers) {
+            int stage = layout.stageOf(queue.partition());
+            if (budget.canLend(stage)) {
+                queue.loanTicket = 0;
+                InputBudget.Loan loan = budget.lend(queue, stage, now);
+                read(queue.partition(), From.nextOf(queue), loan.bytes(), loan);
+            } else if (queue.problem.isEmpty() && !budget.hasLentSince(stage, now - LOAN_PATIENCE_NANOS)) {
+                queue.problem = InputProblems.noRoom(
+                        layout.locate(queue.partition()), queue.readOffset(), queue.nextRecordBytes());
             }
         }
     }
@@ -247,7 +279,10 @@ public final class Inputs {
         if (queue.isBlocked() || isTruncated(queue)) {
             return false;
         }
-        if (queue.readOffset() < 0 || queue.queuedBytes() >= readAheadBytes() || now < queue.retryAtNanos) {
+        if (queue.readOffset() < 0
+                || queue.queuedBytes() >= readAheadBytes()
+                || !budget.hasRoomIn(queue)
+                || now < queue.retryAtNanos) {
             return false;
         }
         for (From inFlight : readsInFlight.getOrDefault(queue.partition(), List.of())) {
@@ -278,7 +313,7 @@ public final class Inputs {
         return queues.size() < PARTITIONS_THAT_COVER_A_READ ? queueBytes : Math.max(1, queueBytes / 2);
     }
 
-    private void read(int partition, From from) {
+    private void read(int partition, From from, int maxBytes, InputBudget.@Nullable Loan loan) {
         List<From> inFlight = readsInFlight.computeIfAbsent(partition, it -> new ArrayList<>());
         if (!inFlight.isEmpty()) {
             ports.witness().saw(Rare.INPUT_READ_AT_TWO_OFFSETS);
@@ -289,12 +324,15 @@ public final class Inputs {
         long askedMillis = earliestMillis.getAsLong();
         Partition source = layout.source(partition);
         PartitionCheck check = partitionCheck(partition);
-        ports.log().readOn(source, from.offset(), from.epoch(), Math.max(1, queueBytes / 2), result -> {
+        ports.log().readOn(source, from.offset(), from.epoch(), maxBytes, result -> {
             Runnable use = () -> {
                 inFlight.remove(from);
                 roundReadsLeft -= round == lastRoundNanos ? 1 : 0;
                 if (source.equals(layout.source(partition))) {
-                    onRead(partition, from, askedMillis, withoutLosses(source, from.offset(), result));
+                    onRead(partition, from, askedMillis, withoutLosses(source, from.offset(), result), loan);
+                }
+                if (loan != null) {
+                    loan.onAnswered();
                 }
                 onInput.run();
             };
@@ -311,14 +349,16 @@ public final class Inputs {
         return topics.useOf(partition.topic()) == TopicUse.EXTERNAL ? read : Gaps.stopAtFirst(partition, offset, read);
     }
 
-    private void onRead(int partition, From from, long askedMillis, Result<Records> result) {
+    private void onRead(
+            int partition, From from, long askedMillis, Result<Records> result, InputBudget.@Nullable Loan loan) {
         List<InputQueue> open = queues.getOrDefault(partition, List.of());
         switch (result) {
             case Result.Ok<Records>(Records records) -> {
                 InputBatch batch = InputBatch.of(++serial, askedMillis, ports.loop(), from.offset(), records);
                 for (InputQueue queue : open) {
                     queue.contradictedBy(batch).ifPresent(end -> onContradiction(queue, end));
-                    if (queue.queuedBytes() < 2L * queueBytes) {
+                    boolean paidFor = loan == null ? budget.hasRoomIn(queue) : loan.isFor(queue);
+                    if (paidFor && queue.queuedBytes() < 2L * queueBytes) {
                         queue.offer(batch, from.epoch());
                     }
                     if (queue.hasStarted()
@@ -356,7 +396,7 @@ public final class Inputs {
             return;
         }
         queue.lookedBack = true;
-        ports.log().readOn(layout.source(queue.partition()), queue.readOffset() - 1, Records.NO_EPOCH, 1, result -> {
+        ports.log().read(layout.source(queue.partition()), queue.readOffset() - 1, 1, result -> {
             switch (result) {
                 case Result.Ok<Records>(Records records) -> queue.onLookBack(records);
                 case Result.Failed<Records> failed -> queue.lookedBack = failed.fault() != Result.Fault.UNAVAILABLE;
@@ -372,7 +412,7 @@ public final class Inputs {
         queue.problem = InputProblems.of(failed, input, layout.locate(queue.partition()), queue.readOffset());
         queue.reading = switch (failed.fault()) {
             case TRIMMED -> queue.isAtStart() ? RangeStatus.Reading.TRIMMED_AT_START : RangeStatus.Reading.TRIMMED;
-            case COMPACTED -> RangeStatus.Reading.TRIMMED;
+            case COMPACTED, DAMAGED -> RangeStatus.Reading.TRIMMED;
             case TRUNCATED -> RangeStatus.Reading.TRUNCATED;
             default -> RangeStatus.Reading.UNKNOWN;
         };

@@ -16,6 +16,12 @@ import java.util.function.Consumer;
 public interface Log {
     int MAX_APPEND_BYTES = 16 << 20;
 
+    /**
+     * A record with more in its key, value and headers is read as {@link Records.Oversized}. The outcome of an event depends
+     * on this, so it must be the same for every owner.
+     */
+    int MAX_RECORD_BYTES = 20 << 20;
+
     /** The caller's evidence that a partition lacks a batch grows old while the batch waits to be sent. */
     long MAX_PUBLISH_WAIT_NANOS = 10_000_000_000L;
 
@@ -64,7 +70,8 @@ public interface Log {
 
     /**
      * The same, but it fails with {@link Result.Fault#TRUNCATED} unless the partition still has a leader epoch, and that epoch does
-     * not end before the offset. No read passes batches of two epochs.
+     * not end before the offset. No read passes batches of two epochs. It is for a worker's input, so the limit is hard: if
+     * even the first record does not fit, it answers with none, and with {@link Records#nextRecordBytes}.
      *
      * @param leaderEpoch as an earlier read gave it, in any process; {@link Records#NO_EPOCH} checks nothing
      */

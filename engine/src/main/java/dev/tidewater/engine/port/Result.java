@@ -25,6 +25,8 @@ public sealed interface Result<T> {
         TRUNCATED,
         /** The record at this offset of one of the job's own topics has been removed, though earlier ones may be left. */
         COMPACTED,
+        /** The batch that holds this offset fails its checksum, or is in no format that can be read. */
+        DAMAGED,
         /** The broker expects another sequence number from this producer. */
         OUT_OF_SEQUENCE,
         /** The topic of this name has another id than the call named. A broker that is behind may say so wrongly. */

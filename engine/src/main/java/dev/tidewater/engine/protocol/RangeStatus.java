@@ -46,7 +46,7 @@ public record RangeStatus(
         UNKNOWN,
         @Case(2)
         WELL,
-        /** Its next record has been deleted. */
+        /** Its next record has been deleted, or is damaged. */
         @Case(3)
         TRIMMED,
         /** The partition has lost records that the range had read. */

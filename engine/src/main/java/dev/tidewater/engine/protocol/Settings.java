@@ -60,6 +60,11 @@ public record Settings(
             Duration.ofSeconds(5),
             Duration.ofSeconds(30));
 
+    /** A worker's memory for all the input that it has asked for and not yet processed. */
+    public long inputBytes() {
+        return Math.clamp(cacheBytes / 2, 32L << 20, 256L << 20);
+    }
+
     /** How often a node looks for background work that has fallen due. */
     public Duration tickInterval() {
         return failureTimeout.dividedBy(30);

@@ -103,7 +103,9 @@ public final class InputSampler implements Supplier<InputSample> {
                         copy(records, records.keyStarts()[i], records.keyLengths()[i]),
                         copy(records, records.valueStarts()[i], records.valueLengths()[i]));
                 bytes += entry.bytes();
-                if (entry.bytes() <= MAX_RECORD_BYTES && !skipped.contains(records.offsets()[i])) {
+                if (entry.bytes() <= MAX_RECORD_BYTES
+                        && !records.isOversized(i)
+                        && !skipped.contains(records.offsets()[i])) {
                     into.add(entry);
                 }
             }

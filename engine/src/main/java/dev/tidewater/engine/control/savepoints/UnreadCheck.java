@@ -133,7 +133,7 @@ final class UnreadCheck {
         if (start.seeksFirstRecords(partition)) {
             start.see(partition, hash, offset);
         }
-        if (!judges || keyLength < 1) {
+        if (!judges || keyLength < 1 || records.isOversized(index)) {
             return Optional.empty();
         }
         SavedPositions saved = start.saved();

@@ -183,7 +183,7 @@ public final class JobCall<K, V> implements Context {
     }
 
     /** Lets go of everything, so that it can be used for another call. */
-    void clear() {
+    public void clear() {
         abandon();
         pins.release();
         pinning = false;

@@ -1,6 +1,7 @@
 package dev.tidewater.engine.worker.committing;
 
 import dev.tidewater.api.Stage;
+import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.protocol.Tally;
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Passes on what one range could not process. Each method returns false if the stage has nowhere to put it. */
 public final class Rejects {
+    public static final String OVERSIZED = "it is larger than " + (Log.MAX_RECORD_BYTES >> 20) + " MiB";
+
     private final Stage<?, ?> stage;
     private final Partition partition;
     private final CommitDraft draft;
@@ -53,7 +56,20 @@ public final class Rejects {
         byte[] key = copy(records.data(), records.keyStarts()[index], records.keyLengths()[index]);
         byte[] value =
                 copy(records.data(), records.valueStarts()[index] + header, records.valueLengths()[index] - header);
-        return add(topic, new DeadLetter(partition.index(), records.offsets()[index], key, value, reason));
+        long offset = records.offsets()[index];
+        Records.Oversized whole = records.oversizedAt(index);
+        return add(
+                topic,
+                whole == null
+                        ? new DeadLetter(partition.index(), offset, key, value, reason)
+                        : new DeadLetter(
+                                partition.index(),
+                                offset,
+                                key,
+                                value,
+                                reason,
+                                Math.max(0, whole.keyBytes()),
+                                Math.max(0, whole.valueBytes() - header)));
     }
 
     private boolean add(@Nullable String topic, DeadLetter letter) {

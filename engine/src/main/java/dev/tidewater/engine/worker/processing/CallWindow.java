@@ -62,6 +62,7 @@ final class CallWindow {
     private long headSinceNanos;
     private long headWaitsSinceNanos;
     private int timerTurnsUntilSearch;
+    private boolean spareHoldsEvent;
 
     CallWindow(Workshop workshop, InputQueue input, RangeCache cache, @Nullable RangeTimers timers, RangeKeys keys) {
         this.partition = input.range().partition();
@@ -112,6 +113,7 @@ final class CallWindow {
         }
         InputBatch batch = input.headBatch();
         running.enter(partition, batch.records().offsets()[input.headIndex()]);
+        spareHoldsEvent = true;
         Outcome outcome = running.leave(spare.run(key, batch.records(), input.headIndex(), input.watermark(), hot));
         return outcome instanceof Outcome.Waits
                 ? park(calls.addEvent(key, batch, input.headIndex(), input.watermark(), nowMillis), outcome)
@@ -151,6 +153,14 @@ final class CallWindow {
         PendingCall next = calls.onKeyChanged(key);
         if (next != null && !next.hasEnded) {
             enqueue(next, eventsToStart);
+        }
+    }
+
+    /** Lets go of the last event's key and batch, which no budget counts any more. */
+    void forgetLastEvent() {
+        if (spareHoldsEvent) {
+            spareHoldsEvent = false;
+            spare.clear();
         }
     }
 

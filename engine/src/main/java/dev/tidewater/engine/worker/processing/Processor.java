@@ -105,6 +105,9 @@ public final class Processor {
             workshop.pulse().waited(Pulse.Stage.QUEUE, loop.nanos() - batch.readNanos());
         }
         boolean more = applyEvents(deadlineNanos);
+        if (input.isEmpty()) {
+            window.forgetLastEvent();
+        }
         if (timers != null) {
             timers.deleteFired();
         }
@@ -272,6 +275,9 @@ public final class Processor {
         Records records = batch.records();
         if (!workshop.skips().isEmpty() && workshop.skips().forbids(siteOfHead())) {
             return skipOrBlock(records, index);
+        }
+        if (records.isOversized(index)) {
+            return reject(records, index, Rejects.OVERSIZED);
         }
         CachedKey key = keys.keyIfCallable(batch, index);
         if (key == null) {

@@ -29,6 +29,9 @@ final class RangeKeys {
     @Nullable
     CachedKey keyIfCallable(InputBatch batch, int index) {
         Records records = batch.records();
+        if (records.isOversized(index)) {
+            return null;
+        }
         if (!call.isKeyed()) {
             return cache.key(NO_KEY);
         }

@@ -1,0 +1,109 @@
+package dev.tidewater.adapters.kafka;
+
+import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.Records;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** {@link Records} in the making. Keys and values are copied, so that they never keep a whole response in memory. */
+final class Columns {
+    private static final int FIRST_RECORDS = 16;
+
+    private final int maxBytes;
+    private final int expectedBytes;
+    private final List<Records.Oversized> oversized = new ArrayList<>();
+    private byte[] data = new byte[0];
+    private long[] offsets = new long[0];
+    private long[] timestamps = new long[0];
+    private int[] keyStarts = new int[0];
+    private int[] keyLengths = new int[0];
+    private int[] valueStarts = new int[0];
+    private int[] valueLengths = new int[0];
+    private int count;
+    private int size;
+
+    Columns(int maxBytes, int expectedBytes) {
+        this.maxBytes = maxBytes;
+        this.expectedBytes = expectedBytes;
+    }
+
+    /** The most that the record at which a reader has arrived would add. */
+    static int bytesToAdd(BatchReader record) {
+        return Records.BYTES_PER_RECORD + (isOversized(record) ? 2 * Records.Oversized.KEPT_BYTES : record.bytesLeft());
+    }
+
+    boolean isEmpty() {
+        return count == 0;
+    }
+
+    boolean hasRoomFor(int bytes) {
+        return size + (long) count * Records.BYTES_PER_RECORD + bytes <= maxBytes;
+    }
+
+    /** If it throws, nothing has been added. */
+    void add(BatchReader record, BatchReader.Toll toll) throws IOException {
+        boolean cut = isOversized(record);
+        int most = cut ? Records.Oversized.KEPT_BYTES : Integer.MAX_VALUE;
+        makeRoom(bytesToAdd(record) - Records.BYTES_PER_RECORD);
+        int keyBytes = record.readLength();
+        keyStarts[count] = size;
+        keyLengths[count] = Math.min(keyBytes, most);
+        record.read(data, size, keyLengths[count]);
+        record.skip(keyBytes - keyLengths[count], toll);
+        int valueBytes = record.readLength();
+        valueStarts[count] = size + Math.max(0, keyLengths[count]);
+        valueLengths[count] = Math.min(valueBytes, most);
+        record.read(data, valueStarts[count], valueLengths[count]);
+        offsets[count] = record.offset();
+        timestamps[count] = record.timestamp();
+        if (cut) {
+            oversized.add(new Records.Oversized(count, keyBytes, valueBytes));
+        }
+        size = valueStarts[count] + Math.max(0, valueLengths[count]);
+        count++;
+    }
+
+    /** Cuts the arrays to size, since a reader's budget counts only the records. */
+    Records finish(long nextOffset, long endOffset, int leaderEpoch, int nextRecordBytes) {
+        resize(count);
+        return new Records(
+                count,
+                data.length - size > size / 16 ? Arrays.copyOf(data, size) : data,
+                offsets,
+                timestamps,
+                keyStarts,
+                keyLengths,
+                valueStarts,
+                valueLengths,
+                nextOffset,
+                endOffset,
+                leaderEpoch,
+                List.copyOf(oversized),
+                nextRecordBytes);
+    }
+
+    private static boolean isOversized(BatchReader record) {
+        return record.bytesLeft() > Log.MAX_RECORD_BYTES;
+    }
+
+    private void makeRoom(int bytes) {
+        if (count == offsets.length) {
+            resize(Math.max(FIRST_RECORDS, 2 * count));
+        }
+        if (size + bytes > data.length) {
+            long wanted = Math.min(maxBytes, Math.max(expectedBytes, 2L * data.length));
+            data = Arrays.copyOf(data, (int) Math.max(size + bytes, wanted));
+        }
+    }
+
+    private void resize(int records) {
+        offsets = Arrays.copyOf(offsets, records);
+        timestamps = Arrays.copyOf(timestamps, records);
+        keyStarts = Arrays.copyOf(keyStarts, records);
+        keyLengths = Arrays.copyOf(keyLengths, records);
+        valueStarts = Arrays.copyOf(valueStarts, records);
+        valueLengths = Arrays.copyOf(valueLengths, records);
+    }
+}

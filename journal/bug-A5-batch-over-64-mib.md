@@ -1,0 +1,27 @@
+# A5. One record of 2 KB stopped a partition, and no remedy got past it
+
+**Fixed.** Rank 1, outage.
+
+## How it showed
+A value of 70 MiB of zeros takes 2,332 bytes with zstd, and a broker accepts it. Its partition stopped for good. `skip-record` had no effect and `reset-input` was refused.
+That was also reported as L6 and K50.
+
+## Cause
+A batch was unpacked whole, and one of over 64 MiB failed the read, below the level at which skips and dead letters exist.
+
+## Fix
+- `BatchReader` goes through a batch as a stream, so a batch may unpack to any size.
+- A record of over `Log.MAX_RECORD_BYTES`, 20 MiB, is handed on with a kilobyte of its key and of its value, and is rejected like any bad record. It moves no watermark.
+  The limit is a constant, so every owner decides alike. It is above the 16 MiB of a journal record.
+- A read that must pass over more than 8 MiB goes to a thread of its own. That keeps its place in up to four batches (`OpenBatches`), since starting again
+  for each read would take quadratic time.
+- A batch that is damaged no longer hides the batches before it, and `reset-input` can pass it.
+
+What it cost: a valid record of 20 to 64 MiB, or a larger uncompressed one, used to reach the job, and is now a dead letter.
+
+What it does not cover: an event whose *result* fits no topic, as with a key of 2.2 MB, still blocks its range. `status` names it, and `skip-record` passes it.
+A sender of batches that unpack to gigabytes still delays its partition for as long as unpacking takes.
+
+## Test
+`FetchedRecordsTest.aRecordOverTheLimitIsCutShortAndItsNeighboursAreWhole` and `aBatchOfAGigabyteIsReadInPiecesAndUnpackedOnce`, which replace a test that expected the refusal.
+`SmallHeapIT` has a record of 70 MiB, and fails without the fix. In the first reproductions, run again, the record was rejected once and all the others had their results.

@@ -1,0 +1,17 @@
+# L4. One blocked range made its worker run out of memory
+
+**Fixed.** Rank 2, outage.
+
+## How it showed
+A range was blocked on a quiet partition, beside busy ones with uncompressed input. After about 100 s its worker of 512 MiB ended with `OutOfMemoryError`. That was also reported as F6.
+
+## Cause
+Uncompressed records pointed into the array of the whole fetch response. Each queued batch of 150 bytes kept the busy partitions' bytes alive, and nothing counted them.
+
+## Fix
+`Columns` copies keys and values out of the response, and cuts its arrays to size. The [budget](bug-L2-input-budget.md) also counts the objects of each queued batch.
+It costs one more copy of uncompressed input, away from the engine's thread.
+
+## Test
+`FetchedRecordsTest.recordsDoNotKeepTheRestOfTheirResponseInMemory`. The old code returned the response's own array.
+Both first reproductions were run again, and the worker outlived them.
