@@ -46,4 +46,4 @@ times. **These are for finding one's way**, and cannot be compared with other sy
 | 11 | 5,520,000 | 139,000 to 237,000 | 270 MB |
 
 In a profile of query 11, Jackson took a third of the samples and adding to sessions a ninth. A source with a timestamp field
-decodes each record twice, once for the watermark; that was 15% of the samples, which `EventTime.ofRecords` avoids.
+decodes each record twice, once for the watermark; that was 15% of the samples, which `EventTime.ofRecords` avoided until [A2](bug-A2-rejected-record-moves-watermark.md).

@@ -11,15 +11,27 @@ import org.jspecify.annotations.Nullable;
  * An event whose timestamp is not above the watermark before it is <b>late</b>. Unless a partition goes idle, that depends
  * on the log alone, and never on speed, failures or which worker has the key.
  *
+ * <p>A watermark never goes back, so a time that cannot be right must not move it. An event whose time is more than
+ * {@link #USUALLY_AHEAD_AT_MOST} ahead of its Kafka record's timestamp is processed, but moves no watermark. If the Kafka
+ * record is from the future too, its partition waits for an operator. {@link #allowingFutureTimes} turns both off.
+ *
  * @param timestamp reads an event's time in milliseconds; if null, or for a tombstone, it is the Kafka record's
  * @param lateness how far an event may be behind the newest of its partition and still be on time
+ * @param allowsFutureTimes whether any time moves the watermark, however far ahead it is
  */
 public record EventTime<V>(
         @Nullable ToLongFunction<V> timestamp,
         Duration lateness,
         @Nullable Duration mostAhead,
         @Nullable Duration idleTimeout,
-        @Nullable String lateTopic) {
+        @Nullable String lateTopic,
+        boolean allowsFutureTimes) {
+
+    /** How far the clocks of sound machines are taken to differ, unless {@link #aheadAtMost} says otherwise. */
+    public static final Duration USUALLY_AHEAD_AT_MOST = Duration.ofMinutes(1);
+
+    /** The year 2000. An earlier reading is from no real clock, but from a test's, or it stands for "none". */
+    public static final long FIRST_REAL_MILLIS = 946_684_800_000L;
 
     private static final long MOST_MILLIS = 1L << 62;
 
@@ -33,14 +45,17 @@ public record EventTime<V>(
         }
     }
 
-    /** By a field of the event. One that is beyond ±2<sup>62</sup> makes a bad record, and moves no watermark. */
+    /**
+     * By a field of the event. If the function throws a {@link BadRecordException}, or gives a time beyond ±2<sup>62</sup>, the
+     * record is bad and moves no watermark. So this is the place for a job's own checks of a time.
+     */
     public static <V> EventTime<V> of(ToLongFunction<V> timestamp, Duration lateness) {
-        return new EventTime<>(value -> inRange(timestamp.applyAsLong(value)), lateness, null, null, null);
+        return new EventTime<>(value -> inRange(timestamp.applyAsLong(value)), lateness, null, null, null, false);
     }
 
     /** By the timestamps of the Kafka records. */
     public static <V> EventTime<V> ofRecords(Duration lateness) {
-        return new EventTime<>(null, lateness, null, null, null);
+        return new EventTime<>(null, lateness, null, null, null, false);
     }
 
     /**
@@ -49,20 +64,37 @@ public record EventTime<V>(
      * timers and those of all later stages. With it, old events that are sent after a pause are late.
      */
     public EventTime<V> idleAfter(Duration timeout) {
-        return new EventTime<>(timestamp, lateness, mostAhead, timeout, lateTopic);
+        return new EventTime<>(timestamp, lateness, mostAhead, timeout, lateTopic, allowsFutureTimes);
     }
 
     /** Sends late events to a topic unchanged, with the headers of a dead letter, and not to the function. */
     public EventTime<V> lateTo(String topic) {
-        return new EventTime<>(timestamp, lateness, mostAhead, idleTimeout, topic);
+        return new EventTime<>(timestamp, lateness, mostAhead, idleTimeout, topic, allowsFutureTimes);
     }
 
     /**
      * Makes a bad record of an event that is stamped further than this ahead of its Kafka record, if that has a timestamp. It then moves no watermark.
-     * Without this, one event from a clock that is years ahead makes the rest of its partition late.
+     * Without this, the limit is {@link #USUALLY_AHEAD_AT_MOST}, and an event beyond it is still processed.
      */
     public EventTime<V> aheadAtMost(Duration limit) {
-        return new EventTime<>(timestamp, lateness, limit, idleTimeout, lateTopic);
+        return new EventTime<>(timestamp, lateness, limit, idleTimeout, lateTopic, false);
+    }
+
+    /**
+     * Lets any time move the watermark, for a job that goes by times which lie ahead: deadlines, or a simulation's clock. One
+     * event from a clock that is years ahead then makes the rest of its partition late.
+     */
+    public EventTime<V> allowingFutureTimes() {
+        return new EventTime<>(timestamp, lateness, null, idleTimeout, lateTopic, true);
+    }
+
+    /** Whether an event that {@link #millisOf} accepted is too far ahead of its Kafka record to move a watermark. */
+    public boolean isDoubtful(long millis, long recordMillis) {
+        return !allowsFutureTimes
+                && mostAhead == null
+                && recordMillis >= FIRST_REAL_MILLIS
+                && millis > recordMillis
+                && millis - recordMillis > USUALLY_AHEAD_AT_MOST.toMillis();
     }
 
     /**

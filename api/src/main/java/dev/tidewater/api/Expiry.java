@@ -78,6 +78,10 @@ final class Expiry {
         return rules.isEmpty() ? function : new AroundEvents<>(this, function);
     }
 
+    boolean goesByEventTime() {
+        return rules.values().stream().anyMatch(rule -> rule.ttl().domain() == Timer.Domain.EVENT_TIME);
+    }
+
     Map<String, StoredExpiry> stored() {
         Map<String, StoredExpiry> stored = new HashMap<>();
         rules.forEach((name, rule) ->

@@ -78,6 +78,13 @@ public record Job(List<Stage<?, ?>> stages) {
         return stage.isInternal() ? sendersTo(stage).stream().allMatch(this::hasEventTime) : stage.eventTime() != null;
     }
 
+    /** Whether any state has a time to live in event time. */
+    public boolean expiresInEventTime() {
+        return stages.stream()
+                .anyMatch(stage -> stage.function() instanceof Expiry.AroundEvents<?, ?> around
+                        && around.expiry().goesByEventTime());
+    }
+
     /** @throws IllegalArgumentException unless each internal topic is written by earlier stages and read by a later one */
     public Job requireWhole() {
         Set<String> unread = new HashSet<>();

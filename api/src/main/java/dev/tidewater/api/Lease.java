@@ -19,7 +19,11 @@ record Lease(Ttl ttl, String tag, @Nullable Context context) {
 
     /** When something that is written now expires. An event that is out of order never shortens a life. */
     long renew(@Nullable Stamped<?> earlier) {
-        long end = after(ttl.lifetime().toMillis());
+        long lifetime = ttl.lifetime().toMillis();
+        long start = context == null || ttl.domain() == Timer.Domain.EVENT_TIME
+                ? nowMillis()
+                : context.timers().latestNowMillis();
+        long end = Math.min(start, Long.MAX_VALUE - lifetime) + lifetime;
         return earlier == null ? end : Math.max(end, earlier.endMillis());
     }
 

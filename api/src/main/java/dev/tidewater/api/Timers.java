@@ -10,8 +10,19 @@ public interface Timers {
     /** Events at or before this time are late. It never goes back, and starts at {@link Long#MIN_VALUE}. */
     long watermarkMillis();
 
-    /** The worker's time of day. For a processing-time timer it is never before that timer's time. */
+    /**
+     * The time of day: the worker's, unless the brokers' clocks show that to be wrong. For a processing-time timer it is never
+     * before that timer's time.
+     */
     long nowMillis();
+
+    /**
+     * The same, unless the worker's clock has differed from the brokers' ever since it joined the job. Nobody can then say which is
+     * right, so this is the later of the two, and {@link #nowMillis} the earlier. Count from this what must never end too soon.
+     */
+    default long latestNowMillis() {
+        return nowMillis();
+    }
 
     /** Reads nothing, and does nothing more if the timer is set already. */
     void set(Timer timer);

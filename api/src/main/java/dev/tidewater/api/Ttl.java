@@ -22,7 +22,7 @@ public record Ttl(Timer.Domain domain, Duration lifetime) {
         return new Ttl(Timer.Domain.EVENT_TIME, lifetime);
     }
 
-    /** By the workers' time of day. */
+    /** By {@linkplain Timers#nowMillis the time of day}. */
     public static Ttl inProcessingTime(Duration lifetime) {
         return new Ttl(Timer.Domain.PROCESSING_TIME, lifetime);
     }

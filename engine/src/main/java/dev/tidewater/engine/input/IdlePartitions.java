@@ -2,8 +2,10 @@ package dev.tidewater.engine.input;
 
 import dev.tidewater.engine.input.InputQueue.IdleClaim;
 import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Layout;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -11,15 +13,36 @@ import java.util.List;
 /**
  * Lets the clock move an idle partition's watermark only once its end is confirmed. An empty read proves nothing, since a
  * deposed leader gives those while its successor takes records, which would then all be late.
+ *
+ * <p>Time in which Kafka failed or was slow to answer does not count as quiet, since senders may be holding records back.
  */
 final class IdlePartitions {
+    private static final long SLOW_NANOS = Duration.ofSeconds(1).toNanos();
+
+    private final Loop loop;
     private final Log log;
     private final Runnable onAnswer;
     private final BitSet asking = new BitSet();
 
-    IdlePartitions(Log log, Runnable onAnswer) {
+    IdlePartitions(Loop loop, Log log, Runnable onAnswer) {
+        this.loop = loop;
         this.log = log;
         this.onAnswer = onAnswer;
+    }
+
+    /**
+     * Is called before a read's answer is used.
+     *
+     * @param roundNanos the time between reads while all is well
+     */
+    void onAnswer(Result<?> read, List<InputQueue> queues, long roundNanos) {
+        long nowNanos = loop.nanos();
+        for (InputQueue queue : queues) {
+            if (read instanceof Result.Failed || nowNanos - queue.answeredNanos > SLOW_NANOS + 2 * roundNanos) {
+                queue.onInterruption(loop.jobNanos());
+            }
+            queue.answeredNanos = nowNanos;
+        }
     }
 
     /** Is called after each read. The claims are taken before the question, so its answer is newer than their times. */
@@ -35,8 +58,12 @@ final class IdlePartitions {
             return;
         }
         asking.set(partition);
+        long askedNanos = loop.nanos();
         log.extent(layout.source(partition), extent -> {
             asking.clear(partition);
+            if (extent instanceof Result.Failed || loop.nanos() - askedNanos > SLOW_NANOS) {
+                claims.forEach(claim -> claim.queue().onInterruption(loop.jobNanos()));
+            }
             claims.forEach(claim -> settle(claim, extent));
             onAnswer.run();
         });

@@ -33,18 +33,24 @@ public final class InputQueue {
         final long @Nullable [] watermarks;
 
         final int count;
+
+        /** Where the next read begins. */
+        final long untilOffset;
+
         int taken;
         int seen;
 
-        Share(InputBatch batch, int[] indices, long @Nullable [] watermarks, int count) {
+        Share(InputBatch batch, int[] indices, long @Nullable [] watermarks, int count, long untilOffset) {
             this.batch = batch;
             this.indices = indices;
             this.watermarks = watermarks;
             this.count = count;
+            this.untilOffset = untilOffset;
         }
     }
 
     private static final long UNSEEN = -1;
+    private static final long HELD_RETRY_NANOS = 1_000_000_000;
 
     private final Range range;
     private final PartitionCheck partitionCheck;
@@ -64,6 +70,9 @@ public final class InputQueue {
 
     /** Why the watermark stands still although the partition seems idle. */
     String idleProblem = "";
+
+    /** When a read of its partition was last answered, or else when it was opened. */
+    long answeredNanos;
 
     long retryAtNanos = Long.MIN_VALUE;
 
@@ -190,7 +199,9 @@ public final class InputQueue {
     }
 
     private Optional<String> readProblem() {
-        return Optional.of(problem.isEmpty() ? idleProblem : problem).filter(text -> !text.isEmpty());
+        return Optional.of(problem.isEmpty() ? idleProblem : problem)
+                .filter(text -> !text.isEmpty())
+                .or(() -> rule == null ? Optional.empty() : rule.problem());
     }
 
     /** Shows each record once, in order, with the watermark that it will have at the head. */
@@ -275,7 +286,7 @@ public final class InputQueue {
         heldBack = batch.fromOffset() == records.nextOffset() && readOffset < records.endOffset();
         if (readOffset < records.nextOffset()) {
             Share share = rule == null || start == null ? shareOf(batch) : timedShareOf(batch, rule, start);
-            readOffset = records.nextOffset();
+            readOffset = share.untilOffset;
             idleWatermark = WatermarkRule.NONE;
             idleProblem = "";
             if (share.count > 0 || start == null) {
@@ -287,11 +298,21 @@ public final class InputQueue {
         }
     }
 
-    /** The watermark that would hold if the partition really ends where the last read said, unless that is no gain. */
+    /** The watermark that would hold if the partition really ends where the last read said, unless that is no gain. While there is a problem, only a claim can end it. */
     Optional<IdleClaim> takeIdleClaim() {
         long watermark = idleWatermark;
         idleWatermark = WatermarkRule.NONE;
-        return watermark > readWatermark ? Optional.of(new IdleClaim(this, readOffset, watermark)) : Optional.empty();
+        return watermark > readWatermark || !idleProblem.isEmpty()
+                ? Optional.of(new IdleClaim(this, readOffset, watermark))
+                : Optional.empty();
+    }
+
+    /** See {@link WatermarkRule#onInterruption}. */
+    void onInterruption(long jobNanos) {
+        idleWatermark = WatermarkRule.NONE;
+        if (rule != null) {
+            rule.onInterruption(jobNanos);
+        }
     }
 
     void raiseWatermark(long watermark) {
@@ -306,7 +327,7 @@ public final class InputQueue {
                 indices[count++] = i;
             }
         }
-        return new Share(batch, indices, null, count);
+        return new Share(batch, indices, null, count, batch.records().nextOffset());
     }
 
     private Share timedShareOf(InputBatch batch, WatermarkRule clock, Checkpoint from) {
@@ -314,18 +335,26 @@ public final class InputQueue {
         int[] indices = new int[records.count()];
         long[] watermarks = new long[indices.length];
         int count = 0;
+        long untilOffset = records.nextOffset();
         for (int i = 0; i < indices.length; i++) {
             long offset = records.offsets()[i];
+            long after = WatermarkRule.NONE;
+            if (offset >= readOffset) {
+                after = clock.after(records, i);
+            }
+            if (after == WatermarkRule.HOLD) {
+                untilOffset = offset;
+                retryAtNanos = batch.readNanos() + HELD_RETRY_NANOS;
+                break;
+            }
             if (isOwn(batch.hashes()[i], offset) && clock.isEvent(records, i)) {
                 watermarks[count] = Math.max(readWatermark, from.watermarkAt(offset));
                 indices[count++] = i;
             }
-            if (offset >= readOffset) {
-                readWatermark = Math.max(readWatermark, clock.after(records, i));
-            }
+            readWatermark = Math.max(readWatermark, after);
         }
-        readWatermark = Math.max(readWatermark, from.watermarkAt(records.nextOffset()));
-        return new Share(batch, indices, watermarks, count);
+        readWatermark = Math.max(readWatermark, from.watermarkAt(untilOffset));
+        return new Share(batch, indices, watermarks, count, untilOffset);
     }
 
     private boolean isOwn(int hash, long offset) {

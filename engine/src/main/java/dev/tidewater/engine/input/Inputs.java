@@ -85,7 +85,7 @@ public final class Inputs {
         this.retryNanos = settings.heartbeatInterval().toNanos();
         this.stakes = stakes;
         layout.inputs().forEach(_ -> partitionChecks.add(newCheck(partitionChecks.size())));
-        this.idlePartitions = new IdlePartitions(ports.log(), onInput);
+        this.idlePartitions = new IdlePartitions(ports.loop(), ports.log(), onInput);
         this.lastRoundNanos = ports.loop().nanos();
         this.lastWatchNanos = lastRoundNanos;
     }
@@ -112,6 +112,7 @@ public final class Inputs {
         PartitionCheck check = partitionCheck(range.partition());
         check.lookIfDue();
         InputQueue queue = new InputQueue(range, offsetHint, check);
+        queue.answeredNanos = ports.loop().nanos();
         queues.computeIfAbsent(range.partition(), partition -> new ArrayList<>())
                 .add(queue);
         return queue;
@@ -298,6 +299,7 @@ public final class Inputs {
 
     private void onRead(int partition, long offset, long askedMillis, Result<Records> result) {
         List<InputQueue> open = queues.getOrDefault(partition, List.of());
+        idlePartitions.onAnswer(result, open, roundNanos.getAsLong());
         switch (result) {
             case Result.Ok<Records>(Records records) -> {
                 InputBatch batch = InputBatch.of(++serial, askedMillis, ports.loop(), offset, records);

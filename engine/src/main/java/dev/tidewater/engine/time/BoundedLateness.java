@@ -1,14 +1,12 @@
 package dev.tidewater.engine.time;
 
-import dev.tidewater.api.Codec;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.engine.port.Records;
 import java.time.Duration;
-import java.util.function.ToLongFunction;
-import java.util.function.UnaryOperator;
+import java.util.Optional;
 
 /** The watermark of a topic that others write. Other ranges' records count too, so it does not depend on the cuts. */
-public final class BoundedLateness<V> implements WatermarkRule {
+public final class BoundedLateness implements WatermarkRule {
     /** Gives a record's event time, or {@link #NONE}. */
     public interface Timestamps {
         long of(Records records, int index);
@@ -17,48 +15,42 @@ public final class BoundedLateness<V> implements WatermarkRule {
     /** An idle partition's watermark moves in steps, since each may cost a commit. */
     private static final long IDLE_STEP_MILLIS = 100;
 
-    private final EventTime<V> time;
-    private final Codec<V> codec;
-    private final boolean takesTombstones;
+    /** After an outage, senders get this long to come back. librdkafka pauses for up to 12 s between attempts. */
+    private static final long RECONNECT_NANOS = Duration.ofSeconds(20).toNanos();
+
+    /** So many in a row are more likely the job's usual input than a slip of one clock. */
+    private static final int MANY_DOUBTFUL = 100;
+
+    private final EventTime<?> time;
     private final long latenessMillis;
     private final Timestamps timestamps;
+    private final FutureRecords future;
     private boolean quiet;
     private long quietSinceNanos;
+    private boolean interrupted;
+    private long interruptedNanos;
+    private long doubtfulInARow;
 
-    /** @param guard is put around {@link #timeOf} if that runs the job's code */
-    public BoundedLateness(
-            EventTime<V> time, Codec<V> codec, boolean takesTombstones, UnaryOperator<Timestamps> guard) {
-        this.takesTombstones = takesTombstones;
+    public BoundedLateness(EventTime<?> time, Timestamps timestamps, FutureRecords future) {
         this.time = time;
-        this.codec = codec;
         this.latenessMillis = time.lateness().toMillis();
-        this.timestamps = time.timestamp() == null ? this::timeOf : guard.apply(this::timeOf);
+        this.timestamps = timestamps;
+        this.future = future;
     }
 
     @Override
     public long after(Records records, int index) {
         quiet = false;
-        return behind(timestamps.of(records, index));
-    }
-
-    /** A record's event time, or {@link #NONE} if it is a bad record. */
-    public long timeOf(Records records, int index) {
-        ToLongFunction<V> timestamp = time.timestamp();
-        int length = records.valueLengths()[index];
-        if (timestamp != null && length < 0 && !takesTombstones) {
-            // It is a bad record, and its Kafka timestamp may be years ahead of the events that are being replayed.
+        long millis = timestamps.of(records, index);
+        if (time.isDoubtful(millis, records.timestamps()[index])) {
+            doubtfulInARow++;
             return NONE;
         }
-        if (timestamp == null || length < 0) {
-            return records.timestamps()[index];
+        if (future.holds(records.offsets()[index], millis)) {
+            return HOLD;
         }
-        try {
-            V event = codec.decode(records.data(), records.valueStarts()[index], length);
-            return time.millisOf(event, records.timestamps()[index]);
-        } catch (Exception | AssertionError | LinkageError | StackOverflowError _) {
-            // The range that owns the record meets the same error, and rejects it or holds at it.
-            return NONE;
-        }
+        doubtfulInARow = millis == NONE ? doubtfulInARow : 0;
+        return behind(millis);
     }
 
     @Override
@@ -66,9 +58,27 @@ public final class BoundedLateness<V> implements WatermarkRule {
         Duration timeout = time.idleTimeout();
         quietSinceNanos = quiet ? quietSinceNanos : answeredNanos;
         quiet = true;
-        return timeout == null || answeredNanos - quietSinceNanos < timeout.toNanos()
+        interrupted &= answeredNanos - interruptedNanos < RECONNECT_NANOS;
+        return timeout == null || interrupted || answeredNanos - quietSinceNanos < timeout.toNanos()
                 ? NONE
                 : behind(askedMillis - Math.floorMod(askedMillis, IDLE_STEP_MILLIS));
+    }
+
+    @Override
+    public void onInterruption(long nanos) {
+        quiet = false;
+        interrupted = true;
+        interruptedNanos = nanos;
+    }
+
+    @Override
+    public Optional<String> problem() {
+        if (future.problem().isPresent() || doubtfulInARow < MANY_DOUBTFUL) {
+            return future.problem();
+        }
+        return Optional.of("event time waits, since the latest events are all more than a minute ahead of their Kafka"
+                + " records' timestamps. Mend the senders' clocks, or if such times are right, upgrade the job with"
+                + " allowingFutureTimes()");
     }
 
     private long behind(long millis) {

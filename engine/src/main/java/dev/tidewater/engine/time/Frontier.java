@@ -65,7 +65,7 @@ public final class Frontier implements WatermarkRule {
             return NONE;
         }
         Envelope.marksOf(records, index).forEach(this::take);
-        return lowest.firstKey();
+        return Math.min(lowest.firstKey(), HOLD - 1);
     }
 
     @Override

@@ -1,18 +1,30 @@
 package dev.tidewater.engine.time;
 
 import dev.tidewater.engine.port.Records;
+import java.util.Optional;
 
 /** What one range learns about time from all the records of its partition, in order. It may forget: that only delays. */
 public interface WatermarkRule {
     /** The watermark of a range that knows nothing yet. */
     long NONE = Long.MIN_VALUE;
 
-    /** A watermark that holds after this record. */
+    /** Says that the range must not read past a record for now. {@link #problem} has the reason. */
+    long HOLD = Long.MAX_VALUE;
+
+    /** A watermark that holds after this record, or {@link #HOLD}. */
     long after(Records records, int index);
 
     /** A watermark that holds when a read, begun at this time of day, has found nothing at the end of the partition. */
     default long atEnd(long askedMillis, long answeredNanos) {
         return NONE;
+    }
+
+    /** Says that until now the partition may have been out of its senders' reach, so its quiet so far proves nothing. */
+    default void onInterruption(long nanos) {}
+
+    /** Why the watermark does not follow the records. */
+    default Optional<String> problem() {
+        return Optional.empty();
     }
 
     /** Whether the record is for the job, and not only for this rule. */

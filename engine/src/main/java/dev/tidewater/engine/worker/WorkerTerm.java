@@ -24,6 +24,7 @@ import dev.tidewater.engine.protocol.TermFigures;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.run.Run;
 import dev.tidewater.engine.store.StoreGuard;
+import dev.tidewater.engine.time.JobClock;
 import dev.tidewater.engine.worker.call.RunningCall;
 import dev.tidewater.engine.worker.call.ServiceRequests;
 import dev.tidewater.engine.worker.call.Stages;
@@ -121,7 +122,8 @@ final class WorkerTerm implements Exchange.Handler {
                 committer::roundNanos,
                 committer::earliestMillis,
                 this::wake);
-        Stages stages = new Stages(job, layout, ports.loop(), draft::maxRecordBytes);
+        JobClock clock = new JobClock(ports.loop(), ports.log()::nowMillis, () -> committer.counted() > 0);
+        Stages stages = new Stages(job, layout, ports.loop(), clock, draft::maxRecordBytes);
         this.workshop = new Workshop(
                 facilities,
                 stages,
@@ -332,6 +334,7 @@ final class WorkerTerm implements Exchange.Handler {
         snapshots.startDue(workshop.committer().counted());
         wake();
         workshop.inputs().watchEnds();
+        workshop.stages().clock().tick();
         workshop.pulse().tick();
         partCopies.tick();
         waiver.tick();

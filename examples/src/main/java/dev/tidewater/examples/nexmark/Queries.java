@@ -112,7 +112,9 @@ final class Queries {
 
     private <E extends Event> Flow<Long, E> source(String topic, Codec<E> codec) {
         return pipeline.from(Job.reading(topic, DecimalCodec.ID, codec)
-                .eventTime(EventTime.<E>of(Event::time, timing.lateness()).lateTo(Nexmark.LATE))
+                .eventTime(EventTime.<E>of(Event::time, timing.lateness())
+                        .allowingFutureTimes()
+                        .lateTo(Nexmark.LATE))
                 .deadLetters(Nexmark.REJECTS));
     }
 

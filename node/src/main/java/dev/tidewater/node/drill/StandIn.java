@@ -41,7 +41,8 @@ final class StandIn {
 
     static Job job() {
         return Job.reading(INPUT, Codecs.LONG, Codecs.LONG)
-                .eventTime(EventTime.of(millis -> millis, Duration.ofSeconds(1)))
+                .eventTime(EventTime.<Long>of(millis -> millis, Duration.ofSeconds(1))
+                        .allowingFutureTimes())
                 .writing(COUNTS, SUMS)
                 .deadLetters(REJECTS)
                 .onTimer((key, _, context) -> {
@@ -73,7 +74,7 @@ final class StandIn {
                 stage.valueCodec(),
                 stage.partitioner(),
                 stage.takesTombstones(),
-                time == null ? null : new EventTime<>(null, time.lateness(), null, null, time.lateTopic()),
+                time == null ? null : new EventTime<>(null, time.lateness(), null, null, time.lateTopic(), true),
                 stage.states(),
                 stage.outputs(),
                 REJECTS,

@@ -12,11 +12,10 @@ import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.savepoint.SavedPositions;
-import dev.tidewater.engine.time.BoundedLateness;
+import dev.tidewater.engine.time.RecordTimes;
 import dev.tidewater.engine.time.WatermarkRule;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,7 +33,7 @@ final class UnreadCheck {
     private final Obstacle delay;
     private final StageStart start;
     private final Stage<?, ?> stage;
-    private final Optional<BoundedLateness<?>> clock;
+    private final boolean judgesTime;
     private final Consumer<Optional<String>> then;
 
     /** Whether any record could stand in the way. */
@@ -45,13 +44,13 @@ final class UnreadCheck {
         this.delay = context.obstacle();
         this.start = start;
         this.stage = start.stage();
-        this.clock = start.mixesPartitions() ? clockOf(stage) : Optional.empty();
+        this.judgesTime = start.mixesPartitions() && stage.eventTime() != null;
         this.then = then;
         this.judges = start.isRepartitioned()
                 && stage.partitioner() != Partitioner.NONE
                 && switch (start.mode()) {
                     case RESUME, SAID_TO_BE_OTHER -> true;
-                    case OTHER_TOPIC -> clock.isPresent();
+                    case OTHER_TOPIC -> judgesTime;
                     case INTERNAL -> false;
                 };
     }
@@ -59,12 +58,6 @@ final class UnreadCheck {
     /** Answers with why the job must not start, if it must not. */
     static void run(LeaderContext context, StageStart start, Consumer<Optional<String>> then) {
         new UnreadCheck(context, start, then).scanFrom(0);
-    }
-
-    private static <V> Optional<BoundedLateness<?>> clockOf(Stage<?, V> stage) {
-        return Optional.ofNullable(stage.eventTime())
-                .map(time -> new BoundedLateness<>(
-                        time, stage.valueCodec(), stage.takesTombstones(), UnaryOperator.identity()));
     }
 
     private void scanFrom(int firstPartition) {
@@ -147,7 +140,9 @@ final class UnreadCheck {
                             .formatted(offset, start.sourceOf(partition), start.partitions(), home));
         }
         int origin = Keys.partition(stage.partitioner(), records.data(), keyStart, keyLength, saved.partitions());
-        long millis = clock.map(it -> it.timeOf(records, index)).orElse(WatermarkRule.NONE);
+        long millis = judgesTime
+                ? new RecordTimes<>(stage, home, start.partitions()).ofEvent(records, index)
+                : WatermarkRule.NONE;
         if (millis > saved.at(origin, hash).watermark() && millis <= watermark) {
             return Optional.of(
                     "the record at offset %d of %s is on time for its key, but would be late, since its partition also gets keys whose watermark was further on. Use a topic with a multiple of %d partitions, which keeps watermarks apart; 'tidewater savepoint copy-unread' fills one"

@@ -34,13 +34,13 @@ import dev.tidewater.engine.state.StateAccess;
 import dev.tidewater.engine.state.WriteSet;
 import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.KeyedTimer;
+import dev.tidewater.engine.time.TimeOfDay;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +53,10 @@ public final class JobCall<K, V> implements Context {
     private final int firstPartition;
     private final int partitions;
     private final boolean hasEventTime;
+
+    /** An event whose time is wrong would find its key's state expired. */
+    private final boolean rejectsDoubtfulTimes;
+
     private final StateAccess access;
     private final Parking parking;
     private final Supplier<Outcome> code = this::runCode;
@@ -78,7 +82,7 @@ public final class JobCall<K, V> implements Context {
             Job job,
             Stage<K, V> stage,
             Layout layout,
-            LongSupplier wallMillis,
+            TimeOfDay clock,
             IntUnaryOperator maxRecordBytes,
             StateAccess.Shared shared,
             Function<Runnable, Coroutine> coroutines) {
@@ -94,7 +98,8 @@ public final class JobCall<K, V> implements Context {
         this.firstPartition = layout.firstPartitionOf(number);
         this.partitions = layout.inputs().get(number).partitions();
         this.hasEventTime = job.hasEventTime(stage);
-        this.timers = new TimerChanges(stage, hasEventTime, wallMillis);
+        this.rejectsDoubtfulTimes = job.expiresInEventTime();
+        this.timers = new TimerChanges(stage, hasEventTime, clock);
     }
 
     public Stage<K, V> stage() {
@@ -349,9 +354,13 @@ public final class JobCall<K, V> implements Context {
             throw new BadRecordException("no value");
         }
         V value = length < 0 ? null : stage.valueCodec().decode(records.data(), records.valueStarts()[index], length);
-        EventTime<V> time = stage.eventTime();
         long recordMillis = records.timestamps()[index];
+        EventTime<V> time = stage.eventTime();
         timestampMillis = time == null || length < 0 ? recordMillis : time.millisOf(value, recordMillis);
+        if (rejectsDoubtfulTimes && time != null && time.isDoubtful(timestampMillis, recordMillis)) {
+            throw new BadRecordException("its time, " + timestampMillis + ", is far ahead of its record's, "
+                    + recordMillis + ", and would expire state; see aheadAtMost(...) and allowingFutureTimes()");
+        }
         return value;
     }
 

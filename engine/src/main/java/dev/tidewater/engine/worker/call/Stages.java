@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.call;
 
+import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.port.Coroutine;
@@ -9,7 +10,10 @@ import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.state.StateAccess;
 import dev.tidewater.engine.time.BoundedLateness;
 import dev.tidewater.engine.time.Frontier;
+import dev.tidewater.engine.time.FutureRecords;
+import dev.tidewater.engine.time.JobClock;
 import dev.tidewater.engine.time.KeyedTimer;
+import dev.tidewater.engine.time.RecordTimes;
 import dev.tidewater.engine.time.WatermarkRule;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -31,11 +35,13 @@ public final class Stages {
     private final List<Pool> pools = new ArrayList<>();
     private final Job job;
     private final Layout layout;
+    private final JobClock clock;
     private final List<JobCall<?, ?>> calls = new ArrayList<>();
 
-    public Stages(Job job, Layout layout, Loop loop, IntUnaryOperator maxRecordBytes) {
+    public Stages(Job job, Layout layout, Loop loop, JobClock clock, IntUnaryOperator maxRecordBytes) {
         this.job = job;
         this.layout = layout;
+        this.clock = clock;
         List<String> names = job.stages().stream().map(Stage::name).toList();
         if (!names.equals(layout.inputs().stream().map(Layout.Input::stage).toList())) {
             throw new IllegalStateException("this worker's job has the stages " + names
@@ -43,11 +49,10 @@ public final class Stages {
         }
         for (Stage<?, ?> stage : job.stages()) {
             StateAccess.Shared shared = new StateAccess.Shared();
-            calls.add(new JobCall<>(job, stage, layout, loop::wallMillis, maxRecordBytes, shared, Coroutine::plain));
+            calls.add(new JobCall<>(job, stage, layout, clock, maxRecordBytes, shared, Coroutine::plain));
             pools.add(new Pool(
                     new ArrayDeque<>(),
-                    () -> new JobCall<>(
-                            job, stage, layout, loop::wallMillis, maxRecordBytes, shared, loop::coroutine)));
+                    () -> new JobCall<>(job, stage, layout, clock, maxRecordBytes, shared, loop::coroutine)));
         }
     }
 
@@ -74,6 +79,10 @@ public final class Stages {
         return CallSite.ofTimer(of(partition).stage().name(), layout.locate(partition), timer.name());
     }
 
+    public JobClock clock() {
+        return clock;
+    }
+
     public Layout layout() {
         return layout;
     }
@@ -95,7 +104,7 @@ public final class Stages {
     public Optional<WatermarkRule> newWatermarkRule(int partition, UnaryOperator<BoundedLateness.Timestamps> guard) {
         Stage<?, ?> stage = of(partition).stage();
         if (!stage.isInternal()) {
-            return boundedLateness(stage, guard);
+            return Optional.ofNullable(stage.eventTime()).map(time -> boundedLateness(stage, time, partition, guard));
         }
         return Optional.of(new Frontier(sendersTo(stage).boxed().toList()));
     }
@@ -106,9 +115,13 @@ public final class Stages {
                 .flatMapToInt(sender -> layout.partitionsOf(job.stages().indexOf(sender)));
     }
 
-    private static <V> Optional<WatermarkRule> boundedLateness(
-            Stage<?, V> stage, UnaryOperator<BoundedLateness.Timestamps> guard) {
-        return Optional.ofNullable(stage.eventTime())
-                .map(time -> new BoundedLateness<>(time, stage.valueCodec(), stage.takesTombstones(), guard));
+    private WatermarkRule boundedLateness(
+            Stage<?, ?> stage, EventTime<?> time, int partition, UnaryOperator<BoundedLateness.Timestamps> guard) {
+        int index = layout.locate(partition).index();
+        int partitions = layout.inputs().get(layout.stageOf(partition)).partitions();
+        String skip = "tidewater skip-record --force --stage %s --topic %s --partition %d --offset"
+                .formatted(stage.name(), stage.input(), index);
+        return new BoundedLateness(
+                time, guard.apply(new RecordTimes<>(stage, index, partitions)), new FutureRecords(time, clock, skip));
     }
 }

@@ -3,10 +3,10 @@ package dev.tidewater.engine.worker.call;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.Timers;
+import dev.tidewater.engine.time.TimeOfDay;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
-import java.util.function.LongSupplier;
 
 /** The timers that one call set and cancelled, kept apart until it has returned. */
 public final class TimerChanges implements Timers {
@@ -14,7 +14,7 @@ public final class TimerChanges implements Timers {
 
     private final Stage<?, ?> stage;
     private final boolean hasEventTime;
-    private final LongSupplier wallMillis;
+    private final TimeOfDay clock;
 
     /** Whether each is to be set. */
     private final Map<Timer, Boolean> changes = new LinkedHashMap<>();
@@ -22,10 +22,10 @@ public final class TimerChanges implements Timers {
     private long watermark;
     private long leastNowMillis;
 
-    TimerChanges(Stage<?, ?> stage, boolean hasEventTime, LongSupplier wallMillis) {
+    TimerChanges(Stage<?, ?> stage, boolean hasEventTime, TimeOfDay clock) {
         this.stage = stage;
         this.hasEventTime = hasEventTime;
-        this.wallMillis = wallMillis;
+        this.clock = clock;
     }
 
     void begin(long newWatermark, long newLeastNowMillis) {
@@ -63,7 +63,12 @@ public final class TimerChanges implements Timers {
 
     @Override
     public long nowMillis() {
-        return Math.max(wallMillis.getAsLong(), leastNowMillis);
+        return Math.max(clock.nowMillis(), leastNowMillis);
+    }
+
+    @Override
+    public long latestNowMillis() {
+        return Math.max(clock.latestMillis(), leastNowMillis);
     }
 
     @Override

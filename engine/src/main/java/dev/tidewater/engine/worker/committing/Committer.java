@@ -219,12 +219,12 @@ public final class Committer {
     }
 
     /**
-     * A time of day that has surely passed. An idle watermark can never be taken back, so it goes by the brokers' clocks,
-     * which only a commit can tell, and allows for how roughly they are known.
+     * A time of day that has surely passed. An idle watermark can never be taken back, so it goes by the lower of this
+     * machine's clock and the brokers', which only a commit can tell, and allows for how roughly they are known.
      */
     public long earliestMillis() {
         Log log = facilities.ports().log();
-        return counted == 0 ? 0 : log.nowMillis() - BrokerClock.TOLERANCE_MILLIS;
+        return counted == 0 ? 0 : Math.min(log.nowMillis(), loop.wallMillis()) - BrokerClock.TOLERANCE_MILLIS;
     }
 
     /** The number of the last commit that counts. */

@@ -284,7 +284,7 @@ final class CallWindow {
     private boolean searchEvents() {
         long before = calls.lastEventOffset();
         if (eventsToStart.isEmpty() && calls.eventShare.hasRoomForCall()) {
-            long wallMillis = timers == null ? 0 : loop.wallMillis();
+            long wallMillis = timers == null ? 0 : workshop.stages().clock().nowMillis();
             input.lookAhead((batch, index, watermark) -> {
                 CachedKey key = batch.records().offsets()[index] > before ? keys.keyIfCallable(batch, index) : null;
                 if (key != null) {
@@ -304,7 +304,7 @@ final class CallWindow {
         if (timers == null || timerTurnsUntilSearch > 0) {
             return;
         }
-        long nowMillis = nowMillis(loop.wallMillis());
+        long nowMillis = nowMillis(workshop.stages().clock().nowMillis());
         Timer.Domain domain = calls.hasProcessingTimers() ? Timer.Domain.PROCESSING_TIME : Timer.Domain.EVENT_TIME;
         long limitMillis = calls.hasProcessingTimers() ? nowMillis : input.readWatermark();
         timers.lookAhead(domain, limitMillis, timer -> calls.of(timer) != null || addTimer(timer, nowMillis));

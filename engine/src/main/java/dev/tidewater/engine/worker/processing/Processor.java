@@ -203,10 +203,14 @@ public final class Processor {
             return Optional.of(window.awaited() instanceof Outcome.Asks ? Wait.SERVICE : Wait.STATE);
         }
         if (!input.isEmpty()) {
-            boolean timersFirst = timers != null && timers.mayBeDue(input.watermark(), loop.wallMillis());
+            boolean timersFirst = timers != null && timers.mayBeDue(input.watermark(), nowMillis());
             return Optional.of(timersFirst ? Wait.TIMERS : Wait.TURN);
         }
         return position() == counted.offset() ? input.waitsFor() : Optional.of(Wait.COMMIT);
+    }
+
+    private long nowMillis() {
+        return workshop.stages().clock().nowMillis();
     }
 
     private long position() {
@@ -223,7 +227,7 @@ public final class Processor {
         if (blockage.isResting()) {
             return false;
         }
-        long wallMillis = timers == null ? 0 : loop.wallMillis();
+        long wallMillis = timers == null ? 0 : nowMillis();
         for (int events = 0; window.awaited() == null; events++) {
             long nowMillis = timers == null ? 0 : window.nowMillis(wallMillis);
             boolean timersFirst = timers != null && timers.mayBeDue(window.watermark(), nowMillis);

@@ -52,9 +52,10 @@ public final class Skips {
         return hungCalls.stream().filter(call -> call.site().equals(site)).findFirst();
     }
 
-    boolean hangsInTimestamp(CallSite site) {
-        return hungCalls.stream()
-                .anyMatch(call -> call.inTimestamp() && call.site().equals(site));
+    boolean forbidsTime(CallSite site) {
+        return find(site).isPresent()
+                || hungCalls.stream()
+                        .anyMatch(call -> call.inTimestamp() && call.site().equals(site));
     }
 
     /** The latest order counts, since a record that the dead-letter topic cannot take may then be dropped. */

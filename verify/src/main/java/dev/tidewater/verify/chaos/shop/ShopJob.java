@@ -24,7 +24,8 @@ import java.util.function.Function;
 public final class ShopJob implements JobProvider {
     private static final Duration SECOND = Duration.ofSeconds(1);
     private static final long SLOW_ITEM_NANOS = 3_000_000;
-    private static final EventTime<Sale> TIME = EventTime.of(Sale::millis, Duration.ofSeconds(2));
+    private static final EventTime<Sale> TIME =
+            EventTime.of(Sale::millis, Duration.ofSeconds(2)).allowingFutureTimes();
     private static final ValueSpec<String> SOLD = new ValueSpec<>("sold", Codecs.STRING);
 
     @Override

@@ -102,6 +102,7 @@ public final class Alarms {
 
         private EventTime<Call> eventTime(String lateTopic) {
             EventTime<Call> time = EventTime.of(Call::millis, Duration.ofMillis(latenessMillis))
+                    .allowingFutureTimes()
                     .lateTo(lateTopic);
             return idleMillis == 0 ? time : time.idleAfter(Duration.ofMillis(idleMillis));
         }

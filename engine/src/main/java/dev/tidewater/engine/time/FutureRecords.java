@@ -1,0 +1,72 @@
+package dev.tidewater.engine.time;
+
+import dev.tidewater.api.EventTime;
+import java.time.Instant;
+import java.util.Objects;
+import java.util.Optional;
+
+/**
+ * Stops a range before a record that would put its watermark in the future, and that the log cannot expose, because its Kafka
+ * timestamp is as wrong as its time. Only a clock can tell. Ranges read at different times, so the clock may make one wait, but
+ * never decides what the watermark is.
+ */
+public final class FutureRecords {
+    private static final long NO_OFFSET = -1;
+
+    private final boolean allowed;
+    private final long mostAheadMillis;
+    private final JobClock clock;
+    private final String remedy;
+
+    /** A time that a record has had and the clock has reached. The clock is read only for a later one. */
+    private long boundMillis = Long.MIN_VALUE;
+
+    private long heldOffset = NO_OFFSET;
+    private long heldMillis;
+
+    /** If so, the record stays held when its time has come, since those behind it would still be late. */
+    private boolean certain;
+
+    /** @param remedy the command that skips a record of the partition, without the offset */
+    public FutureRecords(EventTime<?> time, JobClock clock, String remedy) {
+        this.allowed = time.allowsFutureTimes();
+        this.mostAheadMillis = Objects.requireNonNullElse(time.mostAhead(), EventTime.USUALLY_AHEAD_AT_MOST)
+                .plus(EventTime.USUALLY_AHEAD_AT_MOST)
+                .toMillis();
+        this.clock = clock;
+        this.remedy = remedy;
+    }
+
+    /** @param millis the record's time, which is {@link WatermarkRule#NONE} once an operator has skipped it */
+    boolean holds(long offset, long millis) {
+        boolean staysHeld = certain && offset == heldOffset && millis == heldMillis;
+        if (!staysHeld && (allowed || !isAhead(millis))) {
+            heldOffset = NO_OFFSET;
+            return false;
+        }
+        heldOffset = offset;
+        heldMillis = millis;
+        certain = clock.knowsBrokersTime();
+        return true;
+    }
+
+    Optional<String> problem() {
+        if (heldOffset == NO_OFFSET) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                ("the record at offset %d came from the future (%s), and would make the events behind it late."
+                                + " Mend its sender's clock and run '%s %d', or if such times are right, upgrade the job with"
+                                + " allowingFutureTimes()")
+                        .formatted(heldOffset, Instant.ofEpochMilli(heldMillis), remedy, heldOffset));
+    }
+
+    private boolean isAhead(long millis) {
+        if (millis <= boundMillis) {
+            return false;
+        }
+        long nowMillis = clock.highestMillis();
+        boundMillis = Math.min(nowMillis, millis);
+        return nowMillis >= EventTime.FIRST_REAL_MILLIS && millis > nowMillis && millis - nowMillis > mostAheadMillis;
+    }
+}

@@ -1,0 +1,67 @@
+package dev.tidewater.engine.time;
+
+import dev.tidewater.api.EventTime;
+import dev.tidewater.api.Partitioner;
+import dev.tidewater.api.Stage;
+import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.port.Records;
+import java.util.Objects;
+
+/** Reads the event time of one partition's records. It goes by the record alone, so all the partition's ranges agree. */
+public final class RecordTimes<K, V> implements BoundedLateness.Timestamps {
+    private final Stage<K, V> stage;
+    private final EventTime<V> time;
+    private final int partition;
+    private final int partitions;
+
+    /** @param partition as Kafka numbers them */
+    public RecordTimes(Stage<K, V> stage, int partition, int partitions) {
+        this.stage = stage;
+        this.time = Objects.requireNonNull(stage.eventTime());
+        this.partition = partition;
+        this.partitions = partitions;
+    }
+
+    /** The time by which a record moves the watermark, or {@link WatermarkRule#NONE} if it is bad. */
+    @Override
+    public long of(Records records, int index) {
+        // A tombstone's Kafka timestamp is by another clock than a field, and may be years ahead of events that are
+        // replayed.
+        return records.valueLengths()[index] < 0 && time.timestamp() != null
+                ? WatermarkRule.NONE
+                : ofEvent(records, index);
+    }
+
+    /** The time by which a record is late or not, or {@link WatermarkRule#NONE} if it is bad. */
+    public long ofEvent(Records records, int index) {
+        int length = records.valueLengths()[index];
+        long recordMillis = records.timestamps()[index];
+        if ((length < 0 && !stage.takesTombstones()) || !isInPlace(records, index)) {
+            return WatermarkRule.NONE;
+        }
+        try {
+            int keyLength = records.keyLengths()[index];
+            if (keyLength >= 0) {
+                var _ = stage.keyCodec().decode(records.data(), records.keyStarts()[index], keyLength);
+            }
+            if (length < 0) {
+                return recordMillis;
+            }
+            return time.millisOf(
+                    stage.valueCodec().decode(records.data(), records.valueStarts()[index], length), recordMillis);
+        } catch (Exception | AssertionError | LinkageError | StackOverflowError _) {
+            // The range that owns the record meets the same error, and rejects it or holds at it.
+            return WatermarkRule.NONE;
+        }
+    }
+
+    private boolean isInPlace(Records records, int index) {
+        if (stage.partitioner() == Partitioner.NONE) {
+            return true;
+        }
+        int start = records.keyStarts()[index];
+        int length = records.keyLengths()[index];
+        return length > 0
+                && Keys.partition(stage.partitioner(), records.data(), start, length, partitions) == partition;
+    }
+}

@@ -1,0 +1,12 @@
+package dev.tidewater.engine.time;
+
+/** Processing time, as a job's calls see it. */
+public interface TimeOfDay {
+    /** Timers fire and state expires by this. Where the time is in doubt, it is the earliest that it can be. */
+    long nowMillis();
+
+    /** A time to live counts from this. Where the time is in doubt, it is the latest that it can be. */
+    default long latestMillis() {
+        return nowMillis();
+    }
+}

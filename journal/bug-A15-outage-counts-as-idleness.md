@@ -1,0 +1,22 @@
+# A15. With idleAfter, an outage of Kafka made events late
+
+**Fixed.** Rank 1, wrong answer.
+
+## How it showed
+A broker was away for longer than the idle timeout. The worker was back before the sender, so the watermark leapt to the present, and 20 of 21 events that the sender had held back were late.
+It was also reported as K8.
+
+## Cause
+The time in which Kafka could not be read counted as time in which the partition was quiet.
+
+## Fix
+The wait for idleness begins again after a read that failed, after a gap of a second more than usual between answers, and after a confirmation of the partition's end that failed or took a second.
+It then lasts at least 20 s, even if some sender's records arrive meanwhile, since librdkafka pauses for up to 12 s between attempts to connect.
+
+It costs time: after such trouble an idle partition's windows close later, and while Kafka stays that slow they do not close.
+
+It does not cover a sender that is cut off while the worker is not, or that takes longer to come back. That is what an idle timeout means. A new owner that has seen no trouble itself
+waits only for the timeout. And if one sender's fresh events arrive before another's old ones, the log says that those are late, with or without `idleAfter`.
+
+## Test
+`TimeUnderFaultsTest.whatASenderHeldBackInAnOutageIsNotLate`, with an offline topic and with paused brokers. Both fail without the fix. On real processes, neither first reproduction has a late event now.

@@ -1,0 +1,27 @@
+# A2. A record that was rejected still moved the watermark
+
+**Fixed.** Rank 1, wrong answer.
+
+## How it showed
+One record had its time in microseconds. It had no key, or the job's own check threw, so it went to the dead letters. The open window closed at once with a count of 1
+in place of 5, and every later record of the partition was late. The job was healthy.
+
+## Cause
+The watermark's rule judged only the value's codec and the timestamp function.
+
+## Fix
+`RecordTimes` gives no time to a record whose key is missing, undecodable or in the wrong partition, or whose value cannot be decoded. The log alone decides each of
+these, so all ranges of a partition still agree. A record that an operator skips gives none either, to the ranges that read it after the order.
+
+A function's verdict depends on its key's state, so other ranges cannot know it. [K10](bug-K10-event-from-the-future.md) covers that case: a time that is far ahead moves
+nothing, whatever the function says.
+
+It costs a hash and a decoding of the key for each record and range, and with `EventTime.ofRecords` also a decoding of the value.
+
+It does not cover a record that the function rejects although its time is believable, which is up to a minute ahead of its Kafka timestamp. That moves the watermark as it would if
+it were accepted. In a backfill, a record with today's time is such a one. A job can check for it in its timestamp function, which every range runs.
+
+## Test
+`WrongTimesTest.aRecordWithAMissingOrUndecodableKeyMovesNoWatermark`, `aValueThatCannotBeDecodedMovesNoWatermarkThatGoesByKafkasTimestamps` and
+`aTimeInMicrosecondsThatTheJobRejectsMovesNoWatermark`, and `TimeUnderFaultsTest.aRecordInTheWrongPartitionMovesNoWatermark`. All fail without the fix.
+On real processes, both first reproductions now give a count of 5, one dead letter and no late event.

@@ -1,0 +1,31 @@
+# K10. One event from the future made its partition late for good
+
+**Fixed.** Rank 1, wrong answer.
+
+## How it showed
+After one event of the year 2100, all 220 events of 20 other keys went to the late topic, no window came, and the job was healthy.
+
+## Cause
+The watermark believed any timestamp unless the job said `aheadAtMost`, and nothing lowers a watermark.
+
+## Fix
+There are two guards, and `EventTime.allowingFutureTimes()` turns both off.
+
+**The log exposes most wrong times.** An event that is more than a minute ahead of its Kafka record's timestamp moves no watermark. It is still processed. Making
+`aheadAtMost` the default would have sent every event of a job that goes by deadlines to the dead letters. As it is, that job loses nothing: its timers wait, and after a
+hundred such events in a row `status` says why. Only a job with state that expires in event time rejects the event, since that call would find its key's state gone.
+
+**If the Kafka timestamp is wrong too, only a clock can tell.** That is always so with `EventTime.ofRecords`. Ranges read at different times, so a clock must not decide
+the watermark. `FutureRecords` therefore stops the partition before a record that is over two minutes ahead of both the worker's clock and the brokers', and `status` gives
+the `skip-record` command. The owner goes on waiting when the record's time has come, since the events behind it would still be late.
+
+A clock before the year 2000 is taken for a test's, and judges nothing. The test kit's starts at 0.
+
+It costs a changed default, and availability: a sender whose records are stamped in the future stops its partition until each is skipped. `LogAppendTime` on the input prevents that.
+
+It does not cover a time within the limit, which `aheadAtMost` can narrow, or a record with a wrong Kafka timestamp that its owner first reads when that time is near or past.
+Neither can put the watermark more than two minutes in the future. A watermark that an earlier build put there stays there.
+
+## Test
+`WrongTimesTest.anEventFromTheFutureMakesNoOtherLateAndCountsWhenItsTimeComes`, `anEventFromTheFutureExpiresNoState` and `aJobWhoseTimesAllLieAheadIsToldWhyItsWindowsStayOpen`, and
+`TimeUnderFaultsTest.aRecordWhoseKafkaTimestampIsFromTheFutureTooWaitsForAnOperator`. All fail without the fix. On real processes the first reproduction now has no late event and all 200 windows.

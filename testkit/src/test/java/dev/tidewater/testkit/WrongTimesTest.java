@@ -1,0 +1,153 @@
+package dev.tidewater.testkit;
+
+import static java.util.Map.entry;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidewater.api.BadRecordException;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.EventTime;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Output;
+import dev.tidewater.api.Ttl;
+import dev.tidewater.api.ValueSpec;
+import dev.tidewater.api.flow.Aggregate;
+import dev.tidewater.api.flow.Pipeline;
+import dev.tidewater.api.flow.Windows;
+import java.time.Duration;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** One record that is bad, or whose time cannot be right, must not harm the others. */
+class WrongTimesTest {
+    private static final long NOW = 1_800_000_000_000L;
+    private static final long DAY = Duration.ofDays(1).toMillis();
+    private static final Output<String, Long> COUNTS = Output.appends("counts", Codecs.STRING, Codecs.LONG);
+    private static final EventTime<Long> BY_FIELD = EventTime.of(Long::longValue, Duration.ZERO);
+
+    @ParameterizedTest
+    @EnumSource
+    void aRecordWithAMissingOrUndecodableKeyMovesNoWatermark(Disruption disruption) {
+        JobHarness job = counting(BY_FIELD, _ -> true, disruption);
+
+        job.input("in", Codecs.BYTES, Codecs.LONG)
+                .send(null, NOW + 5_000)
+                .send(new byte[0], NOW + 5_000)
+                .send(new byte[] {(byte) 0xff}, NOW + 5_000);
+
+        assertThat(job.takeRejects("bad")).hasSize(3);
+        assertThatGoodEventsCount(job);
+    }
+
+    @Test
+    void aValueThatCannotBeDecodedMovesNoWatermarkThatGoesByKafkasTimestamps() {
+        JobHarness job = counting(EventTime.ofRecords(Duration.ZERO), _ -> true, Disruption.NONE);
+
+        job.input("in", Codecs.STRING, Codecs.STRING).send("eve", "no", NOW + 5_000);
+
+        assertThat(job.takeRejects("bad")).hasSize(1);
+        assertThatGoodEventsCount(job);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aTimeInMicrosecondsThatTheJobRejectsMovesNoWatermark(Disruption disruption) {
+        JobHarness job = counting(BY_FIELD, millis -> millis < 2 * NOW, disruption);
+
+        in(job).send("eve", NOW * 1000);
+
+        assertThat(job.takeRejects("bad")).hasSize(1);
+        assertThatGoodEventsCount(job);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void anEventFromTheFutureMakesNoOtherLateAndCountsWhenItsTimeComes(Disruption disruption) {
+        JobHarness job = counting(BY_FIELD, _ -> true, disruption);
+
+        in(job).send("eve", NOW + DAY);
+
+        assertThatGoodEventsCount(job);
+        job.advance(Duration.ofDays(2));
+        in(job).send("bob", job.nowMillis());
+        assertThat(job.take(COUNTS)).containsOnlyOnce(entry("eve", 1L));
+        assertThat(job.takeRejects("bad")).isEmpty();
+    }
+
+    @Test
+    void aJobMayGoByTimesThatLieAhead() {
+        JobHarness job = counting(BY_FIELD.allowingFutureTimes(), _ -> true, Disruption.NONE);
+
+        in(job).send("ann", NOW + DAY).send("ann", NOW + 2 * DAY, NOW + 2 * DAY);
+
+        assertThat(job.take(COUNTS)).containsExactly(entry("ann", 1L));
+    }
+
+    @Test
+    void aJobWhoseTimesAllLieAheadIsToldWhyItsWindowsStayOpen() {
+        JobHarness job = counting(BY_FIELD, _ -> true, Disruption.NONE);
+
+        assertThatThrownBy(() ->
+                        job.atOnce(() -> IntStream.range(0, 100).forEach(i -> in(job).send("ann", NOW + DAY + i))))
+                .hasMessageContaining("event time waits")
+                .hasMessageContaining("allowingFutureTimes()");
+    }
+
+    @Test
+    void anEventFromTheFutureExpiresNoState() {
+        ValueSpec<Long> count = new ValueSpec<>("count", Codecs.LONG);
+        JobHarness job = JobHarness.start(() -> Job.reading("in", Codecs.STRING, Codecs.LONG)
+                .eventTime(BY_FIELD)
+                .deadLetters("bad")
+                .expiring(count, Ttl.inEventTime(Duration.ofHours(1)))
+                .process((_, _, context) ->
+                        context.state(count).set(context.state(count).orElse(0L) + 1)));
+        job.advanceTo(NOW);
+
+        in(job).send("ann", NOW).send("bob", NOW).send("ann", NOW + DAY);
+        in(job).send("ann", NOW + 1).send("bob", NOW + 1);
+
+        assertThat(job.state("in", "ann", count)).isEqualTo(2);
+        assertThat(job.state("in", "bob", count)).isEqualTo(2);
+        assertThat(job.takeRejects("bad")).hasSize(1);
+    }
+
+    private static void assertThatGoodEventsCount(JobHarness job) {
+        in(job).send("ann", NOW, NOW).send("ann", NOW + 1, NOW + 1).send("ann", NOW + 1_000, NOW + 1_000);
+        assertThat(job.takeRejects("late")).isEmpty();
+        assertThat(job.take(COUNTS)).containsExactly(entry("ann", 2L));
+    }
+
+    private static Input<String, Long> in(JobHarness job) {
+        return job.input("in", Codecs.STRING, Codecs.LONG);
+    }
+
+    /** Counts each key's events by the second. An event is its time. */
+    private static JobHarness counting(EventTime<Long> time, LongPredicate check, Disruption disruption) {
+        JobHarness job = JobHarness.start(
+                () -> {
+                    Pipeline pipeline = new Pipeline();
+                    pipeline.from(Job.reading("in", Codecs.STRING, Codecs.LONG)
+                                    .eventTime(time.lateTo("late"))
+                                    .deadLetters("bad"))
+                            .filter(millis -> {
+                                if (!check.test(millis)) {
+                                    throw new BadRecordException("the time is wrong");
+                                }
+                                return true;
+                            })
+                            .byKey()
+                            .window(Windows.tumbling(Duration.ofSeconds(1)))
+                            .aggregate("count", Aggregate.count())
+                            .map(window -> window.value())
+                            .to(COUNTS);
+                    return pipeline.job();
+                },
+                disruption);
+        job.advanceTo(NOW);
+        return job;
+    }
+}

@@ -1,0 +1,228 @@
+package dev.tidewater.verify.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.EventTime;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Output;
+import dev.tidewater.api.Stage;
+import dev.tidewater.api.Timer;
+import dev.tidewater.api.Ttl;
+import dev.tidewater.api.ValueSpec;
+import dev.tidewater.engine.port.OutputRecords.Entry;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.CallSite;
+import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.verify.sim.clients.Operator;
+import dev.tidewater.verify.sim.cluster.Cluster;
+import dev.tidewater.verify.sim.cluster.Scenario;
+import dev.tidewater.verify.sim.world.Dice;
+import dev.tidewater.verify.sim.world.Timeline;
+import dev.tidewater.verify.sim.world.Trace;
+import dev.tidewater.verify.sim.world.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A wrong clock or an outage may cost time, but makes no good event late and expires no state. */
+class TimeUnderFaultsTest {
+    private static final long HOUR = 3_600_000;
+    private static final Output<String, String> OUT = Output.appends("out", Codecs.STRING, Codecs.STRING);
+    private static final ValueSpec<Boolean> SEEN = new ValueSpec<>("seen", Codecs.BOOLEAN);
+
+    private final Scenario scenario = Scenario.ofFleet(2);
+    private final World world = World.create(new Dice(1).fork());
+    private final List<String> published = new ArrayList<>();
+    private Cluster cluster;
+    private Operator operator;
+
+    @ParameterizedTest
+    @ValueSource(longs = {2 * HOUR, -2 * HOUR})
+    void aClockThatJumpsForAWhileExpiresNoStateAndFiresNoTimer(long skewMillis) {
+        start(TimeUnderFaultsTest::dropsRepeats, 0);
+        send("before", now());
+        runSeconds(1);
+
+        setWorkersClocks(skewMillis);
+        send("during", now());
+        runSeconds(5);
+        setWorkersClocks(0);
+        runSeconds(2);
+        send("before", now());
+        send("during", now());
+        runSeconds(5);
+
+        assertThat(published).containsExactly("out before", "out during");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {2 * HOUR, -2 * HOUR})
+    void stateThatIsWrittenOnAMachineWhoseClockWasAlwaysWrongLivesItsTime(long skewMillis) {
+        start(
+                () -> source().expiring(SEEN, Ttl.inProcessingTime(Duration.ofHours(1)))
+                        .process((key, _, context) -> {
+                            context.emit(OUT, key, "" + context.state(SEEN).orElse(false));
+                            context.state(SEEN).set(true);
+                        }),
+                skewMillis);
+        List<String> values = new ArrayList<>();
+        send("ann", now());
+        runSeconds(1);
+
+        setWorkersClocks(0);
+        runSeconds(2);
+        send("ann", now());
+        runSeconds(5);
+
+        cluster.kafka()
+                .partitions("out")
+                .forEach(partition -> partition.showRecords((_, record) -> values.add(text(record.value()))));
+        assertThat(values).containsExactly("false", "true");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whatASenderHeldBackInAnOutageIsNotLate(boolean brokersArePaused) {
+        start(() -> timed(byField().idleAfter(Duration.ofSeconds(5))), 0);
+        send("ann", now());
+        runSeconds(1);
+        long madeMillis = now();
+
+        List<Runnable> mends = brokersArePaused
+                ? IntStream.range(0, 3)
+                        .mapToObj(i -> cluster.kafka().broker(i).pause())
+                        .toList()
+                : List.of(cluster.kafka().takeOffline("in"));
+        runSeconds(10);
+        mends.forEach(Runnable::run);
+        runSeconds(12);
+        send("ann", madeMillis);
+        runSeconds(2);
+        assertThat(published).containsExactly("out ann", "out ann");
+
+        runSeconds(25);
+        send("ann", madeMillis + 1);
+        runSeconds(2);
+        assertThat(published).as("once the partition is really idle").endsWith("late ann");
+    }
+
+    @Test
+    void aRecordInTheWrongPartitionMovesNoWatermark() {
+        start(() -> timed(byField()), 0);
+        String stranger = IntStream.range(0, 100)
+                .mapToObj(i -> "k" + i)
+                .filter(key -> scenario.partitionOf(key) != scenario.partitionOf("ann"))
+                .findFirst()
+                .orElseThrow();
+
+        produce(scenario.partitionOf("ann"), stranger, now() + 30_000, now());
+        send("ann", now());
+        runSeconds(5);
+
+        assertThat(published).containsExactlyInAnyOrder("bad " + stranger, "out ann");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRecordWhoseKafkaTimestampIsFromTheFutureTooWaitsForAnOperator(boolean byField) {
+        start(() -> timed(byField ? byField() : EventTime.ofRecords(Duration.ZERO)), 0);
+        int partition = scenario.partitionOf("ann");
+        send("ann", now());
+        long offset = produce(partition, "ann", now() + 130_000, now() + 130_000);
+        send("ann", now());
+
+        runSeconds(20);
+        assertThat(published).containsExactly("out ann");
+        assertThat(problems())
+                .anyMatch(problem -> problem.contains("came from the future")
+                        && problem.contains("--topic in --partition " + partition + " --offset " + offset));
+
+        CallSite site = CallSite.ofRecord("in", new Partition("in", partition), offset);
+        operator.client().remedy(new Remedy.SkipRecord(site, true, true), true, _ -> {});
+        runSeconds(10);
+        assertThat(published).containsExactlyInAnyOrder("out ann", "bad ann", "out ann");
+        assertThat(problems()).isEmpty();
+    }
+
+    private static Stage.Builder<String, Long> source() {
+        return Job.reading("in", Codecs.STRING, Codecs.LONG).deadLetters("bad").writing(OUT);
+    }
+
+    private static EventTime<Long> byField() {
+        return EventTime.of(Long::longValue, Duration.ofSeconds(2));
+    }
+
+    private static Job timed(EventTime<Long> time) {
+        return source().eventTime(time.lateTo("late")).process((key, _, context) -> context.emit(OUT, key, ""));
+    }
+
+    private static Job dropsRepeats() {
+        return source().expiring(SEEN, Ttl.inProcessingTime(Duration.ofHours(1)))
+                .onTimer((key, _, context) -> context.emit(OUT, "the timer of " + key, ""))
+                .process((key, _, context) -> {
+                    if (context.state(SEEN).get() == null) {
+                        context.state(SEEN).set(true);
+                        context.timers()
+                                .set(Timer.inProcessingTime(context.timers().nowMillis() + HOUR));
+                        context.emit(OUT, key, "");
+                    }
+                });
+    }
+
+    private void start(Supplier<Job> job, long skewMillis) {
+        Trace.silence();
+        cluster = new Cluster(world, scenario, _ -> job.get());
+        cluster.kafka().observe((partition, _, record) -> {
+            if (List.of("out", "late", "bad").contains(partition.topic())) {
+                published.add(partition.topic() + " " + text(record.key()));
+            }
+        });
+        cluster.onWorkerStart((machine, _) -> machine.loop().setWallSkewMillis(skewMillis));
+        cluster.start();
+        operator = new Operator(world, scenario, cluster, Optional::empty);
+        operator.client().command(new Command.Rescale(1), _ -> {});
+        runSeconds(5);
+    }
+
+    private List<String> problems() {
+        List<Result<JobStatus>> answers = new ArrayList<>();
+        operator.client().status(answers::add);
+        runSeconds(1);
+        return ((Result.Ok<JobStatus>) answers.getFirst()).value().problems();
+    }
+
+    private void setWorkersClocks(long skewMillis) {
+        cluster.workers().forEach(worker -> worker.loop().setWallSkewMillis(skewMillis));
+    }
+
+    private void send(String key, long millis) {
+        produce(scenario.partitionOf(key), key, millis, now());
+    }
+
+    private long produce(int partition, String key, long millis, long stampMillis) {
+        Entry record = new Entry(Codecs.STRING.encode(key), Codecs.LONG.encode(millis), List.of());
+        return cluster.kafka().partitions("in").get(partition).produce(List.of(record), stampMillis, 0);
+    }
+
+    private static String text(byte[] bytes) {
+        return Codecs.STRING.decode(bytes, 0, bytes.length);
+    }
+
+    private long now() {
+        return world.timeline().wallMillis();
+    }
+
+    private void runSeconds(int seconds) {
+        world.timeline().runFor(seconds * Timeline.SECONDS);
+    }
+}
