@@ -13,10 +13,13 @@ The time in which Kafka could not be read counted as time in which the partition
 The wait for idleness begins again after a read that failed, after a gap of a second more than usual between answers, and after a confirmation of the partition's end that failed or took a second.
 It then lasts at least 20 s, even if some sender's records arrive meanwhile, since librdkafka pauses for up to 12 s between attempts to connect.
 
+The time that an idle watermark follows is now the lower of the worker's and the brokers', so one broker whose clock is ahead does not move it either. That is the first half of K29.
+
 It costs time: after such trouble an idle partition's windows close later, and while Kafka stays that slow they do not close.
 
 It does not cover a sender that is cut off while the worker is not, or that takes longer to come back. That is what an idle timeout means. A new owner that has seen no trouble itself
 waits only for the timeout. And if one sender's fresh events arrive before another's old ones, the log says that those are late, with or without `idleAfter`.
 
 ## Test
-`TimeUnderFaultsTest.whatASenderHeldBackInAnOutageIsNotLate`, with an offline topic and with paused brokers. Both fail without the fix. On real processes, neither first reproduction has a late event now.
+`TimeUnderFaultsTest.whatASenderHeldBackInAnOutageIsNotLate`, with an offline topic and with paused brokers. Both fail without the fix,
+as does `aBrokersClockThatIsAheadMakesNoEventLate`. On real processes, neither first reproduction has a late event now.

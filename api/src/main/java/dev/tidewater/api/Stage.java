@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param takesTombstones whether the function is given records with no value, as null
  * @param deadLetterTopic where bad records go; without one, a bad record holds its range
  * @param warmsUp whether spare workers may run it on samples of the input
+ * @param onLate is given the events that go to the late topic
  */
 public record Stage<K, V>(
         String name,
@@ -30,7 +31,8 @@ public record Stage<K, V>(
         @Nullable View<K> view,
         boolean warmsUp,
         KeyedFunction<K, V> function,
-        @Nullable TimerFunction<K> onTimer) {
+        @Nullable TimerFunction<K> onTimer,
+        @Nullable KeyedFunction<K, V> onLate) {
 
     public Stage {
         states = List.copyOf(states);
@@ -80,6 +82,7 @@ public record Stage<K, V>(
         private @Nullable View<K> view;
         private boolean warmsUp = true;
         private @Nullable TimerFunction<K> onTimer;
+        private @Nullable KeyedFunction<K, V> onLate;
 
         Builder(String input, boolean isInternal, Codec<K> keyCodec, Codec<V> valueCodec) {
             this.name = input;
@@ -159,6 +162,15 @@ public record Stage<K, V>(
         }
 
         /**
+         * Is given each event that goes to the {@linkplain EventTime#lateTo late topic}, with the earliest timestamp that is not
+         * late. This is how a table's late changes reach its joins.
+         */
+        public Builder<K, V> onLate(KeyedFunction<K, V> onLate) {
+            this.onLate = onLate;
+            return this;
+        }
+
+        /**
          * Declares a value with a time to live, which each write renews. An upgrade may change the lifetime, but not add
          * or remove it: such a state is stored differently, under its name and {@code .ttl}.
          */
@@ -197,7 +209,8 @@ public record Stage<K, V>(
                     expiry.aroundReads(view),
                     warmsUp,
                     expiry.aroundEvents(function),
-                    expiry.aroundTimers(onTimer))));
+                    expiry.aroundTimers(onTimer),
+                    onLate == null ? null : expiry.aroundEvents(onLate))));
         }
     }
 }

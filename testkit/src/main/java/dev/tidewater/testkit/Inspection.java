@@ -75,6 +75,7 @@ final class Inspection {
                         : (key, timer, context) -> {
                             timerCalls++;
                             onTimer.onTimer(key, timer, context);
-                        });
+                        },
+                stage.onLate());
     }
 }

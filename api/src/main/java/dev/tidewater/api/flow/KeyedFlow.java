@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,13 +73,14 @@ public final class KeyedFlow<K, V> {
      * @param joiner is given an empty row if the table has none for the key, so that no record is lost unseen
      */
     public <T, R> Flow<K, R> join(String name, Table<K, T> table, BiFunction<V, Optional<T>, R> joiner) {
-        KeyedFlow<K, Optional<T>> changes = table.changes();
-        return connect(changes)
-                .attach(
-                        name,
-                        null,
-                        (named, next) ->
-                                new TableJoin<>(named, changes.valueCodec(), changes.inTimeOrder, joiner, next));
+        KeyedFlow<K, Optional<T>> changes = table.allChanges();
+        KeyedFlow<K, Either<V, Optional<T>>> both = connect(changes);
+        ToLongFunction<T> timeField = both.inTimeOrder ? table.timeField() : null;
+        return both.attach(
+                name,
+                null,
+                (named, next) ->
+                        new TableJoin<>(named, changes.valueCodec(), changes.inTimeOrder, timeField, joiner, next));
     }
 
     /**

@@ -1,6 +1,7 @@
 package dev.tidewater.api.flow;
 
 import dev.tidewater.api.Codec;
+import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
@@ -10,6 +11,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Where a job of operators is described: start flows with {@link #from}, and finish with {@link #job}. */
 public final class Pipeline {
@@ -27,13 +30,20 @@ public final class Pipeline {
             throw new IllegalArgumentException("a flow holds no nulls, so it cannot take the tombstones of "
                     + stage.settings().input() + "; read that with table(...)");
         }
-        return start(stage);
+        return start(stage, stage.input());
     }
 
-    /** A topic as each key's latest value. A tombstone deletes its key. */
+    /** A topic as each key's latest value. A tombstone deletes its key. A late change goes to the late topic, and still counts. */
     public <K, V> Table<K, V> table(Stage.Builder<K, V> source) {
         StagePlan<K, V> stage = addStage(source.takingTombstones(), List.of());
-        return new Table<>(start(stage).map(Optional::ofNullable).byKey(Packing.optional(valueCodecOf(stage))));
+        Branches<K, V> all = new Branches<>();
+        stage.input().add(all);
+        source.onLate(all::accept);
+        Codec<Optional<V>> codec = Packing.optional(valueCodecOf(stage));
+        return new Table<>(
+                start(stage, stage.input()).map(Optional::ofNullable).byKey(codec),
+                start(stage, all).map(Optional::ofNullable).byKey(codec),
+                timeFieldOf(stage));
     }
 
     /**
@@ -66,15 +76,20 @@ public final class Pipeline {
     }
 
     @SuppressWarnings("unchecked") // The stage was made by a builder of these types.
-    private <K, V> Flow<K, V> start(StagePlan<K, V> stage) {
+    private <K, V> Flow<K, V> start(StagePlan<K, V> stage, Branches<K, V> records) {
         Stage<K, V> settings = (Stage<K, V>) stage.settings();
         boolean isAtHome = settings.partitioner() != Partitioner.NONE;
-        return new Flow<>(
-                new Place<>(this, stage, settings.keyCodec(), isAtHome), stage.input(), settings.valueCodec());
+        return new Flow<>(new Place<>(this, stage, settings.keyCodec(), isAtHome), records, settings.valueCodec());
     }
 
     @SuppressWarnings("unchecked") // As above.
     private static <V> Codec<V> valueCodecOf(StagePlan<?, V> stage) {
         return (Codec<V>) stage.settings().valueCodec();
+    }
+
+    @SuppressWarnings("unchecked") // As above.
+    private static <V> @Nullable ToLongFunction<V> timeFieldOf(StagePlan<?, V> stage) {
+        EventTime<V> time = (EventTime<V>) stage.settings().eventTime();
+        return time == null ? null : time.timestamp();
     }
 }

@@ -1,16 +1,40 @@
 package dev.tidewater.api.flow;
 
 import java.util.Optional;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Each key's latest value, for {@link KeyedFlow#join} and {@link KeyedFlow#joinAsOf}. Each join keeps its own copy. */
 public final class Table<K, V> {
     private final KeyedFlow<K, Optional<V>> changes;
+    private final KeyedFlow<K, Optional<V>> allChanges;
+    private final @Nullable ToLongFunction<V> timeField;
 
     Table(KeyedFlow<K, Optional<V>> changes) {
-        this.changes = changes;
+        this(changes, changes, null);
     }
 
-    /** The updates one by one. A deletion is empty. */
+    Table(
+            KeyedFlow<K, Optional<V>> changes,
+            KeyedFlow<K, Optional<V>> allChanges,
+            @Nullable ToLongFunction<V> timeField) {
+        this.changes = changes;
+        this.allChanges = allChanges;
+        this.timeField = timeField;
+    }
+
+    /** With the late ones, each just after the watermark that it met. Without them a row would stay wrong for good. */
+    KeyedFlow<K, Optional<V>> allChanges() {
+        return allChanges;
+    }
+
+    /** Reads a row's time, if that is one of its fields. */
+    @Nullable
+    ToLongFunction<V> timeField() {
+        return timeField;
+    }
+
+    /** The updates one by one, without those that went to the late topic. A deletion is empty. */
     public KeyedFlow<K, Optional<V>> changes() {
         return changes;
     }

@@ -1,38 +1,58 @@
 package dev.tidewater.api.flow;
 
 import dev.tidewater.api.Codec;
+import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
+import dev.tidewater.api.MapSpec;
+import dev.tidewater.api.MapState;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
-/** Keeps a key's row, and joins records with it. Behind a {@link TimeOrder} this is the join as of event time. */
+/**
+ * Keeps a key's row, and joins records with it. Behind a {@link TimeOrder} this is the join as of event time.
+ *
+ * <p>If a row's time is one of its fields, a tombstone's is by another clock, its Kafka record's. Comparing the two could put
+ * a deletion after the insertion that followed it, so between a tombstone and its row's other changes the topic's order decides.
+ */
 final class TableJoin<K, V, T, R> implements TimeOrder.Batched<K, Either<V, Optional<T>>> {
     private final ValueSpec<Optional<T>> row;
     private final boolean sortsChanges;
+    private final @Nullable ToLongFunction<T> timeField;
+
+    /** The changes that are held back, and whether each is a deletion. It is kept only for a table with a time field. */
+    private final MapSpec<Position, Boolean> heldChanges;
+
     private final BiFunction<V, Optional<T>, R> joiner;
     private final Sink<K, R> next;
 
+    /** @param timeField reads a row's time, if that is one of its fields and the join is as of event time */
     TableJoin(
             Name name,
             Codec<Optional<T>> rowCodec,
             boolean sortsChanges,
+            @Nullable ToLongFunction<T> timeField,
             BiFunction<V, Optional<T>, R> joiner,
             Sink<K, R> next) {
         this.row = new ValueSpec<>(name.state("row"), rowCodec);
         this.sortsChanges = sortsChanges;
+        this.timeField = timeField;
+        this.heldChanges = new MapSpec<>(name.state("held-changes"), Position.CODEC, Codecs.BOOLEAN);
         this.joiner = joiner;
         this.next = next;
     }
 
     @Override
     public List<StateSpec> states() {
-        return List.of(row);
+        return timeField == null ? List.of(row) : List.of(row, heldChanges);
     }
 
     @Override
@@ -46,8 +66,37 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Batched<K, Either<V, Opti
         if (either instanceof Either.Left<V, Optional<T>> record) {
             next.accept(key, joiner.apply(record.value(), state.orElse(Optional.empty())), context);
         } else if (either instanceof Either.Right<V, Optional<T>> change) {
-            change.value().ifPresentOrElse(value -> state.set(change.value()), state::clear);
+            if (change.value().isEmpty()) {
+                state.clear();
+            } else if (!isOlderThanRow(change.value().get(), state)) {
+                state.set(change.value());
+            }
         }
+    }
+
+    @Override
+    public void hold(Either<V, Optional<T>> either, TimeOrder<K, Either<V, Optional<T>>> order, Context context) {
+        if (timeField == null || !(either instanceof Either.Right<V, Optional<T>> change)) {
+            order.hold(either, context);
+            return;
+        }
+        MapState<Position, Boolean> held = context.state(heldChanges);
+        boolean deletes = change.value().isEmpty();
+        // A deletion undoes all that arrived before it. One that is held for later must take effect before this change.
+        List<Map.Entry<Position, Boolean>> later =
+                held.entries(Position.firstOf(context.timestampMillis() + 1), Position.firstOf(Long.MAX_VALUE));
+        int undone = later.size();
+        while (!deletes && undone > 0 && !later.get(undone - 1).getValue()) {
+            undone--;
+        }
+        for (Map.Entry<Position, Boolean> entry : later.subList(0, undone)) {
+            held.remove(entry.getKey());
+            order.drop(entry.getKey(), context);
+        }
+        if (!deletes && undone > 0) {
+            held.put(order.hold(new Either.Right<>(Optional.empty()), context), true);
+        }
+        held.put(order.hold(either, context), deletes);
     }
 
     /** Changes go first, in their topic's order unless they are sorted, so that the last of an instant is the one that its records see. */
@@ -59,9 +108,21 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Batched<K, Either<V, Opti
                 changes.add(change.value());
             }
         }
+        if (timeField != null && !changes.isEmpty()) {
+            context.state(heldChanges).removeRange(null, Position.firstOf(context.timestampMillis() + 1));
+        }
         for (Optional<T> change : sortsChanges ? TimeOrder.sorted(changes, row.codec()) : changes) {
             accept(key, new Either.Right<>(change), context);
         }
         values.stream().filter(Either.Left.class::isInstance).forEachOrdered(record -> accept(key, record, context));
+    }
+
+    /** Only a late change can be, since it was given a later time than its own. */
+    private boolean isOlderThanRow(T change, ValueState<Optional<T>> state) {
+        ToLongFunction<T> time = timeField;
+        return time != null
+                && state.orElse(Optional.empty())
+                        .filter(current -> time.applyAsLong(change) < time.applyAsLong(current))
+                        .isPresent();
     }
 }

@@ -7,7 +7,6 @@ import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.MapState;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -22,9 +21,12 @@ final class TimeOrder<K, V> implements Operator<K, V> {
     interface Batched<K, V> extends Operator<K, V> {
         /** @param values in the order in which they arrived */
         void acceptAll(K key, List<V> values, Context context);
-    }
 
-    private record Position(long millis, long number) {}
+        /** Has a record held back as it arrives, and may rearrange the others. */
+        default void hold(V value, TimeOrder<K, V> order, Context context) {
+            order.hold(value, context);
+        }
+    }
 
     private final MapSpec<Long, Long> counts;
     private final MapSpec<Position, V> waiting;
@@ -34,7 +36,7 @@ final class TimeOrder<K, V> implements Operator<K, V> {
 
     TimeOrder(Name name, Codec<V> codec, Operator<K, V> operator) {
         this.counts = new MapSpec<>(name.state("waiting-counts"), Codecs.LONG, Codecs.LONG);
-        this.waiting = new MapSpec<>(name.state("waiting"), new PositionCodec(), codec);
+        this.waiting = new MapSpec<>(name.state("waiting"), Position.CODEC, codec);
         this.tag = name.tag("w");
         this.operator = operator;
         needs.add(Needs.EVENT_TIME);
@@ -65,13 +67,28 @@ final class TimeOrder<K, V> implements Operator<K, V> {
 
     @Override
     public void accept(K key, V value, Context context) {
+        if (operator instanceof Batched<K, V> batched) {
+            batched.hold(value, this, context);
+        } else {
+            hold(value, context);
+        }
+    }
+
+    /** Puts a record behind the others of the call's time. */
+    Position hold(V value, Context context) {
         long millis = context.timestampMillis();
         long count = context.state(counts).getOrDefault(millis, 0L);
         if (count == 0) {
             context.timers().set(Timer.inEventTime(millis).tagged(tag));
         }
         context.state(counts).put(millis, count + 1);
-        context.state(waiting).put(new Position(millis, count), value);
+        Position position = new Position(millis, count);
+        context.state(waiting).put(position, value);
+        return position;
+    }
+
+    void drop(Position position, Context context) {
+        context.state(waiting).remove(position);
     }
 
     @Override
@@ -92,7 +109,7 @@ final class TimeOrder<K, V> implements Operator<K, V> {
     private void release(K key, long millis, Context context) {
         MapState<Position, V> held = context.state(waiting);
         List<V> values = new ArrayList<>();
-        for (Map.Entry<Position, V> entry : held.entries(new Position(millis, 0), new Position(millis + 1, 0))) {
+        for (Map.Entry<Position, V> entry : held.entries(Position.firstOf(millis), Position.firstOf(millis + 1))) {
             values.add(entry.getValue());
             held.remove(entry.getKey());
         }
@@ -101,22 +118,6 @@ final class TimeOrder<K, V> implements Operator<K, V> {
             batched.acceptAll(key, values, context);
         } else {
             sorted(values, waiting.valueCodec()).forEach(value -> operator.accept(key, value, context));
-        }
-    }
-
-    private static final class PositionCodec implements Codec<Position> {
-        @Override
-        public byte[] encode(Position position) {
-            return ByteBuffer.allocate(2 * Long.BYTES)
-                    .putLong(position.millis() ^ Long.MIN_VALUE)
-                    .putLong(position.number())
-                    .array();
-        }
-
-        @Override
-        public Position decode(byte[] bytes, int offset, int length) {
-            ByteBuffer in = ByteBuffer.wrap(bytes, offset, length);
-            return new Position(in.getLong() ^ Long.MIN_VALUE, in.getLong());
         }
     }
 }

@@ -82,7 +82,8 @@ final class StandIn {
                 stage.view(),
                 stage.warmsUp(),
                 stage.function(),
-                stage.onTimer());
+                stage.onTimer(),
+                stage.onLate());
     }
 
     private static void process(Long key, Long millis, Context context) {

@@ -10,8 +10,10 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.Ttl;
 import dev.tidewater.api.ValueSpec;
+import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.Command;
@@ -24,6 +26,7 @@ import dev.tidewater.verify.sim.world.Dice;
 import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.Trace;
 import dev.tidewater.verify.sim.world.World;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,6 +48,7 @@ class TimeUnderFaultsTest {
     private final List<String> published = new ArrayList<>();
     private Cluster cluster;
     private Operator operator;
+    private long brokersSkewMillis;
 
     @ParameterizedTest
     @ValueSource(longs = {2 * HOUR, -2 * HOUR})
@@ -114,6 +118,18 @@ class TimeUnderFaultsTest {
         send("ann", madeMillis + 1);
         runSeconds(2);
         assertThat(published).as("once the partition is really idle").endsWith("late ann");
+    }
+
+    @Test
+    void aBrokersClockThatIsAheadMakesNoEventLate() {
+        start(() -> timed(byField().idleAfter(Duration.ofSeconds(5))), 0);
+        brokersSkewMillis = HOUR;
+        runSeconds(30);
+
+        send("ann", now());
+        runSeconds(2);
+
+        assertThat(published).containsExactly("out ann");
     }
 
     @Test
@@ -188,10 +204,29 @@ class TimeUnderFaultsTest {
             }
         });
         cluster.onWorkerStart((machine, _) -> machine.loop().setWallSkewMillis(skewMillis));
+        cluster.tap((_, ports) -> withSkewedBrokers(ports));
         cluster.start();
         operator = new Operator(world, scenario, cluster, Optional::empty);
         operator.client().command(new Command.Rescale(1), _ -> {});
         runSeconds(5);
+    }
+
+    private Ports withSkewedBrokers(Ports ports) {
+        Log log = (Log) Proxy.newProxyInstance(
+                Log.class.getClassLoader(),
+                new Class<?>[] {Log.class},
+                (_, method, arguments) -> method.getName().equals("nowMillis")
+                        ? ports.log().nowMillis() + brokersSkewMillis
+                        : method.invoke(ports.log(), arguments));
+        return new Ports(
+                ports.loop(),
+                log,
+                ports.network(),
+                ports.tasks(),
+                ports.disk(),
+                ports.store(),
+                ports.random(),
+                ports.witness());
     }
 
     private List<String> problems() {

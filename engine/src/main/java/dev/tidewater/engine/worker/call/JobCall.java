@@ -298,13 +298,14 @@ public final class JobCall<K, V> implements Context {
         emissions.clear();
         replies.rewind();
         try {
+            Outcome outcome = Outcome.DONE;
             if (timer != null) {
                 callTimerFunction(ofKey, timer);
             } else if (!callFunction(Objects.requireNonNull(records))) {
-                return new Outcome.Late();
+                outcome = new Outcome.Late();
             }
             if (parking.isAbandoned() || !isTooLarge(ofKey)) {
-                return Outcome.DONE;
+                return outcome;
             }
             if (!keyIsHot) {
                 throw tooLarge();
@@ -325,6 +326,10 @@ public final class JobCall<K, V> implements Context {
         K decodedKey = decodeKey(batch, index);
         V value = stage.isInternal() ? unwrap(batch, index) : decodeValue(batch, index);
         if (timestampMillis <= watermark && stage.lateTopic() != null) {
+            if (stage.onLate() != null) {
+                timestampMillis = watermark + 1;
+                stage.onLate().process(decodedKey, value, this);
+            }
             return false;
         }
         stage.function().process(decodedKey, value, this);

@@ -280,7 +280,7 @@ public final class Processor {
         boolean done = switch (window.runEvent(key, nowMillis, workshop.draft().mayPutOffEncoding(key))) {
             case Outcome.Done _ -> accept(key);
             case Outcome.Waits _ -> false;
-            case Outcome.Late _ -> rejects.addLate(records, index, input.watermark());
+            case Outcome.Late _ -> rejects.addLate(records, index, input.watermark()) && accept(key);
             case Outcome.Rejected(String reason) -> reject(records, index, reason);
             case Outcome.Failed(Throwable error) -> block(siteOfHead(), "the function threw " + error, error);
         };
