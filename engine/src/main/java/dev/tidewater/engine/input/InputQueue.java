@@ -342,7 +342,10 @@ public final class InputQueue {
         }
     }
 
-    /** The watermark that would hold if the partition really ends where the last read said, unless that is no gain. While there is a problem, only a claim can end it. */
+    /**
+     * The watermark that would hold if the partition really ends where the last read said, unless that is no gain. A claim is
+     * also made while there is a problem, since only its answer can end that.
+     */
     Optional<IdleClaim> takeIdleClaim() {
         long watermark = idleWatermark;
         idleWatermark = WatermarkRule.NONE;

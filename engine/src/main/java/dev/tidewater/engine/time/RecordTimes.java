@@ -36,6 +36,10 @@ public final class RecordTimes<K, V> implements BoundedLateness.Timestamps {
     public long ofEvent(Records records, int index) {
         int length = records.valueLengths()[index];
         long recordMillis = records.timestamps()[index];
+        if (length < 0 && records.keyLengths()[index] < 0 && time.timestamp() == null && time.allowsFutureTimes()) {
+            // Where any Kafka timestamp is believed, an empty record is a tick of the clock. The warm-up has no other.
+            return recordMillis;
+        }
         if ((length < 0 && !stage.takesTombstones()) || !isInPlace(records, index)) {
             return WatermarkRule.NONE;
         }
