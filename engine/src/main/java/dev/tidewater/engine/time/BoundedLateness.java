@@ -4,6 +4,7 @@ import dev.tidewater.api.EventTime;
 import dev.tidewater.engine.port.Records;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 
 /** The watermark of a topic that others write. Other ranges' records count too, so it does not depend on the cuts. */
 public final class BoundedLateness implements WatermarkRule {
@@ -59,7 +60,7 @@ public final class BoundedLateness implements WatermarkRule {
         quietSinceNanos = quiet ? quietSinceNanos : answeredNanos;
         quiet = true;
         interrupted &= answeredNanos - interruptedNanos < RECONNECT_NANOS;
-        return timeout == null || interrupted || answeredNanos - quietSinceNanos < timeout.toNanos()
+        return timeout == null || interrupted || answeredNanos - quietSinceNanos < TimeUnit.NANOSECONDS.convert(timeout)
                 ? NONE
                 : behind(askedMillis - Math.floorMod(askedMillis, IDLE_STEP_MILLIS));
     }

@@ -4,6 +4,7 @@ import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.port.JobFailure;
 import dev.tidewater.engine.port.Records;
 import java.util.Objects;
 
@@ -53,7 +54,8 @@ public final class RecordTimes<K, V> implements BoundedLateness.Timestamps {
             }
             return time.millisOf(
                     stage.valueCodec().decode(records.data(), records.valueStarts()[index], length), recordMillis);
-        } catch (Exception | AssertionError | LinkageError | StackOverflowError _) {
+        } catch (Throwable e) {
+            JobFailure.passOnIfFatal(e);
             // The range that owns the record meets the same error, and rejects it or holds at it.
             return WatermarkRule.NONE;
         }

@@ -2,8 +2,11 @@ package dev.tidewater.node.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.Result;
@@ -61,6 +64,32 @@ class ApiServerTest {
     }
 
     @Test
+    void aPathThatDoesNotExistIsNotTakenForAKeyWithNoState() {
+        byte[] key = "k".getBytes(UTF_8);
+        assertThat(remote.read(key, false)).isPresent();
+        RemoteJob astray = new RemoteJob(List.of(server.url() + "/v1"));
+
+        KnownBug.expectFailure(
+                "N13",
+                "Expecting code to raise a throwable",
+                () -> assertThatThrownBy(() -> astray.read(key, false)).isInstanceOf(ProblemException.class));
+    }
+
+    @Test
+    void aReadGoesOnToTheNextNodeIfTheFirstIsStarting() throws IOException {
+        try (ApiServer starting = ApiServer.bind(
+                new InetSocketAddress("127.0.0.1", 0), "127.0.0.1", Optional.empty(), (_, _) -> Optional.empty())) {
+            RemoteJob both = new RemoteJob(List.of(starting.url(), server.url()));
+
+            KnownBug.expectFailure(
+                    "N13",
+                    "this node is starting",
+                    () -> assertThatCode(() -> both.read("k".getBytes(UTF_8), false))
+                            .doesNotThrowAnyException());
+        }
+    }
+
+    @Test
     void answersAReadWithTheViewAndItsPosition() throws Exception {
         HttpResponse<String> response = send("GET", "/v1/keys/m1", "");
 
@@ -68,6 +97,28 @@ class ApiServerTest {
         assertThat(response.body()).isEqualTo("{\"events\":7}");
         assertThat(response.headers().firstValue("Tidewater-Epoch")).hasValue("5");
         assertThat(response.headers().firstValue("Tidewater-Offset")).hasValue("42");
+    }
+
+    @Test
+    void theRoomThatAnAnswerTookIsFreeOnceItHasBeenSent() throws Exception {
+        server.add(List.of(Route.get(
+                "/all",
+                Route.Access.READ,
+                request -> request.room().take(Runtime.getRuntime().maxMemory())
+                        ? Response.ok("text/plain", new byte[1 << 20])
+                        : Response.error(503, AnswerRoom.FULL))));
+
+        assertThat(send("GET", "/all", "").statusCode()).isEqualTo(200);
+        await().until(() -> send("GET", "/all", "").statusCode() == 200);
+    }
+
+    @Test
+    void anErrorOnARequestsThreadFailsOnlyThatRequest() throws Exception {
+        server.add(List.of(Route.get("/error", Route.Access.READ, _ -> {
+            throw new NoClassDefFoundError("of a codec");
+        })));
+
+        assertThat(send("GET", "/error", "").statusCode()).isEqualTo(500);
     }
 
     @Test
@@ -277,7 +328,7 @@ class ApiServerTest {
         }
 
         @Override
-        public Result<ReadAnswer> read(byte[] key, boolean allowStale) {
+        public Result<ReadAnswer> read(byte[] key, boolean allowStale, AnswerRoom.Claim room) {
             asked.add(HexFormat.of().formatHex(key) + " stale=" + allowStale);
             return readAnswer;
         }

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -23,7 +24,13 @@ class JobsTest {
             import dev.tidewater.api.*;
             public class Mine implements JobProvider {
                 public String name() { return "mine"; }
+                public static class Own implements Runnable { public void run() { throw new Error("own"); } }
+                static int builtByClass;
+                int builtByProvider;
                 public Job job(Parameters parameters) {
+                    if (++builtByClass + ++builtByProvider > 2) {
+                        throw new IllegalStateException("this class or provider has built a job before");
+                    }
                     String topic = com.fasterxml.jackson.core.JsonFactory.onlyInTheirs() + parameters.integer("n", 0);
                     if (Thread.currentThread().getContextClassLoader() != Mine.class.getClassLoader()) {
                         throw new IllegalStateException("the thread's class loader is not the job's");
@@ -60,7 +67,19 @@ class JobsTest {
         Files.writeString(services.resolve(JobProvider.class.getName()), "Mine");
         Files.writeString(
                 Files.createDirectories(classes.resolve("dev/tidewater/api")).resolve("Job.class"), "stale");
-        tool("jar", "cf", directory.resolve("job.jar"), "-C", classes, "Mine.class", "-C", classes, "META-INF");
+        tool(
+                "jar",
+                "cf",
+                directory.resolve("job.jar"),
+                "-C",
+                classes,
+                "Mine.class",
+                "-C",
+                classes,
+                "Mine$Own.class",
+                "-C",
+                classes,
+                "META-INF");
         tool("jar", "cf", directory.resolve("library.jar"), "-C", classes, "com", "-C", classes, "dev");
     }
 
@@ -79,6 +98,36 @@ class JobsTest {
         }
         assertThat(loader.resources("META-INF/services/" + JobProvider.class.getName()))
                 .hasSize(1);
+    }
+
+    @Test
+    void aThreadThatTheJobStartedIsToldFromOneOfOurs() throws Exception {
+        Runnable own = (Runnable) load(null, "job.jar library.jar", null, null)
+                .loader()
+                .loadClass("Mine$Own")
+                .getConstructor()
+                .newInstance();
+        AtomicReference<Throwable> uncaught = new AtomicReference<>();
+
+        Thread.ofPlatform()
+                .uncaughtExceptionHandler((_, failure) -> uncaught.set(failure))
+                .start(own)
+                .join();
+
+        assertThat(uncaught.get()).matches(Jobs::endedOwnThread);
+        assertThatThrownBy(own::run).matches(failure -> !Jobs.endedOwnThread(failure));
+    }
+
+    @Test
+    void theCopyForAWarmUpSharesNeitherTheProviderNorItsStaticFields() {
+        LoadedJob loaded = load(null, "job.jar library.jar", "n=7", "renamed");
+
+        LoadedJob.Copy copy = loaded.another().get();
+
+        assertThat(copy.job().stages().getFirst().input()).isEqualTo("theirs7");
+        assertThat(copy.job().stages().getFirst().function().getClass().getClassLoader())
+                .isSameAs(copy.loader())
+                .isNotSameAs(loaded.loader());
     }
 
     @Test
