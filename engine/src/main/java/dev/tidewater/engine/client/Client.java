@@ -9,6 +9,7 @@ import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.Exchange;
 import dev.tidewater.engine.protocol.Grant;
+import dev.tidewater.engine.protocol.JobId;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Observation;
 import dev.tidewater.engine.protocol.ReadAnswer;
@@ -51,6 +52,9 @@ public final class Client {
     private final Map<String, Routes> routes = new HashMap<>();
 
     private String instance = "";
+
+    /** The job that the routes are of. */
+    private Optional<JobId> routedJob = Optional.empty();
 
     /** The owners of those of a stage's partitions that have been asked for. */
     private record Routes(Partitioner partitioner, int partitions, Map<Integer, List<Grant.Source>> owners) {
@@ -174,6 +178,7 @@ public final class Client {
 
     /** Refreshes a key's route, and passes on what to say if there still is none. */
     private void locate(Request.Read read, Consumer<String> then) {
+        Optional<JobId> asking = exchange.job();
         tryController(new Request.Locate(read.stage(), read.key()), Response.Owners.class, result -> {
             switch (result) {
                 case Result.Ok<Response.Owners>(Response.Owners owners) -> {
@@ -181,6 +186,7 @@ public final class Client {
                         routes.clear();
                         instance = owners.instance();
                     }
+                    routedJob = asking;
                     Routes known = routes.computeIfAbsent(
                             read.stage(), _ -> new Routes(owners.partitioner(), owners.partitions(), new HashMap<>()));
                     known.owners().put(known.partitionOf(read.key()), owners.owners());
@@ -194,6 +200,7 @@ public final class Client {
     private Optional<Address> ownerOf(Request.Read read) {
         int hash = Keys.hash(read.key());
         return Stream.ofNullable(routes.get(read.stage()))
+                .filter(_ -> routedJob.equals(exchange.job()))
                 .flatMap(known -> known.owners().getOrDefault(known.partitionOf(read.key()), List.of()).stream())
                 .filter(owner -> owner.range().slice().contains(hash))
                 .map(Grant.Source::address)

@@ -17,7 +17,9 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.protocol.Exchange;
+import dev.tidewater.engine.protocol.JobId;
 import dev.tidewater.engine.protocol.Observation;
+import dev.tidewater.engine.protocol.OwnJob;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.Settings;
@@ -85,6 +87,7 @@ public final class Controller {
             Scaling scaling,
             Site site) {
         Controller controller = new Controller(ports, settings, jobName, job, controllers, origin, scaling, site);
+        OwnJob.watch(ports, settings, controller.topics, controller.exchange, () -> {});
         controller.standBy();
         return controller;
     }
@@ -102,6 +105,12 @@ public final class Controller {
         leader = null;
         waiting = Client.NOT_LEADING;
         exchange.handleWith(new Exchange.Handler() {
+            /** It only ever says what it waits for, which a node that cannot reach Kafka either may hear too. */
+            @Override
+            public Optional<String> objectionTo(JobId sender) {
+                return exchange.job().filter(sender::contradicts).map(own -> own.objectionTo(sender));
+            }
+
             @Override
             public void onRequest(Request request, Consumer<Response> reply) {
                 String why = obstacle.current()
@@ -133,6 +142,8 @@ public final class Controller {
             ports.witness().saw(Rare.CONTROLLER_TOOK_OVER);
         }
         obstacle.clear();
+        JobId id = new JobId(topics.job(), log.topicId());
+        exchange.speakFor(id);
         Lifetime lifetime = new Lifetime(ports);
         Decisions decisions = new Decisions(lifetime.ports(), settings, log, state, generation, () -> {
             LOG.warn("Another controller has claimed the job; standing by");
@@ -153,7 +164,7 @@ public final class Controller {
                             context,
                             origin,
                             generation,
-                            () -> leader = Leader.start(context, scaling, site, generation)));
+                            () -> leader = Leader.start(context, id, scaling, site, generation)));
         });
     }
 }

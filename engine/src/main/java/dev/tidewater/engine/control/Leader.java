@@ -30,6 +30,7 @@ import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.Exchange;
+import dev.tidewater.engine.protocol.JobId;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Observation;
 import dev.tidewater.engine.protocol.Report;
@@ -49,6 +50,10 @@ final class Leader implements Exchange.Handler {
     private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
 
     private final LeaderContext context;
+
+    /** Stays that of the log which it claimed, even if the name has become another job's. */
+    private final JobId id;
+
     private final ControlState state;
     private final Decisions decisions;
     private final Roster roster;
@@ -69,7 +74,8 @@ final class Leader implements Exchange.Handler {
     private final SavepointTaker savepoints;
     private final Remedies remedies;
 
-    private Leader(LeaderContext unguarded, Scaling scaling, long generation) {
+    private Leader(LeaderContext unguarded, JobId id, Scaling scaling, long generation) {
+        this.id = id;
         StoreGuard guard = StoreGuard.start(unguarded.ports(), unguarded.settings(), () -> {});
         this.context = unguarded.withPorts(guard.ports());
         this.state = context.state();
@@ -104,8 +110,8 @@ final class Leader implements Exchange.Handler {
         overview.alsoReport(hungCalls::problems);
     }
 
-    static Leader start(LeaderContext context, Scaling scaling, Site site, long generation) {
-        Leader leader = new Leader(context, scaling, generation);
+    static Leader start(LeaderContext context, JobId id, Scaling scaling, Site site, long generation) {
+        Leader leader = new Leader(context, id, scaling, generation);
         context.decisions().beforeEach(event -> {
             leader.overview.onEvent(event);
             leader.assignments.onEvent(event);
@@ -123,6 +129,18 @@ final class Leader implements Exchange.Handler {
 
     Observation observe(long lastMillis) {
         return overview.observe(lastMillis);
+    }
+
+    @Override
+    public Optional<String> objectionTo(JobId sender) {
+        if (sender.equals(id)) {
+            return Optional.empty();
+        }
+        return Optional.of(id.objectionTo(sender)
+                + decisions
+                        .obstacle()
+                        .map(_ -> ". That controller " + decisions.delay())
+                        .orElse(""));
     }
 
     @Override
@@ -182,7 +200,7 @@ final class Leader implements Exchange.Handler {
         Term term = heartbeat.term();
         Optional<Member> member = memberOf(term, heartbeat.nonce());
         if (member.isEmpty()) {
-            // A term that this leader has never heard of is either another job's or a later leader's.
+            // A term that this leader has never heard of is an earlier job's or a later leader's.
             evict(heartbeat.address(), heartbeat.nonce());
         } else if (heartbeat.version() <= state.version() && roster.accept(member.get(), heartbeat)) {
             Report report = heartbeat.report();

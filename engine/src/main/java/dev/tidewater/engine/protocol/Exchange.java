@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,11 @@ public final class Exchange implements Network.Listener {
         /** The job whose state it holds, if it holds any. */
         default String instance() {
             return "";
+        }
+
+        /** Why it will have nothing to do with a node of this job, if so, as the predicate of a sentence. */
+        default Optional<String> objectionTo(JobId sender) {
+            return Optional.empty();
         }
 
         default void onNotice(Message.Notice notice) {}
@@ -45,6 +51,8 @@ public final class Exchange implements Network.Listener {
     /** What {@link Network#send} takes. */
     private static final int MOST_MESSAGE_BYTES = 32 << 20;
 
+    private static final Duration BETWEEN_WARNINGS = Duration.ofSeconds(10);
+
     private record Pending(Address peer, Consumer<Result<Response>> then) {}
 
     private final Loop loop;
@@ -53,6 +61,8 @@ public final class Exchange implements Network.Listener {
     private final Map<Address, Long> lastReplyNanos = new HashMap<>();
     private Handler handler = new Handler() {};
     private long nextId;
+    private volatile Optional<JobId> job = Optional.empty();
+    private long nextWarningNanos = Long.MIN_VALUE;
     private volatile @Nullable Consumer<Message> eavesdropper;
 
     public Exchange(Loop loop, Network network, RandomGenerator random) {
@@ -65,6 +75,15 @@ public final class Exchange implements Network.Listener {
 
     public Address address() {
         return network.address();
+    }
+
+    /** The job that this node belongs to. May be called on any thread. */
+    public Optional<JobId> job() {
+        return job;
+    }
+
+    public void speakFor(JobId own) {
+        job = Optional.of(own);
     }
 
     public void handleWith(Handler newHandler) {
@@ -105,7 +124,10 @@ public final class Exchange implements Network.Listener {
                                     case Result.Failed<Response>(Result.Fault fault, String detail) ->
                                         Result.failed(fault, detail);
                                 })));
-        network.send(peer, Lane.URGENT, Message.FORMAT.encode(new Message.Call(id, address(), instance, request)));
+        // A call to a worker names the instance, which tells jobs apart already.
+        Optional<JobId> sender = instance.isEmpty() ? job : Optional.empty();
+        network.send(
+                peer, Lane.URGENT, Message.FORMAT.encode(new Message.Call(id, address(), instance, request, sender)));
         loop.schedule(timeout, () -> onTimeout(id, timeout, request instanceof Request.Fetch ? FETCH_EXTENSIONS : 0));
     }
 
@@ -125,6 +147,11 @@ public final class Exchange implements Network.Listener {
             message = Message.FORMAT.decode(bytes);
         } catch (MalformedException e) {
             LOG.warn("Dropped a message: {}", e.getMessage());
+            return;
+        }
+        Optional<String> objection = message.sender().flatMap(handler::objectionTo);
+        if (objection.isPresent()) {
+            turnAway(message, "the controller at " + address() + " " + objection.get());
             return;
         }
         switch (message) {
@@ -160,6 +187,15 @@ public final class Exchange implements Network.Listener {
         lastReplyNanos.remove(peer);
         giveUpOn(peer);
         handler.onDisconnect(peer);
+    }
+
+    private void turnAway(Message message, String why) {
+        if (message instanceof Message.Call call) {
+            reply(call, new Response.Declined(why));
+        } else if (loop.nanos() >= nextWarningNanos) {
+            nextWarningNanos = loop.nanos() + BETWEEN_WARNINGS.toNanos();
+            LOG.warn("Ignored a worker, since {}", why);
+        }
     }
 
     private void reply(Message.Call call, Response response) {

@@ -17,6 +17,14 @@ public sealed interface Message {
     WireFormat<Message> FORMAT = new WireFormat<>(Message.class, 8);
 
     /**
+     * The sender's job, on all that a controller would otherwise take from anybody. An older build names none, nor does a client
+     * that is no node. What a controller sends is bound to a worker's nonce or to the job's instance.
+     */
+    default Optional<JobId> sender() {
+        return Optional.empty();
+    }
+
+    /**
      * A request that wants one reply.
      *
      * @param instance the job that it is meant for, since ports are reused and all jobs have the same epoch numbers; empty
@@ -27,7 +35,9 @@ public sealed interface Message {
             @Field(1) long id,
             @Field(2) Address caller,
             @Field(3) String instance,
-            @Field(4) Request request) implements Message {}
+            @Field(4) Request request,
+            @Field(5) Optional<JobId> sender)
+            implements Message {}
 
     /** The answer to a call. */
     @Case(2)
@@ -52,18 +62,23 @@ public sealed interface Message {
             @Field(5) boolean tried,
             @Field(6) Optional<String> obstacle,
             @Field(7) StoreCheck store,
-            @Field(8) Optional<String> unreadable)
+            @Field(8) Optional<String> unreadable,
+            @Field(9) Optional<JobId> sender)
             implements Notice {
         public Join unableToRead(String why) {
-            return new Join(job, nonce, info, code, tried, obstacle, store, Optional.of(why));
+            return new Join(job, nonce, info, code, tried, obstacle, store, Optional.of(why), sender);
         }
 
         public Join afterTrial(Optional<String> found) {
-            return new Join(job, nonce, info, code, true, obstacle.or(() -> found), store, Optional.empty());
+            return new Join(job, nonce, info, code, true, obstacle.or(() -> found), store, Optional.empty(), sender);
         }
 
         public Join with(StoreCheck latest) {
-            return new Join(job, nonce, info, code, tried, obstacle, latest, unreadable);
+            return new Join(job, nonce, info, code, tried, obstacle, latest, unreadable, sender);
+        }
+
+        public Join from(Optional<JobId> latest) {
+            return new Join(job, nonce, info, code, tried, obstacle, store, unreadable, latest);
         }
     }
 
@@ -86,7 +101,8 @@ public sealed interface Message {
             @Field(3) Address address,
             @Field(4) long serial,
             @Field(5) long version,
-            @Field(6) Report report)
+            @Field(6) Report report,
+            @Field(7) Optional<JobId> sender)
             implements Notice {}
 
     /**
@@ -101,8 +117,14 @@ public sealed interface Message {
             @Field(2) String worker,
             @Field(3) Optional<CallSite> site,
             @Field(4) String frame,
-            @Field(5) Optional<Epoch> newestEpoch)
-            implements Notice {}
+            @Field(5) Optional<Epoch> newestEpoch,
+            @Field(6) Optional<JobId> sender)
+            implements Notice {
+        /** As an older build sends it. */
+        public Stuck(String job, String worker, Optional<CallSite> site, String frame, Optional<Epoch> newestEpoch) {
+            this(job, worker, site, frame, newestEpoch, Optional.empty());
+        }
+    }
 
     /** Worker to every controller, from another thread, in place of a heartbeat that its engine's thread is too busy to send. */
     @Case(18)
@@ -120,7 +142,8 @@ public sealed interface Message {
             @Field(2) long nonce,
             @Field(3) Address address,
             @Field(4) Optional<HungCall> call,
-            @Field(5) Optional<Epoch> newestEpoch)
+            @Field(5) Optional<Epoch> newestEpoch,
+            @Field(6) Optional<JobId> sender)
             implements Notice {}
 
     /** Controller to worker: all that it is to hold. A higher version replaces a lower. */

@@ -67,7 +67,8 @@ final class Applicant implements Exchange.Handler {
 
     private void ask() {
         if (!over) {
-            controllers.forEach(controller -> exchange.send(controller, join.with(guard.check())));
+            controllers.forEach(controller ->
+                    exchange.send(controller, join.with(guard.check()).from(exchange.job())));
         }
     }
 

@@ -136,6 +136,7 @@ public final class CallWatch {
                 glimpse.call()
                         .map(call -> new HungCall(
                                 call.site(), build, call.inTimestamp(), timeoutMillis, JobFrames.of(frames))),
-                glimpse.newestEpoch());
+                glimpse.newestEpoch(),
+                exchange.job());
     }
 }

@@ -76,7 +76,8 @@ final class ControllerLink {
                 exchange.address(),
                 serial.incrementAndGet(),
                 version,
-                report.get());
+                report.get(),
+                exchange.job());
         // A deposed leader may go on answering, so now and then all are told.
         boolean isSure = heartbeat.serial() % 3 != 0
                 && loop.nanos() - heardNanos

@@ -13,6 +13,7 @@ import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.Exchange;
 import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.OwnJob;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Stance;
 import dev.tidewater.engine.protocol.StoreCheck;
@@ -84,7 +85,7 @@ public final class Worker {
             List<Address> controllers,
             Runnable onDismissed) {
         Worker worker = new Worker(ports, settings, jobName, job, info, controllers, onDismissed);
-        worker.beginLife();
+        OwnJob.watch(ports, settings, worker.topics, worker.exchange, worker::beginLife);
         return worker;
     }
 
@@ -125,7 +126,7 @@ public final class Worker {
     /** Tells the controllers that the loop does not come back. It runs on another thread, so the network must allow that. */
     public void reportStuck(Optional<CallSite> site, String frame) {
         Optional<Epoch> newest = glimpse().flatMap(CallWatch.Glimpse::newestEpoch);
-        Message.Stuck report = new Message.Stuck(topics.job(), info.id(), site, frame, newest);
+        Message.Stuck report = new Message.Stuck(topics.job(), info.id(), site, frame, newest, exchange.job());
         controllers.forEach(controller -> exchange.send(controller, report));
     }
 
@@ -213,7 +214,8 @@ public final class Worker {
                 false,
                 Optional.empty(),
                 StoreCheck.NONE,
-                Optional.empty());
+                Optional.empty(),
+                exchange.job());
         Applicant.Outcome outcome = new Applicant.Outcome() {
             @Override
             public void onAdmitted(Message.Assignment assignment, StoreGuard guard) {
