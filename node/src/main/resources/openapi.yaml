@@ -12,6 +12,7 @@ paths:
       summary: The job's committed view of a key.
       parameters:
         - {name: key, in: path, required: true, description: Percent-encoded bytes., schema: {type: string}}
+        - {name: typed, in: query, description: "Whether a numeric key is given in decimal, and not as its bytes.", schema: {type: boolean}}
         - $ref: "#/components/parameters/stale"
       responses:
         "200":
@@ -60,7 +61,7 @@ paths:
                         offset: {type: integer}
                         value: {description: Of a value or a view; null if there is none.}
                         entries: {type: array, items: {type: object, properties: {at: {}, value: {}}}}
-                        next: {description: "If the limit was reached, where to go on from."}
+                        next: {description: "If the limit was reached, where to go on from. Pass it as from."}
   /v1/savepoints:
     post:
       operationId: takeSavepoint

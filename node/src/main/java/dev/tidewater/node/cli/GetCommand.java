@@ -22,7 +22,10 @@ import picocli.CommandLine.Parameters;
             "With several keys, --state or --stage, it prints a document with one result for each key."
         })
 final class GetCommand implements Runnable {
-    @Parameters(paramLabel = "KEY", arity = "1..*", description = "Sent as UTF-8.")
+    @Parameters(
+            paramLabel = "KEY",
+            arity = "1..*",
+            description = "A number in decimal; any other key is sent as UTF-8.")
     private List<String> keys;
 
     @ArgGroup(multiplicity = "1")
@@ -61,7 +64,7 @@ final class GetCommand implements Runnable {
 
     private byte[] view(String key) {
         return target.job()
-                .read(key.getBytes(UTF_8), stale)
+                .readTyped(key, stale)
                 .orElseThrow(() -> Exit.NO_SUCH_KEY.because("the job has no state for the key '" + key + "'"));
     }
 

@@ -1,5 +1,6 @@
 package dev.tidewater.node.host;
 
+import dev.tidewater.api.Job;
 import dev.tidewater.engine.client.Client;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Command;
@@ -14,6 +15,7 @@ import dev.tidewater.engine.protocol.Verdict;
 import dev.tidewater.node.http.AnswerRoom;
 import dev.tidewater.node.http.JobAccess;
 import dev.tidewater.node.state.EngineAccess;
+import dev.tidewater.node.state.StateRoutes;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -27,11 +29,13 @@ final class LoopAccess implements JobAccess, EngineAccess {
     /** The client answers sooner by itself, unless the loop is stuck. */
     private static final long TIMEOUT_SECONDS = 12;
 
+    private final Job job;
     private final Executor loop;
     private final Client client;
     private final BooleanSupplier warm;
 
-    LoopAccess(Executor loop, Client client, BooleanSupplier warm) {
+    LoopAccess(Job job, Executor loop, Client client, BooleanSupplier warm) {
+        this.job = job;
         this.loop = loop;
         this.client = client;
         this.warm = warm;
@@ -46,6 +50,11 @@ final class LoopAccess implements JobAccess, EngineAccess {
     public Result<ReadAnswer> read(byte[] key, boolean allowStale, AnswerRoom.Claim room) {
         return readAll(List.of(new Request.Read(key, allowStale)), Long.MAX_VALUE, room)
                 .map(List::getFirst);
+    }
+
+    @Override
+    public byte[] keyOf(byte[] given, boolean isTyped) {
+        return StateRoutes.keyOfView(job, given, isTyped);
     }
 
     @Override

@@ -207,7 +207,7 @@ public final class Node {
     private void run(BooleanSupplier warm, Supplier<Client> startEngine) {
         Logs.includeKafkaWarnings();
         loop.execute(() -> {
-            LoopAccess access = new LoopAccess(loop, startEngine.get(), warm);
+            LoopAccess access = new LoopAccess(config.job(), loop, startEngine.get(), warm);
             api.add(Console.routes(access::observe));
             api.add(new StateRoutes(config.job(), access).routes());
             api.add(new SavepointRoutes(config.job(), access, store).routes());

@@ -12,6 +12,13 @@ import dev.tidewater.engine.protocol.Verdict;
 public interface JobAccess {
     Result<ReadAnswer> read(byte[] key, boolean allowStale, AnswerRoom.Claim room);
 
+    /**
+     * The bytes of a key that a caller names. Throws {@link IllegalArgumentException} if the job can have no such key.
+     *
+     * @param isTyped whether a number is given in decimal
+     */
+    byte[] keyOf(byte[] given, boolean isTyped);
+
     Result<JobStatus> status();
 
     Result<Verdict> command(Command command);

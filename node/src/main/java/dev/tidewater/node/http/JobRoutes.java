@@ -66,7 +66,8 @@ final class JobRoutes {
             return Response.error(HTTP_BAD_REQUEST, "name a key after " + KeyPath.PREFIX);
         }
         boolean allowStale = request.isSet("stale");
-        return unlessFailed(job.read(key, allowStale, request.room()), JobRoutes::view);
+        return unlessFailed(
+                job.read(job.keyOf(key, request.isSet("typed")), allowStale, request.room()), JobRoutes::view);
     }
 
     private static Response view(ReadAnswer answer) {

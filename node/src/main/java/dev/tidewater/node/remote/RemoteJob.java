@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -61,7 +62,16 @@ public final class RemoteJob {
     }
 
     public Optional<byte[]> read(byte[] key, boolean allowStale) {
-        Answer answer = get(KeyPath.of(key) + (allowStale ? "?stale=true" : ""));
+        return viewIn(get(KeyPath.of(key) + (allowStale ? "?stale=true" : "")));
+    }
+
+    /** For a key as somebody types it, which for a number is in decimal. */
+    public Optional<byte[]> readTyped(String key, boolean allowStale) {
+        return viewIn(get(
+                KeyPath.of(key.getBytes(StandardCharsets.UTF_8)) + "?typed=true" + (allowStale ? "&stale=true" : "")));
+    }
+
+    private static Optional<byte[]> viewIn(Answer answer) {
         return answer.code() == HTTP_NOT_FOUND ? Optional.empty() : Optional.of(answer.okBody());
     }
 

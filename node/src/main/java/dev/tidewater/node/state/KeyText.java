@@ -2,11 +2,21 @@ package dev.tidewater.node.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Stage;
 import dev.tidewater.engine.port.JobFailure;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Base64;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Turns a key as somebody types it into the bytes that its codec would give it. */
 final class KeyText {
@@ -20,7 +30,75 @@ final class KeyText {
             parser(Codecs.FLOAT, Float::valueOf),
             parser(Codecs.BOOLEAN, Boolean::valueOf));
 
+    private static final Pattern BASE64 = Pattern.compile("\\{\\s*\"base64\"\\s*:\\s*\"([A-Za-z0-9+/=]*)\"\\s*}");
+
     private KeyText() {}
+
+    /**
+     * The key of a stage. Those of a topic that others write are looked up as they are given, since its producer may write a key in
+     * another way than the codec would.
+     */
+    static byte[] toKey(Stage<?, ?> stage, byte[] typed) {
+        Codec<?> codec = stage.keyCodec();
+        if (stage.isInternal() || PARSERS.containsKey(codec)) {
+            return toBytes(codec, typed);
+        }
+        requireDecodable(codec, typed, "");
+        return typed;
+    }
+
+    /** Refuses the digits of a number where its bytes are wanted, if it can tell. */
+    static void requireRawKey(Stage<?, ?> stage, byte[] key) {
+        if (PARSERS.containsKey(stage.keyCodec())) {
+            requireDecodable(stage.keyCodec(), key, "; to give a number in decimal, add ?typed=true");
+        }
+    }
+
+    /** A map's key or a list's position, which may also be given as {@code {"base64":"..."}}. */
+    static byte[] toBound(Codec<?> codec, byte[] typed) {
+        Matcher exact = BASE64.matcher(new String(typed, UTF_8));
+        return exact.matches() ? Base64.getDecoder().decode(exact.group(1)) : toBytes(codec, typed);
+    }
+
+    /** Shows a bound as its value if that can be typed in again, and else as its bytes. */
+    static void writeBound(JsonGenerator out, Codec<?> codec, byte[] bytes) throws IOException {
+        ByteArrayOutputStream shown = new ByteArrayOutputStream();
+        try (JsonGenerator apart = JsonValues.FACTORY.createGenerator(shown)) {
+            JsonValues.write(apart, codec, bytes, 0, bytes.length);
+        }
+        if (comesBack(codec, shown.toByteArray(), bytes)) {
+            out.writeRawValue(shown.toString(UTF_8));
+        } else {
+            JsonValues.write(out, bytes);
+        }
+    }
+
+    private static boolean comesBack(Codec<?> codec, byte[] json, byte[] bytes) throws IOException {
+        try (JsonParser in = JsonValues.FACTORY.createParser(json)) {
+            byte[] typed =
+                    in.nextToken() == JsonToken.VALUE_STRING ? in.getText().getBytes(UTF_8) : json;
+            // A binary codec must not be fed text, which it could take for a huge length.
+            boolean isWorthTrying = PARSERS.containsKey(codec) || Arrays.equals(typed, bytes);
+            return isWorthTrying && Arrays.equals(toBound(codec, typed), bytes);
+        } catch (IllegalArgumentException _) {
+            return false;
+        }
+    }
+
+    private static void requireDecodable(Codec<?> codec, byte[] key, String advice) {
+        try {
+            codec.decode(key, 0, key.length);
+        } catch (Throwable e) {
+            throw unsuited(key, e, advice);
+        }
+    }
+
+    private static IllegalArgumentException unsuited(byte[] typed, Throwable thrown, String advice) {
+        Throwable failure = JobFailure.of(thrown);
+        return new IllegalArgumentException(
+                "'" + new String(typed, UTF_8) + "' does not suit its codec: " + failure.getMessage() + advice,
+                failure);
+    }
 
     /** Numbers are decimal. Any other key is given as its own bytes, which the codec may put in their usual form. */
     static <K> byte[] toBytes(Codec<K> codec, byte[] typed) {
@@ -28,9 +106,8 @@ final class KeyText {
         try {
             Function<String, byte[]> parser = PARSERS.get(codec);
             return parser != null ? parser.apply(text) : codec.encode(codec.decode(typed, 0, typed.length));
-        } catch (Throwable thrown) {
-            Throwable e = JobFailure.of(thrown);
-            throw new IllegalArgumentException("'" + text + "' does not suit its codec: " + e.getMessage(), e);
+        } catch (Throwable e) {
+            throw unsuited(typed, e, "");
         }
     }
 

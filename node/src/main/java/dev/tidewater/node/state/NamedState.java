@@ -17,6 +17,7 @@ import dev.tidewater.engine.protocol.Selection;
 import dev.tidewater.engine.schema.JobSchema;
 import dev.tidewater.engine.wire.ByteWriter;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +79,12 @@ record NamedState(String name, @Nullable StateSpec spec) {
         JsonValues.write(out, subKeyCodec(), cell.name(), start, cell.nameLength() - start);
     }
 
+    /** The same, in a form that can be given as a bound. */
+    void writeBound(JsonGenerator out, CellReader cell) throws IOException {
+        int start = CellNames.stateLength(cell.name(), cell.nameLength());
+        KeyText.writeBound(out, subKeyCodec(), Arrays.copyOfRange(cell.name(), start, cell.nameLength()));
+    }
+
     /** State with a time to live is followed by a field that says when it ends. */
     void writeValue(JsonGenerator out, CellReader cell) throws IOException {
         Codec<?> codec = valueCodec();
@@ -125,7 +132,7 @@ record NamedState(String name, @Nullable StateSpec spec) {
     private byte[] cellName(byte[] typed) {
         return new ByteWriter(32)
                 .write(CellNames.startOf(storedName()))
-                .write(KeyText.toBytes(subKeyCodec(), typed))
+                .write(KeyText.toBound(subKeyCodec(), typed))
                 .toArray();
     }
 }

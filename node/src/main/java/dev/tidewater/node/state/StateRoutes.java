@@ -11,6 +11,7 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.api.StoredState;
 import dev.tidewater.engine.cell.CellReader;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.protocol.Request.Read;
 import dev.tidewater.engine.protocol.Selection;
@@ -54,6 +55,20 @@ public final class StateRoutes {
         return List.of(Route.get("/v1/state", Route.Access.READ, this::read));
     }
 
+    /**
+     * The bytes of the key that a read of the job's view names.
+     *
+     * @param isTyped whether a number is given in decimal
+     */
+    public static byte[] keyOfView(Job job, byte[] given, boolean isTyped) {
+        Stage<?, ?> stage = job.stages().get(Layout.stageNamed(job, "").orElseThrow());
+        if (isTyped) {
+            return KeyText.toKey(stage, given);
+        }
+        KeyText.requireRawKey(stage, given);
+        return given;
+    }
+
     private Response read(Request request) {
         Optional<String> name = request.parameter("name");
         Stage<?, ?> stage = stageFor(request.parameter("stage"), name);
@@ -64,7 +79,7 @@ public final class StateRoutes {
                 request.parameter("limit").map(StateRoutes::limit).orElse(DEFAULT_LIMIT)));
         boolean allowStale = request.isSet("stale");
         List<Read> reads = request.bytesOf("key")
-                .map(key -> new Read(stage.name(), KeyText.toBytes(stage.keyCodec(), key), cells, allowStale))
+                .map(key -> new Read(stage.name(), KeyText.toKey(stage, key), cells, allowStale))
                 .toList();
         if (reads.isEmpty() || reads.size() > MOST_KEYS) {
             throw new IllegalArgumentException("name from 1 to " + MOST_KEYS + " keys, as in ?key=a&key=b");
@@ -159,7 +174,7 @@ public final class StateRoutes {
         out.writeEndArray();
         if (more) {
             out.writeFieldName("next");
-            state.writeSubKey(out, cell);
+            state.writeBound(out, cell);
         }
     }
 

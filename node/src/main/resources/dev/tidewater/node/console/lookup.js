@@ -12,15 +12,15 @@ let latest = 0;
 byId('lookup').onsubmit = (event) => {
   event.preventDefault();
   const key = byId('lookup-key').value;
-  lookUp(key, KEYS + encodeURIComponent(key));
+  lookUp(key, KEYS + encodeURIComponent(key), '?typed=true');
 };
 
-export async function lookUp(key, path) {
+export async function lookUp(key, path, query = '') {
   const mine = ++latest;
   byId('lookup-key').value = key;
   show({ note: 'Asking its owner…' });
   const state = byId('lookup-state').value.trim();
-  const reading = state ? readState(state, path.slice(KEYS.length)) : readView(path);
+  const reading = state ? readState(state, path.slice(KEYS.length)) : readView(path + query);
   const answer = await reading.catch((error) => ({ note: `Could not read it: ${error.message}` }));
   if (mine === latest) show(answer);
 }

@@ -46,6 +46,7 @@ class ApiServerTest {
     private final List<Object> asked = new CopyOnWriteArrayList<>();
     private volatile Result<ReadAnswer> readAnswer = found(Optional.of("{\"events\":7}".getBytes(UTF_8)));
     private volatile Verdict verdict = new Verdict.Planned(3, 2, 1L << 40, 1);
+    private final List<Boolean> typed = new CopyOnWriteArrayList<>();
     private volatile boolean warm;
     private ApiServer server;
     private RemoteJob remote;
@@ -119,6 +120,14 @@ class ApiServerTest {
         })));
 
         assertThat(send("GET", "/error", "").statusCode()).isEqualTo(500);
+    }
+
+    @Test
+    void aKeyThatSomebodyTypedIsMarkedAsSuch() {
+        remote.readTyped("17", true);
+        remote.read(new byte[] {17}, true);
+
+        assertThat(typed).containsExactly(true, false);
     }
 
     @Test
@@ -322,6 +331,12 @@ class ApiServerTest {
     }
 
     private final class ScriptedJob implements JobAccess {
+        @Override
+        public byte[] keyOf(byte[] given, boolean isTyped) {
+            typed.add(isTyped);
+            return given;
+        }
+
         @Override
         public boolean isWarm() {
             return warm;

@@ -241,12 +241,12 @@ public final class HeldRange implements Participant {
         releaseIfSucceeded();
     }
 
-    /** A record that hangs as its time is read gives none, or it would stop every range of its partition as they read past it. */
+    /** A record that hangs as its time is read, or is skipped by force, gives none, or it would stop every range of its partition as they read past it. */
     private BoundedLateness.Timestamps watched(BoundedLateness.Timestamps timestamps) {
         int partition = grant.range().partition();
         Skips skips = workshop.skips();
         return (records, index) -> !skips.isEmpty()
-                        && skips.hangsInTimestamp(workshop.stages().siteOf(partition, records.offsets()[index]))
+                        && skips.forbidsTimestamp(workshop.stages().siteOf(partition, records.offsets()[index]))
                 ? WatermarkRule.NONE
                 : workshop.running().timeOf(timestamps, partition, records, index);
     }

@@ -52,9 +52,11 @@ public final class Skips {
         return hungCalls.stream().filter(call -> call.site().equals(site)).findFirst();
     }
 
-    boolean hangsInTimestamp(CallSite site) {
+    /** Whether even reading a record's time has hung, or may be what kills the workers. */
+    boolean forbidsTimestamp(CallSite site) {
         return hungCalls.stream()
-                .anyMatch(call -> call.inTimestamp() && call.site().equals(site));
+                        .anyMatch(call -> call.inTimestamp() && call.site().equals(site))
+                || ordersFor(site).anyMatch(applied -> ((Remedy.SkipRecord) applied.remedy()).force());
     }
 
     /** The latest order counts, since a record that the dead-letter topic cannot take may then be dropped. */

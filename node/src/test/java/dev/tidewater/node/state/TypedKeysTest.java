@@ -1,0 +1,73 @@
+package dev.tidewater.node.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Job;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+class TypedKeysTest {
+    /** Reads more forms than it writes, as a codec of JSON does. */
+    private static final Codec<String> LENIENT = new Codec<>() {
+        @Override
+        public byte[] encode(String value) {
+            return Codecs.STRING.encode(value);
+        }
+
+        @Override
+        public String decode(byte[] bytes, int offset, int length) {
+            return Codecs.STRING.decode(bytes, offset, length).replace(" ", "");
+        }
+    };
+
+    @Test
+    void aTypedNumberIsNotTakenForTheBytesOfAnother() {
+        Job job = keyedBy(Codecs.KAFKA_INT);
+
+        assertThat(StateRoutes.keyOfView(job, bytes("1234"), true)).isEqualTo(Codecs.KAFKA_INT.encode(1234));
+        assertThat(StateRoutes.keyOfView(job, bytes("1234"), false)).isEqualTo(bytes("1234"));
+        assertThatThrownBy(() -> StateRoutes.keyOfView(job, bytes("17"), false))
+                .isInstanceOf(IllegalArgumentException.class)
+                .hasMessageContaining("typed=true");
+    }
+
+    @Test
+    void aProducersKeyIsLookedUpAsItWasWritten() {
+        byte[] key = bytes("{\"id\": 2}");
+
+        assertThat(KeyText.toKey(keyedBy(LENIENT).stages().getFirst(), key)).isEqualTo(key);
+    }
+
+    @Test
+    void whereAPageEndsCanBeGivenAsTheNextOnesStart() throws IOException {
+        requireBound(Codecs.LONG, Codecs.LONG.encode(-5L), "-5", "-5");
+        requireBound(Codecs.STRING, bytes("a b"), "\"a b\"", "a b");
+        requireBound(Codecs.BYTES, new byte[] {3}, "{\"base64\":\"Aw==\"}", "{\"base64\": \"Aw==\"}");
+        requireBound(LENIENT, bytes("a b"), "{\"base64\":\"YSBi\"}", "{\"base64\":\"YSBi\"}");
+    }
+
+    private static void requireBound(Codec<?> codec, byte[] stored, String shown, String typed) throws IOException {
+        ByteArrayOutputStream text = new ByteArrayOutputStream();
+        try (JsonGenerator out = JsonValues.FACTORY.createGenerator(text)) {
+            KeyText.writeBound(out, codec, stored);
+        }
+        assertThat(text.toString(UTF_8)).isEqualTo(shown);
+        assertThat(KeyText.toBound(codec, bytes(typed))).isEqualTo(stored);
+    }
+
+    private static <K> Job keyedBy(Codec<K> codec) {
+        return Job.reading("in", codec, Codecs.STRING)
+                .answering((_, _) -> new byte[0])
+                .process((_, _, _) -> {});
+    }
+
+    private static byte[] bytes(String text) {
+        return text.getBytes(UTF_8);
+    }
+}
