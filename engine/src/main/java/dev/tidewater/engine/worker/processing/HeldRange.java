@@ -242,7 +242,7 @@ public final class HeldRange implements Participant {
     }
 
     /**
-     * A record that is skipped gives no time, and nor does one that hangs as its time is read. Either could otherwise stop every
+     * A record that is skipped by force gives no time, and nor does one that hangs as its time is read. Either could otherwise stop every
      * range of its partition as they read past it.
      */
     private BoundedLateness.Timestamps watched(BoundedLateness.Timestamps timestamps) {
