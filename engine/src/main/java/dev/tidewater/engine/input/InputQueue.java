@@ -34,18 +34,24 @@ public final class InputQueue {
         final long @Nullable [] watermarks;
 
         final int count;
+
+        /** Where the next read begins. */
+        final long untilOffset;
+
         int taken;
         int seen;
 
-        Share(InputBatch batch, int[] indices, long @Nullable [] watermarks, int count) {
+        Share(InputBatch batch, int[] indices, long @Nullable [] watermarks, int count, long untilOffset) {
             this.batch = batch;
             this.indices = indices;
             this.watermarks = watermarks;
             this.count = count;
+            this.untilOffset = untilOffset;
         }
     }
 
     private static final long UNSEEN = -1;
+    private static final long HELD_RETRY_NANOS = 1_000_000_000;
 
     /** The objects and array headers of a queued batch. A quiet partition's batches have little else. */
     private static final int BYTES_PER_BATCH = 400;
@@ -70,6 +76,9 @@ public final class InputQueue {
 
     /** Why the watermark stands still although the partition seems idle. */
     String idleProblem = "";
+
+    /** When a read of its partition was last answered, or else when it was opened. */
+    long answeredNanos;
 
     long retryAtNanos = Long.MIN_VALUE;
 
@@ -209,7 +218,9 @@ public final class InputQueue {
     }
 
     private Optional<String> readProblem() {
-        return Optional.of(problem.isEmpty() ? idleProblem : problem).filter(text -> !text.isEmpty());
+        return Optional.of(problem.isEmpty() ? idleProblem : problem)
+                .filter(text -> !text.isEmpty())
+                .or(() -> rule == null ? Optional.empty() : rule.problem());
     }
 
     /** Shows each record once, in order, with the watermark that it will have at the head. */
@@ -338,7 +349,8 @@ public final class InputQueue {
                 batch.fromOffset() == records.nextOffset() && readOffset < records.endOffset() && nextRecordBytes == 0;
         if (readOffset < records.nextOffset()) {
             Share share = rule == null || start == null ? shareOf(batch) : timedShareOf(batch, rule, start);
-            readOffset = records.nextOffset();
+            readOffset = share.untilOffset;
+            nextRecordBytes = readOffset == records.nextOffset() ? nextRecordBytes : 0;
             readEnds = readEnds.after(records);
             idleWatermark = WatermarkRule.NONE;
             idleProblem = "";
@@ -351,11 +363,24 @@ public final class InputQueue {
         }
     }
 
-    /** The watermark that would hold if the partition really ends where the last read said, unless that is no gain. */
+    /**
+     * The watermark that would hold if the partition really ends where the last read said, unless that is no gain. A claim is
+     * also made while there is a problem, since only its answer can end that.
+     */
     Optional<IdleClaim> takeIdleClaim() {
         long watermark = idleWatermark;
         idleWatermark = WatermarkRule.NONE;
-        return watermark > readWatermark ? Optional.of(new IdleClaim(this, readOffset, watermark)) : Optional.empty();
+        return watermark > readWatermark || !idleProblem.isEmpty()
+                ? Optional.of(new IdleClaim(this, readOffset, watermark))
+                : Optional.empty();
+    }
+
+    /** See {@link WatermarkRule#onInterruption}. */
+    void onInterruption(long jobNanos) {
+        idleWatermark = WatermarkRule.NONE;
+        if (rule != null) {
+            rule.onInterruption(jobNanos);
+        }
     }
 
     void raiseWatermark(long watermark) {
@@ -370,7 +395,7 @@ public final class InputQueue {
                 indices[count++] = i;
             }
         }
-        return new Share(batch, indices, null, count);
+        return new Share(batch, indices, null, count, batch.records().nextOffset());
     }
 
     private Share timedShareOf(InputBatch batch, WatermarkRule clock, Checkpoint from) {
@@ -378,23 +403,28 @@ public final class InputQueue {
         int[] indices = new int[records.count()];
         long[] watermarks = new long[indices.length];
         int count = 0;
+        long untilOffset = records.nextOffset();
         for (int i = 0; i < indices.length; i++) {
             long offset = records.offsets()[i];
+            long after = WatermarkRule.NONE;
+            // An oversized record will be rejected, and tells nothing of the time.
             boolean whole = !records.isOversized(i);
+            if (offset >= readOffset) {
+                after = whole ? clock.after(records, i) : WatermarkRule.NONE;
+            }
+            if (after == WatermarkRule.HOLD) {
+                untilOffset = offset;
+                retryAtNanos = batch.readNanos() + HELD_RETRY_NANOS;
+                break;
+            }
             if (isOwn(batch.hashes()[i], offset) && (!whole || clock.isEvent(records, i))) {
                 watermarks[count] = Math.max(readWatermark, from.watermarkAt(offset));
                 indices[count++] = i;
             }
-            if (!whole) {
-                // It will be rejected, and tells nothing of the time.
-                continue;
-            }
-            if (offset >= readOffset) {
-                readWatermark = Math.max(readWatermark, clock.after(records, i));
-            }
+            readWatermark = Math.max(readWatermark, after);
         }
-        readWatermark = Math.max(readWatermark, from.watermarkAt(records.nextOffset()));
-        return new Share(batch, indices, watermarks, count);
+        readWatermark = Math.max(readWatermark, from.watermarkAt(untilOffset));
+        return new Share(batch, indices, watermarks, count, untilOffset);
     }
 
     private boolean isOwn(int hash, long offset) {
