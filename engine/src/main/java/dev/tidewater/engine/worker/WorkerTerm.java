@@ -57,6 +57,8 @@ final class WorkerTerm implements Exchange.Handler {
     }
 
     private static final long STEP_NANOS = Duration.ofMillis(1).toNanos();
+    private static final long LONGEST_STEP_NANOS = Duration.ofMillis(20).toNanos();
+    private static final int WORK_PER_SORT = 4;
     private static final int MOST_EARLY_HANDOVERS = 4096;
 
     private final Lifetime lifetime;
@@ -294,7 +296,6 @@ final class WorkerTerm implements Exchange.Handler {
     private void step() {
         stepScheduled = false;
         long startNanos = ports.loop().nanos();
-        long deadlineNanos = startNanos + STEP_NANOS;
         List<HeldRange> inTurn = new ArrayList<>(ranges.values());
         Collections.rotate(inTurn, -firstToRun++);
         inTurn.sort(Comparator.comparingLong(range -> range.placeInBacklog(startNanos, firstToRun)));
@@ -302,6 +303,10 @@ final class WorkerTerm implements Exchange.Handler {
         // A result waits for a turn in every stage, so there no range may have a slow commit to itself.
         boolean sharesCommits = workshop.committer().isSlow()
                 && workshop.inputs().layout().inputs().size() > 1;
+        // Sorting thousands of ranges takes longer than a step, which must not leave them with no time.
+        long sortedNanos = ports.loop().nanos();
+        long deadlineNanos =
+                sortedNanos + Math.clamp(WORK_PER_SORT * (sortedNanos - startNanos), STEP_NANOS, LONGEST_STEP_NANOS);
         boolean more = false;
         for (HeldRange range : inTurn) {
             workshop.committer().beginTurn(sharesCommits ? inTurn.size() : 1);
