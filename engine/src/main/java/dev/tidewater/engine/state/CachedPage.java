@@ -12,7 +12,7 @@ final class CachedPage {
         CELLS_UP_TO_CURSOR
     }
 
-    /** The object, the header of its cells, and a share of its bounds. */
+    /** The object, the header of its cells, and a share of its bounds if they are short. */
     private static final int OVERHEAD_BYTES = 80;
 
     private static final int CACHE_LINE_BYTES = 64;
@@ -66,7 +66,7 @@ final class CachedPage {
     }
 
     int footprint() {
-        return OVERHEAD_BYTES + cells.length;
+        return OVERHEAD_BYTES + cells.length + SharedNames.unsharedBytes(from) + SharedNames.unsharedBytes(until);
     }
 
     Page toPage() {

@@ -109,6 +109,20 @@ class RangeCacheTest {
     }
 
     @Test
+    void longNamesThatBoundAPageCountAsItsMemoryAndAreNotKeptForSharing() {
+        MapSpec<String, String> seen = new MapSpec<>("seen", Codecs.STRING, Codecs.STRING);
+
+        call(0, state -> {
+            state.state(seen).put("x".repeat(5_000), "");
+            return true;
+        });
+
+        assertThat(memory.usedBytes()).as("its cell and two bounds").isGreaterThan(15_000);
+        SharedNames names = new SharedNames();
+        assertThat(names.share(new byte[5_000])).isNotSameAs(names.share(new byte[5_000]));
+    }
+
+    @Test
     void anInheritedPageNeverReplacesAWriteOrADeletion() {
         call(0, state -> set(state, "old"));
         List<Page> old = cache.answer(

@@ -1,0 +1,16 @@
+# S5. Long map keys filled the heap, unseen by the cache's budget
+
+**Fixed.** Rank 3, outage.
+
+## How it showed
+A job that used records of 100 KB as a map's keys ran its worker out of memory after about 3,500 records, while `tidewater_cache_bytes` stayed at its budget.
+
+## Cause
+A page's two bounds are whole names, and `CachedPage.footprint` did not count them. `SharedNames` also kept the last 4,096 names, of any size, after their pages had gone.
+
+## Fix
+Only names of up to 64 bytes are shared. Longer ones count towards their page. So the cache holds about a third as many entries with long keys as it seemed to before.
+
+## Test
+`RangeCacheTest.longNamesThatBoundAPageCountAsItsMemoryAndAreNotKeptForSharing`, which fails without the fix.
+In the first reproduction, run again, all 10,000 records passed and the worker lived.
