@@ -1,8 +1,10 @@
 package dev.tidewater.engine.run;
 
 import dev.tidewater.engine.cell.CellReader;
+import dev.tidewater.engine.cell.CellWriter;
 import dev.tidewater.engine.cell.Groups;
 import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.wire.ByteWriter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,6 +12,16 @@ import java.util.List;
 
 /** Sorts the groups of some sections by key, without moving their bytes, and writes them as a run. */
 final class Fold {
+    private interface OfKey {
+        void take(Key key, List<OneGroup> groups) throws IOException;
+    }
+
+    /** An open group takes ten times the memory of a small one's bytes, and a hot key can have millions. */
+    static final int MOST_OPEN_GROUPS = 4096;
+
+    /** Enough for a hash and two lengths. */
+    private static final int GROUP_HEADER_BYTES = 16;
+
     private static final int GROUPS_PER_TOUCH = 64;
     private static final int CACHE_LINE_BYTES = 64;
 
@@ -66,14 +78,61 @@ final class Fold {
         int next = 0;
         while (next < count) {
             int first = next;
-            for (; next < count && high(order[next]) == high(order[first]); next++) {
-                if (next % GROUPS_PER_TOUCH == 0) {
-                    touch(next, Math.min(count, next + GROUPS_PER_TOUCH));
-                }
-                open(next - first, (int) order[next]);
+            while (next < count && high(order[next]) == high(order[first])) {
+                next++;
             }
-            writeOneHash(sources.subList(0, next - first), out);
+            forEachKey(next - first <= MOST_OPEN_GROUPS ? open(first, next) : condense(first, next), out::write);
         }
+    }
+
+    /** Merges each stretch of one hash's groups into one group for each key, which has the stretch's age. */
+    private List<OneGroup> condense(int from, int until) throws IOException {
+        List<OneGroup> condensed = new ArrayList<>();
+        CellMerge merge = new CellMerge();
+        CellWriter cells = new CellWriter();
+        for (int first = from; first < until; first += MOST_OPEN_GROUPS) {
+            forEachKey(open(first, Math.min(until, first + MOST_OPEN_GROUPS)), (_, groups) -> {
+                OneGroup any = groups.getFirst();
+                mergeInto(cells, merge, groups);
+                byte[] key = Arrays.copyOfRange(
+                        any.group.array(), any.group.keyStart(), any.group.keyStart() + any.group.keyLength());
+                ByteWriter bytes = new ByteWriter(key.length + cells.size() + GROUP_HEADER_BYTES);
+                Groups.write(bytes, any.group.hash(), key, cells);
+                OneGroup merged = new OneGroup();
+                merged.group.reset(bytes.array(), 0, bytes.size()).next();
+                merged.age = any.age;
+                condensed.add(merged);
+            });
+        }
+        return condensed;
+    }
+
+    /** Deletions of both kinds are kept, for the older groups. */
+    private static void mergeInto(CellWriter cells, CellMerge merge, List<OneGroup> groups) throws IOException {
+        cells.clear();
+        merge.begin();
+        for (OneGroup source : groups) {
+            source.enterGroup();
+            if (source.nextCell()) {
+                merge.add(source);
+            }
+        }
+        for (byte[] name : merge.deletions().names()) {
+            cells.add(name, name.length, name, 0, 0);
+        }
+        for (CellReader cell = merge.next(); cell != null; cell = merge.next()) {
+            cells.add(cell);
+        }
+    }
+
+    private List<OneGroup> open(int from, int until) {
+        for (int next = from; next < until; next++) {
+            if (next % GROUPS_PER_TOUCH == 0) {
+                touch(next, Math.min(count, next + GROUPS_PER_TOUCH));
+            }
+            openIn(next - from, (int) order[next]);
+        }
+        return sources.subList(0, until - from);
     }
 
     /** In the order of keys, groups lie all over main memory. This lets the processor wait for many at once. */
@@ -85,7 +144,7 @@ final class Fold {
         }
     }
 
-    private void open(int slot, int number) {
+    private void openIn(int slot, int number) {
         if (slot == sources.size()) {
             sources.add(new OneGroup());
         }
@@ -97,7 +156,7 @@ final class Fold {
     }
 
     /** Nearly always one key, but hashes do collide. */
-    private static void writeOneHash(List<OneGroup> groups, RunWriter out) throws IOException {
+    private static void forEachKey(List<OneGroup> groups, OfKey action) throws IOException {
         if (groups.size() > 1) {
             groups.sort((left, right) -> Key.compare(left.group, right.group));
         }
@@ -108,7 +167,7 @@ final class Fold {
             while (next < groups.size() && key.compareTo(groups.get(next).group) == 0) {
                 next++;
             }
-            out.write(key, groups.subList(first, next));
+            action.take(key, groups.subList(first, next));
         }
     }
 
