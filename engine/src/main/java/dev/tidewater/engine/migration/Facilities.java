@@ -22,6 +22,7 @@ public record Facilities(
         RunShelf shelf,
         RunLoads runLoads,
         JournalReplay replay,
+        SpanBudget spans,
         Pacer pacer,
         Tally tally) {
 
@@ -38,6 +39,7 @@ public record Facilities(
                 shelf,
                 new RunLoads(ports, shelf.files()),
                 new JournalReplay(ports, topics, admission.journalId()),
+                new SpanBudget(settings),
                 new Pacer(ports.loop(), settings),
                 new Tally());
     }

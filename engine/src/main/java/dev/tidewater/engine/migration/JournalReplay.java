@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,7 +25,24 @@ import org.slf4j.LoggerFactory;
 public final class JournalReplay {
     private static final Logger LOG = LoggerFactory.getLogger(JournalReplay.class);
 
-    private record Want(Span span, List<byte[]> sections, Consumer<List<byte[]>> then) {}
+    /** @param account is charged for the sections, and can make the pass wait */
+    private record Want(
+            Span span, SpanBudget.@Nullable Account account, List<byte[]> sections, Consumer<List<byte[]>> then) {
+        void add(byte[] section) {
+            sections.add(section);
+            if (account != null) {
+                account.add(section);
+            }
+        }
+
+        boolean isGivenUp() {
+            return account != null && !account.isOpen();
+        }
+
+        boolean mayGrow() {
+            return account == null || account.mayGrow();
+        }
+    }
 
     private final Ports ports;
     private final Topics topics;
@@ -39,12 +57,17 @@ public final class JournalReplay {
 
     /** Answers with the span's sections, oldest first; or never, if the span is garbage and the asker out of date. */
     public void read(Span span, Consumer<List<byte[]>> then) {
+        read(span, null, then);
+    }
+
+    /** The same, within a budget. Once the account is closed, there may be no answer. */
+    void read(Span span, SpanBudget.@Nullable Account account, Consumer<List<byte[]>> then) {
         gathering
                 .computeIfAbsent(span.term(), term -> {
                     ports.loop().schedule(0, () -> scan(Objects.requireNonNull(gathering.remove(term))));
                     return new ArrayList<>();
                 })
-                .add(new Want(span, new ArrayList<>(), then));
+                .add(new Want(span, account, new ArrayList<>(), then));
     }
 
     private void scan(List<Want> wants) {
@@ -52,11 +75,21 @@ public final class JournalReplay {
         Span first = wants.getFirst().span();
         CommitSequence commits = new CommitSequence(first.term(), first.firstCommit(), ports.witness());
         Partition journal = new Partition(topics.journal(), first.journal(), journalId);
-        LogScan.start(ports, journal, JournalRecord.FORMAT, first.seekOffset(), new LogScan.Visitor<>() {
+        goOn(wants, journal, first.seekOffset(), new LogScan.Visitor<>() {
             @Override
             public boolean onRecord(long offset, JournalRecord record) {
+                wants.removeIf(Want::isGivenUp);
                 commits.accept(record).ifPresent(commit -> wants.removeIf(want -> take(want, commit)));
                 return !wants.isEmpty();
+            }
+
+            @Override
+            public boolean onProgress(long nextOffset, long endOffset) {
+                if (wants.stream().anyMatch(Want::mayGrow)) {
+                    return true;
+                }
+                goOn(wants, journal, nextOffset, this);
+                return false;
             }
 
             @Override
@@ -65,9 +98,20 @@ public final class JournalReplay {
                 if (wants.removeIf(want -> want.span().equals(first))) {
                     LOG.info("Gave up reading {} from {}, which has been trimmed", first, journal);
                 }
-                wants.forEach(want -> read(want.span(), want.then()));
+                wants.forEach(want -> read(want.span(), want.account(), want.then()));
             }
         });
+    }
+
+    /** Starts reading once the budget lets one of the spans grow. */
+    private void goOn(List<Want> wants, Partition journal, long offset, LogScan.Visitor<JournalRecord> visitor) {
+        wants.removeIf(Want::isGivenUp);
+        if (wants.stream().anyMatch(Want::mayGrow)) {
+            LogScan.start(ports, journal, JournalRecord.FORMAT, offset, visitor);
+        } else if (!wants.isEmpty()) {
+            Objects.requireNonNull(wants.getFirst().account())
+                    .afterNextClosing(() -> goOn(wants, journal, offset, visitor));
+        }
     }
 
     /** Returns whether the span is complete. */
@@ -75,7 +119,7 @@ public final class JournalReplay {
         if (commit.number() >= want.span().firstCommit()) {
             commit.sections().stream()
                     .filter(section -> section.epoch().equals(want.span().epoch()))
-                    .forEach(section -> want.sections().add(section.groups()));
+                    .forEach(section -> want.add(section.groups()));
         }
         boolean complete = commit.number() == want.span().lastCommit();
         if (complete) {

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One epoch's state from the moment that it begins, before any of it has arrived. */
 public final class RangeState {
@@ -34,6 +35,7 @@ public final class RangeState {
     private final RunCopy runs;
     private final Backoff readBackoff;
     private final OpenFetches openFetches = new OpenFetches();
+    private @Nullable SpanCopy spanCopy;
     private List<Runnable> parkedLoads = new ArrayList<>();
 
     /** Whether the disk had all its runs at the last tick. Unlike {@link #landed}, a damaged file can take this back. */
@@ -61,6 +63,7 @@ public final class RangeState {
 
                     @Override
                     public void onLineageChanged() {
+                        releaseSpansIfDone();
                         onLineageChanged.run();
                     }
                 });
@@ -75,7 +78,7 @@ public final class RangeState {
             facilities.ports().witness().saw(Rare.RUN_REUSED_BY_NAME);
         }
         if (!start.spans().isEmpty()) {
-            SpanCopy.start(
+            spanCopy = SpanCopy.start(
                     facilities,
                     sources,
                     start.spans(),
@@ -116,6 +119,11 @@ public final class RangeState {
         return local && !facilities.pacer().isPressed();
     }
 
+    public boolean mustSaveInheritanceFirst() {
+        return spanCopy != null
+                && spanCopy.mustBeSavedFirst(() -> upkeep.problem().isPresent());
+    }
+
     public long bytesLeft() {
         return runs.bytesLeft();
     }
@@ -134,6 +142,7 @@ public final class RangeState {
 
     /** Starts whatever background work is due. */
     public void tick() {
+        releaseSpansIfDone();
         if (local) {
             firstTouch.giveUp();
         }
@@ -169,11 +178,20 @@ public final class RangeState {
     public void close() {
         freeze();
         closed = true;
+        releaseSpansIfDone();
         openFetches.declineAll("the frozen copy has been dropped");
         upkeep.close();
         sources.close();
         cache.close();
         lineage.close();
+    }
+
+    /** A frozen epoch only folds them. */
+    private void releaseSpansIfDone() {
+        if (spanCopy != null && (closed || !lineage.hasInheritedSpans() || (frozen && lineage.isReadable()))) {
+            spanCopy.release();
+            spanCopy = null;
+        }
     }
 
     private void load(PageQuery query, int hash, boolean first, Consumer<List<Page>> then) {

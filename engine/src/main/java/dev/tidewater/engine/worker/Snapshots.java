@@ -96,6 +96,7 @@ final class Snapshots {
         return range.whileOpen()
                 .map(Processor::state)
                 .filter(state -> state.upkeep().isFarBehind()
+                        || state.mustSaveInheritanceFirst()
                         || (pressure() > 2 && state.lineage().recentBytes() > 0))
                 .isEmpty();
     }
