@@ -7,7 +7,8 @@ mtype = {
     oneBatchInFlight,         // without it: exactlyOnceInOrder
     searchBeforeFinishing,    // without it: exactlyOnceInOrder
     searchIfOutOfSequence,    // without it: exactlyOnceInOrder
-    searchAfterALongWait,     // without it: exactlyOnceInOrder
+    stampByEvidence,          // without it: exactlyOnceInOrder
+    refuseOldStamps,          // without it: exactlyOnceInOrder
     askProducerState,         // without it: blocksOnlyIfUnknown
     waitForReplication,       // without it: exactlyOnceInOrder
     readEndBeforeState,       // without it: exactlyOnceInOrder
@@ -232,13 +233,17 @@ inline truncate() {
     succeeded = succeeded && expected > OUTPUTS
 }
 
-// The fault model: producer state is not lost while a batch is on its way or unreplicated, nor within seconds of a write.
-#define mayForget (lateCount == 0 && replicated == length && length > forgotten)
+// The fault model: producer state is not lost while a batch is unreplicated, nor before the topic's limit on old stamps has passed.
+#define mayForget (replicated == length && length > forgotten)
 
+// From now on the topic refuses every stamp that was taken before. So a batch on its way is as good as lost, and a publisher
+// whose batches bear the time of its evidence writes nothing until it has searched, whatever its own clocks say.
 inline forget() {
     for (i : 0 .. started - 1) {
-        searchDue[i] = searchDue[i] || has(searchAfterALongWait)
+        searchDue[i] = searchDue[i] || (has(stampByEvidence) && has(refuseOldStamps))
     }
+    lateFirst = (has(refuseOldStamps) -> 0 : lateFirst);
+    lateCount = (has(refuseOldStamps) -> 0 : lateCount);
     forgotten = length
 }
 
@@ -276,6 +281,7 @@ end:
     :: d_step { faults > 0 && mayForget -> faults--; forget() }
     :: d_step { faults > 0 && mayForget -> faults--; forget(); deleted = ALL }
     :: d_step { faults > 0 && mayForget -> faults--; forget(); deleted = deleted | bitOf(length - 1) }
+    // Stamps from a clock that is ahead still look young when a copy is forgotten.
     :: d_step { faults > 0 && mayForget && senderSkewed -> forgotten = length }
     :: d_step { faults > 0 && !senderSkewed && !has(stampByBrokersClock) -> faults--; senderSkewed = true }
     :: d_step { finished && !succeeded -> succeeded = true; write(NEXT_OWNERS, 1, true) }

@@ -179,6 +179,32 @@ class BlockedOutputsIT {
         cluster.awaitStatus(status -> status.problems().isEmpty());
     }
 
+    @Test
+    @Order(6)
+    void anOutputThatCouldTakeALateBatchTwiceIsGuardedOrElseBlocksTheJob() throws Exception {
+        String limit = "message.timestamp.before.max.ms";
+        assertThat(setting("rejects", limit)).as("the operator's output").isEqualTo("300000");
+        assertThat(setting("lines", limit)).as("the input").isEqualTo(Long.toString(Long.MAX_VALUE));
+
+        configure("numbered", "message.timestamp.type", "LogAppendTime");
+        awaitProblem("set message.timestamp.type=CreateTime");
+        send("guarded", "first");
+        configure("numbered", "message.timestamp.type", "CreateTime");
+
+        awaitNumbers("guarded", 1, 1);
+        cluster.awaitStatus(status -> status.problems().isEmpty());
+    }
+
+    private static String setting(String topic, String name) throws Exception {
+        ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+        return admin.describeConfigs(List.of(resource))
+                .all()
+                .get()
+                .get(resource)
+                .get(name)
+                .value();
+    }
+
     /** Returns how many records were sent. */
     private static long killWorkerUnderLoad(String key) throws Exception {
         AtomicBoolean sending = new AtomicBoolean(true);

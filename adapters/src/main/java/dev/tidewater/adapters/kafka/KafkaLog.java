@@ -38,6 +38,7 @@ public final class KafkaLog implements Log, AutoCloseable {
     private final Writes publishes;
     private final ClusterRequests cluster;
     private final SettingsChecks settings;
+    private final OutputGuards guards;
     private final PartitionProbes probes;
     private final IoThread io;
 
@@ -55,6 +56,7 @@ public final class KafkaLog implements Log, AutoCloseable {
         publishes = new Writes(Lane.PUBLISH, routes, connections, clock, timers);
         cluster = new ClusterRequests(brokers, connections, timers);
         settings = new SettingsChecks(brokers, connections);
+        guards = new OutputGuards(brokers, connections);
         probes = new PartitionProbes(brokers, connections, timers);
         io = new IoThread(loop, timers, connections, this::dispatch);
     }
@@ -102,7 +104,7 @@ public final class KafkaLog implements Log, AutoCloseable {
         io.submit(() -> writes.add(
                 partition,
                 record.length,
-                now -> Batches.ofOne(record, now),
+                () -> Batches.ofOne(record, clock.earliestMillis()),
                 () -> false,
                 io.onLoop(result -> then.accept(result.map(Position::offset)))));
     }
@@ -138,6 +140,11 @@ public final class KafkaLog implements Log, AutoCloseable {
     }
 
     @Override
+    public void guardOutput(String topic, boolean mayChange, Consumer<Result<Optional<String>>> then) {
+        io.submit(() -> guards.guard(topic, mayChange, io.onLoop(then)));
+    }
+
+    @Override
     public void exists(Partition partition, Consumer<Result<Boolean>> then) {
         io.submit(() -> probes.ask(partition, routes.watching(io.onLoop(then))));
     }
@@ -165,12 +172,13 @@ public final class KafkaLog implements Log, AutoCloseable {
             int count,
             byte[] records,
             Compression compression,
+            long stampMillis,
             Consumer<Result<Position>> then) {
         Moment made = clock.moment();
         io.submitAfterStep(() -> publishes.add(
                 partition,
                 records.length,
-                now -> Batches.ofOutputs(producerId, firstSequence, count, records, compression, now),
+                () -> Batches.ofOutputs(producerId, firstSequence, count, records, compression, stampMillis),
                 () -> clock.moment().mayBeLaterThan(made, MAX_PUBLISH_WAIT_NANOS),
                 io.onLoop(result -> then.accept(result.map(first -> first.plus(count))))));
     }

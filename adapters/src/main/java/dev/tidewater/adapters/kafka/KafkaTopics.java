@@ -73,14 +73,20 @@ public final class KafkaTopics implements AutoCloseable {
 
     /** Creates whichever topics do not exist, the job's with this many partitions, and then checks them all. */
     public void createMissing(Topics topics, List<String> jobTopics, int partitions) {
+        createMissing(topics, jobTopics, List.of(), partitions);
+    }
+
+    /** @param written those of the job's topics that are to refuse old timestamps. An input must take a backfill */
+    public void createMissing(Topics topics, List<String> jobTopics, List<String> written, int partitions) {
         short replicas = (short) Math.min(MOST_REPLICAS, brokersToExpect());
         Map<String, String> internal = TopicSettings.forNewTopic(TopicUse.COMMITS, replicas);
         List<NewTopic> wanted = new ArrayList<>();
         wanted.add(new NewTopic(topics.control(), 1, replicas).configs(internal));
         wanted.add(new NewTopic(topics.journal(), FIRST_JOURNAL_PARTITIONS, replicas).configs(internal));
         for (String name : new LinkedHashSet<>(jobTopics)) {
-            wanted.add(new NewTopic(name, partitions, replicas)
-                    .configs(TopicSettings.forNewTopic(topics.useOf(name), replicas)));
+            Map<String, String> settings = new HashMap<>(TopicSettings.forNewTopic(topics.useOf(name), replicas));
+            settings.putAll(written.contains(name) ? OutputGuards.FOR_NEW_TOPIC : Map.of());
+            wanted.add(new NewTopic(name, partitions, replicas).configs(settings));
         }
         // Asking only for what is missing needs no right to create topics when nothing is.
         Set<String> present = await("list its topics", admin.listTopics().names());

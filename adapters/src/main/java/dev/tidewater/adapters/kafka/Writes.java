@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
@@ -40,7 +40,7 @@ final class Writes {
     private record Write(
             Leader leader,
             int bytes,
-            LongFunction<MemoryRecords> batch,
+            Supplier<MemoryRecords> batch,
             BooleanSupplier expired,
             Consumer<Result<Position>> then) {}
 
@@ -68,13 +68,13 @@ final class Writes {
     /**
      * Answers with the batch's first offset.
      *
-     * @param batch builds the batch, given the time of sending
+     * @param batch builds the batch as it is sent
      * @param expired whether it is too late to send it
      */
     void add(
             Partition partition,
             int bytes,
-            LongFunction<MemoryRecords> batch,
+            Supplier<MemoryRecords> batch,
             BooleanSupplier expired,
             Consumer<Result<Position>> then) {
         routes.find(partition, Answers.onOk(then, leader -> {
@@ -133,7 +133,6 @@ final class Writes {
                 .setAcks(ALL_IN_SYNC_REPLICAS)
                 .setTimeoutMs(connections.pace(broker, lane).brokerTimeoutMillis());
         Map<String, TopicProduceData> topics = new HashMap<>();
-        long now = clock.latestMillis();
         Moment sent = clock.moment();
         long sentMillis = timers.nowMillis();
         long bytes = 0;
@@ -145,7 +144,7 @@ final class Writes {
                     .partitionData()
                     .add(new PartitionProduceData()
                             .setIndex(leader.partition().index())
-                            .setRecords(write.batch().apply(now)));
+                            .setRecords(write.batch().get()));
             bytes += write.bytes();
         }
         data.topicData().addAll(topics.values());
@@ -185,6 +184,10 @@ final class Writes {
                         clock.onStamp(partition.logAppendTimeMs(), sent);
                     } else if (error == Errors.INVALID_TIMESTAMP) {
                         clock.onStampRefused(sent);
+                        return Result.failed(
+                                Result.Fault.STAMP_REFUSED,
+                                "Kafka refuses a batch's timestamp. If this lasts, check that the brokers' clocks agree, and that the"
+                                        + " topic's message.timestamp.before.max.ms is well over the time that a write takes");
                     }
                     return error == Errors.NONE || error == Errors.DUPLICATE_SEQUENCE_NUMBER
                             ? Result.ok(leader.positionAt(partition.baseOffset()))

@@ -120,6 +120,7 @@ class KafkaFailoverIT {
                     1,
                     out.toArray(),
                     Compression.QUICK,
+                    kafka.log.nowMillis(),
                     repeating(this::publish, done -> acknowledged++));
         }
 

@@ -79,6 +79,17 @@ final class KafkaFixture implements AutoCloseable {
                         .equals(value));
     }
 
+    String getConfig(String topic, String name) {
+        ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+        return await(admin.describeConfigs(List.of(resource))
+                        .all()
+                        .toCompletionStage()
+                        .toCompletableFuture())
+                .get(resource)
+                .get(name)
+                .value();
+    }
+
     KafkaLog logWithClockOffBy(Duration skew) {
         otherLogs.add(KafkaLog.connect(config, loop, () -> System.currentTimeMillis() + skew.toMillis()));
         return otherLogs.getLast();

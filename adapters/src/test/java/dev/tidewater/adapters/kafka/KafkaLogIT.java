@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -75,8 +76,8 @@ class KafkaLogIT extends LogContract {
         OutputRecords.write(record, new byte[1], new byte[1]);
 
         try (KafkaLog log = KafkaLog.connect(kafka.config, kafka.loop, () -> wallMillis.addAndGet(60_000))) {
-            Result<Position> result = kafka.call(
-                    then -> log.publish(partition, producer, 0, 1, record.toArray(), Compression.QUICK, then));
+            Result<Position> result = kafka.call(then ->
+                    log.publish(partition, producer, 0, 1, record.toArray(), Compression.QUICK, log.nowMillis(), then));
 
             assertThat(result.toString()).contains("UNAVAILABLE", "is not keeping up");
         }
@@ -194,6 +195,44 @@ class KafkaLogIT extends LogContract {
     }
 
     @Test
+    void anOutputThatIgnoresItsSendersStampsCannotBeGuardedUntilThatIsChanged() {
+        String topic = kafka.createTopic(1, Map.of("message.timestamp.type", "LogAppendTime"));
+        extent(new Partition(topic, 0));
+        assertThat(guard(topic).orElseThrow()).contains(topic, "set message.timestamp.type=CreateTime");
+
+        kafka.setConfig(topic, "message.timestamp.type", "CreateTime");
+        assertThat(guard(topic)).isEmpty();
+    }
+
+    @Test
+    void guardingLowersALimitOnOldStampsOnlyIfItIsOverAQuarterOfTheExpiry() {
+        String limit = "message.timestamp.before.max.ms";
+        String lax = kafka.createTopic(1, Map.of(limit, "21600001"));
+        String strict = kafka.createTopic(1, Map.of(limit, "21600000"));
+        for (String topic : List.of(strict, lax)) {
+            extent(new Partition(topic, 0));
+            assertThat(guard(topic)).isEmpty();
+        }
+
+        Awaitility.await().until(() -> kafka.getConfig(lax, limit).equals("300000"));
+        assertThat(kafka.getConfig(strict, limit)).isEqualTo("21600000");
+    }
+
+    @Test
+    void aTopicThatMayNotBeChangedIsOnlyChecked() {
+        String topic = newPartition().topic();
+
+        assertThat(valueOf(this.<Optional<String>>settle(then -> log().guardOutput(topic, false, then)))
+                        .orElseThrow())
+                .contains("set message.timestamp.before.max.ms=300000");
+        assertThat(kafka.getConfig(topic, "message.timestamp.before.max.ms")).isEqualTo("" + Long.MAX_VALUE);
+    }
+
+    private Optional<String> guard(String topic) {
+        return valueOf(settle(then -> log().guardOutput(topic, true, then)));
+    }
+
+    @Test
     void givesTheBrokersStampWhereTheTopicAsksForIt() {
         String topic = kafka.createTopic(1, Map.of("message.timestamp.type", "LogAppendTime"));
         long before = nowMillis();
@@ -213,8 +252,8 @@ class KafkaLogIT extends LogContract {
                 out,
                 new OutputRecords.Entry(
                         null, "v".getBytes(UTF_8), List.of(new OutputRecords.Header("reason", "späť"))));
-        valueOf(this.<Position>settle(
-                then -> log().publish(partition, producerId, 0, 1, out.toArray(), Compression.QUICK, then)));
+        valueOf(this.<Position>settle(then ->
+                log().publish(partition, producerId, 0, 1, out.toArray(), Compression.QUICK, log().nowMillis(), then)));
 
         Map<String, Object> config = new HashMap<>(kafka.config);
         config.putAll(Map.of("isolation.level", "read_committed", "auto.offset.reset", "earliest"));

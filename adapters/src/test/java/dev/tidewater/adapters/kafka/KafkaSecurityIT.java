@@ -132,7 +132,7 @@ class KafkaSecurityIT {
             Records read = eventually(then -> log.read(control, 0, 1 << 20, then));
             long producer = KafkaSecurityIT.<Long>eventually(log::newProducerId);
             KafkaSecurityIT.<Position>eventually(
-                    then -> log.publish(output, producer, 0, 1, oneOutput(), Compression.QUICK, then));
+                    then -> log.publish(output, producer, 0, 1, oneOutput(), Compression.QUICK, log.nowMillis(), then));
             OptionalInt published = KafkaSecurityIT.<ProducerTrace>eventually(
                             then -> log.traceProducer(output, producer, Position.BEGINNING, then))
                     .lastSequence();

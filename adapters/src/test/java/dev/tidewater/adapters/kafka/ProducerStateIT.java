@@ -147,8 +147,8 @@ class ProducerStateIT {
     }
 
     private static Position publish(Partition partition, long producerId, int sequence) {
-        return eventually(
-                then -> kafka.log.publish(partition, producerId, sequence, 1, oneRecord(), Compression.QUICK, then));
+        return eventually(then -> kafka.log.publish(
+                partition, producerId, sequence, 1, oneRecord(), Compression.QUICK, kafka.log.nowMillis(), then));
     }
 
     private static ProducerTrace trace(Partition partition, long producerId) {

@@ -122,7 +122,8 @@ class SlowFollowerIT {
     private static Consumer<Consumer<Result<Position>>> publishing(Partition partition, long producerId, int sequence) {
         ByteWriter record = new ByteWriter(16);
         OutputRecords.write(record, new OutputRecords.Entry(null, new byte[1], List.of()));
-        return then -> kafka.log.publish(partition, producerId, sequence, 1, record.toArray(), Compression.QUICK, then);
+        return then -> kafka.log.publish(
+                partition, producerId, sequence, 1, record.toArray(), Compression.QUICK, kafka.log.nowMillis(), then);
     }
 
     private static <T> CompletableFuture<Duration> timed(Consumer<Consumer<Result<T>>> call) {

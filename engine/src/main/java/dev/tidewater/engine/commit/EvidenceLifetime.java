@@ -21,21 +21,21 @@ final class EvidenceLifetime {
     }
 
     /** A suspension shows only as a jump between the clocks, and after any jump the age is unknown. */
-    boolean isOver(Moment evidence) {
-        return Moment.now(loop).mayBeLaterThan(evidence, keepsNanos);
+    boolean isOver(Evidence evidence) {
+        return Moment.now(loop).mayBeLaterThan(evidence.moment(), keepsNanos);
     }
 
     /** Goes back to the usual lifetime, if that has been enough for this evidence. */
-    void onUsed(Moment evidence) {
-        if (loop.nanos() - evidence.nanos() <= USUAL_NANOS) {
+    void onUsed(Evidence evidence) {
+        if (loop.nanos() - evidence.moment().nanos() <= USUAL_NANOS) {
             keepsNanos = USUAL_NANOS;
             lastSearchWasSlow = false;
         }
     }
 
     /** A search ends when its fence check has passed. */
-    void onSearchEnded(Moment began) {
-        long tookNanos = loop.nanos() - began.nanos();
+    void onSearchEnded(Evidence began) {
+        long tookNanos = loop.nanos() - began.moment().nanos();
         boolean slow = tookNanos > USUAL_NANOS;
         if (!slow) {
             keepsNanos = USUAL_NANOS;

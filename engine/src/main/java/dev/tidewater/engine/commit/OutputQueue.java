@@ -3,7 +3,6 @@ package dev.tidewater.engine.commit;
 import dev.tidewater.engine.commit.JournalRecord.OutputBatch;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.Log;
-import dev.tidewater.engine.port.Moment;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Position;
@@ -23,11 +22,11 @@ import java.util.function.Supplier;
  * Publishes one term's records to one partition. Only one request is in flight, because a broker that does not know the
  * producer takes any sequence, and would let a second batch overtake the first and shut it out.
  *
- * <p>A broker that has forgotten the producer also takes a batch twice. So a batch leaves only on recent evidence that the
- * partition lacks it: any copy is then too young to be forgotten. The evidence is a commit that counted, or a search followed
- * by a {@link FenceCheck}, since an operator may have told a successor to go on without the batch. A search that proves nothing either way is a doubt. The queue then sends nothing, and searches again until the partition or
- * an operator settles it. A batch also waits while the brokers' time is in doubt, since one that is stamped too early is
- * forgotten however young it is.
+ * <p>A broker that has forgotten the producer also takes a batch twice. So a batch leaves only on {@link Evidence} that the
+ * partition lacks it, and bears that evidence's time as its stamp. The topic refuses a stamp long before any copy is old enough to
+ * be forgotten, wherever the batch was held up. The evidence is a commit that counted, or a search followed by a {@link FenceCheck},
+ * since an operator may have told a successor to go on without the batch. A search that proves nothing either way is a doubt. The
+ * queue then sends nothing, and searches again until the partition or an operator settles it.
  */
 final class OutputQueue {
     /** A batch may leave on evidence that is about to lapse, wait in the Kafka client, and then spend ten seconds on its way. */
@@ -37,7 +36,7 @@ final class OutputQueue {
 
     private static final Duration DOUBT_INTERVAL = Duration.ofSeconds(1);
 
-    private record Request(BatchSizer.Sized sized, Moment evidence) {
+    private record Request(BatchSizer.Sized sized, Evidence evidence) {
         OutputBacklog.Batch batch() {
             return sized.batch();
         }
@@ -49,7 +48,7 @@ final class OutputQueue {
     private final OutputTopic topic;
     private final TimeInquiry time;
     private final FenceCheck fenceCheck;
-    private final Supplier<Optional<Moment>> unfenced;
+    private final Supplier<Optional<Evidence>> unfenced;
     private final EvidenceLifetime lifetime;
     private final Backoff backoff;
     private final OutputBacklog backlog = new OutputBacklog();
@@ -74,7 +73,7 @@ final class OutputQueue {
 
     private boolean awaitingCommit;
     private long refusedSequence = -1;
-    private Optional<Moment> evidence = Optional.empty();
+    private Optional<Evidence> evidence = Optional.empty();
     private Optional<OutputDoubt> doubt = Optional.empty();
     private boolean blocked;
     private boolean awaitingLateBatches;
@@ -89,7 +88,7 @@ final class OutputQueue {
             OutputWatch watch,
             TimeInquiry time,
             FenceCheck fenceCheck,
-            Supplier<Optional<Moment>> unfenced) {
+            Supplier<Optional<Evidence>> unfenced) {
         this.ports = ports;
         this.partition = partition;
         this.producerId = producerId;
@@ -121,7 +120,7 @@ final class OutputQueue {
 
     /** A commit is evidence for every partition, whether or not it has outputs for it. */
     void onCommitCounted() {
-        Optional<Moment> latest = unfenced.get();
+        Optional<Evidence> latest = unfenced.get();
         commitsAreInTime = latest.isPresent() && !lifetime.isOver(latest.get());
         if (awaitingCommit) {
             awaitingCommit = false;
@@ -180,7 +179,7 @@ final class OutputQueue {
         }
     }
 
-    private Request nextRequest(Moment lacking) {
+    private Request nextRequest(Evidence lacking) {
         return new Request(sizer.next(topic.maxBatchBytes()), lacking);
     }
 
@@ -191,7 +190,7 @@ final class OutputQueue {
             return;
         }
         if (ports.log().isTimeInDoubt()) {
-            time.whenLearnt(() -> send(request));
+            time.whenLearnt(this::search);
             return;
         }
         long sentNanos = ports.loop().nanos();
@@ -203,6 +202,7 @@ final class OutputQueue {
                         request.batch().count(),
                         request.batch().records(),
                         request.sized().compression(),
+                        request.evidence().brokerMillis(),
                         result -> onAnswer(request, result, ports.loop().nanos() - sentNanos));
     }
 
@@ -216,6 +216,12 @@ final class OutputQueue {
             }
             case Result.Failed<Position> failed
             when failed.fault() == Result.Fault.BATCH_REFUSED -> onRefused(request, failed.detail());
+            case Result.Failed<Position> failed
+            when failed.fault() == Result.Fault.STAMP_REFUSED -> {
+                // Only new evidence justifies a new stamp, however young the old seems by this machine's clocks.
+                doubt = Optional.empty();
+                backoff.retry(failed.detail(), this::search);
+            }
             case Result.Failed<Position> failed -> {
                 if (failed.fault() == Result.Fault.UNAVAILABLE) {
                     unansweredThrough = Math.max(
@@ -247,7 +253,7 @@ final class OutputQueue {
      */
     private void proceedOnLatestCommit() {
         boolean neverSent = backlog.dropPublished() && unansweredThrough <= backlog.nextSequence();
-        Optional<Moment> latest = unfenced.get();
+        Optional<Evidence> latest = unfenced.get();
         if (neverSent && latest.isPresent()) {
             evidence = latest;
             if (commitsAreInTime && lifetime.isOver(latest.get())) {
@@ -280,7 +286,7 @@ final class OutputQueue {
 
     /** Learns from the partition itself how far it has got. */
     private void search() {
-        Moment began = Moment.now(ports.loop());
+        Evidence began = Evidence.now(ports);
         ports.log().traceProducer(partition, producerId, floor, result -> {
             switch (result) {
                 case Result.Ok<ProducerTrace>(ProducerTrace trace) -> onTrace(trace, began);
@@ -289,7 +295,7 @@ final class OutputQueue {
         });
     }
 
-    private void onTrace(ProducerTrace trace, Moment began) {
+    private void onTrace(ProducerTrace trace, Evidence began) {
         int ahead =
                 trace.lastSequence().isPresent() ? aheadBy(trace.lastSequence().getAsInt()) : 0;
         if (ahead > 0) {
@@ -303,7 +309,7 @@ final class OutputQueue {
             return;
         }
         // Nobody but this queue can have written for a term that is not fenced.
-        Optional<Moment> alone = unfenced.get().filter(moment -> !lifetime.isOver(moment));
+        Optional<Evidence> alone = unfenced.get().filter(latest -> !lifetime.isOver(latest));
         long maybeWritten =
                 Math.max(0, (alone.isPresent() ? unansweredThrough : backlog.endSequence()) - backlog.nextSequence());
         Optional<String> lostEvidence = lostEvidence(trace);
@@ -322,7 +328,7 @@ final class OutputQueue {
     }
 
     /** A queue that a commit may have called silent needs the check even with nothing to send, since that commit may bring more. */
-    private void proceedIfUnfenced(Moment searchBegan) {
+    private void proceedIfUnfenced(Evidence searchBegan) {
         if (!backlog.dropPublished() && !blocked) {
             proceed();
             return;
@@ -330,7 +336,7 @@ final class OutputQueue {
         blocked = false;
         fenceCheck.whenPassed(() -> {
             lifetime.onSearchEnded(searchBegan);
-            evidence = Optional.of(searchBegan);
+            evidence = Optional.of(searchBegan.confirmed(ports));
             proceed();
         });
     }
@@ -377,12 +383,12 @@ final class OutputQueue {
      * The broker would take a late batch whose records were skipped, or were sent again under another id. So such a resumption
      * goes by a search that began when none could still arrive.
      */
-    private void resumeOnceQuiet(Moment searchBegan) {
+    private void resumeOnceQuiet(Evidence searchBegan) {
         Resumption next = resumptions.getFirst();
         boolean leavesAGap = next.nextSequence() > backlog.nextSequence()
                 || (next.nextSequence() == backlog.nextSequence() && next.producerId() != producerId);
         long quietFromNanos = Math.max(ownQuietNanos, othersQuietNanos);
-        awaitingLateBatches = leavesAGap && searchBegan.nanos() < quietFromNanos;
+        awaitingLateBatches = leavesAGap && searchBegan.moment().nanos() < quietFromNanos;
         if (awaitingLateBatches) {
             backoff.succeeded();
             ports.loop().schedule(Math.max(0, quietFromNanos - ports.loop().nanos()), this::search);

@@ -18,10 +18,20 @@ public final class OutputTopic {
     private final Map<Integer, Position> floors = new HashMap<>();
     private int maxMessageBytes = Topics.MAX_JOB_BATCH_BYTES;
     private int maxRecordBytes = MAX_RECORD_BYTES;
+    private boolean alsoInput;
 
     public OutputTopic(String name, int partitions) {
         this.name = name;
         this.partitions = partitions;
+    }
+
+    /** Others send the job's events to it, so whether it may refuse their old records is for an operator to say. */
+    public void markAsInput() {
+        alsoInput = true;
+    }
+
+    boolean isAlsoInput() {
+        return alsoInput;
     }
 
     public String name() {

@@ -18,15 +18,20 @@ import java.util.stream.IntStream;
 /**
  * Keeps a term's {@link OutputTopic}s up to date. The term processes nothing until it has heard about each once, since a
  * commit must hold only records that their topics take, and a floor for each batch. An old floor is still true, so later
- * rounds only keep searches short and ahead of retention.
+ * rounds only keep searches short and ahead of retention. Nor does it process while a topic is known not to be
+ * {@linkplain dev.tidewater.engine.port.Log#guardOutput guarded} against late batches.
  */
 public final class OutputWatch {
     /** Every worker asks about every partition, so wider topics are asked about in fewer rounds. */
     private static final int PARTITIONS_PER_ROUND = 128;
 
+    /** An operator who has mended a topic should not have to wait for the next round. */
+    private static final Duration UNGUARDED_INTERVAL = Duration.ofSeconds(2);
+
     private final Ports ports;
     private final Map<String, OutputTopic> topics = new LinkedHashMap<>();
     private final Map<String, Backoff> unheard = new LinkedHashMap<>();
+    private final Map<String, String> unguarded = new LinkedHashMap<>();
     private final Set<String> askingForLimit = new HashSet<>();
 
     /** One that surveys nothing, and learns a topic's limit only when a batch is refused. */
@@ -45,14 +50,15 @@ public final class OutputWatch {
     }
 
     public boolean isReady() {
-        return unheard.isEmpty();
+        return unheard.isEmpty() && unguarded.isEmpty();
     }
 
     Optional<String> problem() {
         return unheard.entrySet().stream()
                 .flatMap(topic -> topic.getValue().problem().stream()
                         .map(why -> "cannot process until Kafka describes output " + topic.getKey() + ": " + why))
-                .findFirst();
+                .findFirst()
+                .or(() -> unguarded.values().stream().findFirst().map(why -> "cannot process, since " + why));
     }
 
     OutputTopic topic(String name) {
@@ -70,11 +76,37 @@ public final class OutputWatch {
         unheard.put(topic.name(), backoff);
         backoff.<Integer>persist(
                 then -> askForLimit(topic, then),
-                _ -> backoff.<List<Position>>persist(then -> askForFloors(topic, then), _ -> {
-                    unheard.remove(topic.name());
-                    onLearnt.run();
-                    refreshLater(topic, interval, 1);
+                _ -> backoff.<Optional<String>>persist(then -> guard(topic, then), _ -> {
+                    guardLater(topic, interval, onLearnt);
+                    backoff.<List<Position>>persist(then -> askForFloors(topic, then), _ -> {
+                        unheard.remove(topic.name());
+                        onLearnt.run();
+                        refreshLater(topic, interval, 1);
+                    });
                 }));
+    }
+
+    /** Somebody may change the topic's settings or the brokers', or create the topic again. */
+    private void guardLater(OutputTopic topic, Duration interval, Runnable onLearnt) {
+        boolean wasUnguarded = unguarded.containsKey(topic.name());
+        ports.loop()
+                .schedule(
+                        wasUnguarded ? UNGUARDED_INTERVAL : interval,
+                        () -> guard(topic, _ -> {
+                            if (wasUnguarded) {
+                                onLearnt.run();
+                            }
+                            guardLater(topic, interval, onLearnt);
+                        }));
+    }
+
+    private void guard(OutputTopic topic, Consumer<Result<Optional<String>>> then) {
+        ports.log().guardOutput(topic.name(), !topic.isAlsoInput(), result -> {
+            if (result instanceof Result.Ok<Optional<String>>(Optional<String> problem)) {
+                problem.ifPresentOrElse(why -> unguarded.put(topic.name(), why), () -> unguarded.remove(topic.name()));
+            }
+            then.accept(result);
+        });
     }
 
     private void refreshLater(OutputTopic topic, Duration interval, long round) {

@@ -2,7 +2,6 @@ package dev.tidewater.engine.commit;
 
 import dev.tidewater.engine.commit.JournalRecord.Commit;
 import dev.tidewater.engine.commit.JournalRecord.OutputBatch;
-import dev.tidewater.engine.port.Moment;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.protocol.OutputDoubt;
@@ -39,7 +38,7 @@ public final class Publisher {
     private final Runnable onProgress;
     private final Map<Partition, OutputQueue> queues = new LinkedHashMap<>();
     private final Deque<Unpublished> unpublished = new ArrayDeque<>();
-    private Optional<Moment> unfenced = Optional.empty();
+    private Optional<Evidence> unfenced = Optional.empty();
     private boolean journalIsWaived;
     private long publishedThrough;
     private long backlogBytes;
@@ -76,8 +75,8 @@ public final class Publisher {
     }
 
     /** Says that nobody else had published for the term by a time, which spares the commits added next a search. */
-    public void wasUnfencedAt(Moment moment) {
-        unfenced = journalIsWaived ? unfenced : Optional.of(moment);
+    public void wasUnfencedAt(Evidence evidence) {
+        unfenced = journalIsWaived ? unfenced : Optional.of(evidence.confirmed(ports));
         queues.values().forEach(OutputQueue::onCommitCounted);
     }
 

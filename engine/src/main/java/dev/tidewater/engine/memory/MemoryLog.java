@@ -159,6 +159,7 @@ public class MemoryLog implements Log {
             int count,
             byte[] records,
             Compression compression,
+            long stampMillis,
             Consumer<Result<Position>> then) {
         shelf(partition).lastSequences.put(producerId, (firstSequence + count - 1) & Integer.MAX_VALUE);
         if (keepsPublished.test(partition.topic())) {

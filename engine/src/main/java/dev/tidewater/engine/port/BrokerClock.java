@@ -9,8 +9,7 @@ import org.jspecify.annotations.Nullable;
  * it agrees. Every {@link Log} with clocks other than the brokers' keeps one. One thread sets it, and any may read it.
  *
  * <p>When the two clocks part, the time of day was set, or the machine was suspended, or both, and only a broker can say
- * how much time has passed. Until one does the time is in doubt, and no batch should be sent. For commits, and batches
- * already handed over, there are two answers, and each use takes the one that is safer if wrong.
+ * how much time has passed. Until one does the time is in doubt, and no batch should be sent.
  */
 public final class BrokerClock {
     /** How far this machine's clock may be from the brokers' and still be used. */
@@ -24,10 +23,6 @@ public final class BrokerClock {
 
         long earliestAt(Moment now) {
             return millis + now.leastMillisSince(until);
-        }
-
-        long latestAt(Moment now) {
-            return millis + now.mostMillisSince(from);
         }
     }
 
@@ -48,34 +43,26 @@ public final class BrokerClock {
         return last != null && last.isInDoubtAt(moment());
     }
 
-    /** For dating a commit. Too early a date only lengthens a search, but too late a one holds up its outputs. */
+    /** A time that has passed. Too early a stamp only has a batch refused, but too late a one could let it in twice. */
     public long earliestMillis() {
         Sighting last = sighting;
         Moment now = moment();
         return last == null ? now.wallMillis() : ownIfNear(now, last.earliestAt(now));
     }
 
-    /** For stamping a batch. Too late a stamp is at worst refused, but too early a one has its producer forgotten. */
-    public long latestMillis() {
-        Sighting last = sighting;
-        Moment now = moment();
-        if (last == null) {
-            return now.wallMillis();
-        }
-        long earliest = last.earliestAt(now);
-        long latest = last.latestAt(now);
-        return ownIfNear(now, latest - earliest < TOLERANCE_MILLIS ? earliest : latest);
-    }
-
-    /** A stamp may be as old as its round trip was long, so a slow one is better only than none, or one in doubt. */
+    /** A stamp may be as old as its round trip was long, so a slow one is better only than none, one in doubt, or one that it shows to be ahead. */
     public void onStamp(long stampMillis, Moment sent) {
         Moment now = moment();
-        if (now.leastMillisSince(sent) < TOLERANCE_MILLIS || sighting == null || isInDoubt()) {
+        Sighting last = sighting;
+        if (now.leastMillisSince(sent) < TOLERANCE_MILLIS
+                || last == null
+                || last.isInDoubtAt(now)
+                || last.earliestAt(sent) > stampMillis + TOLERANCE_MILLIS) {
             sighting = new Sighting(stampMillis, sent, now, false);
         }
     }
 
-    /** A broker found a batch's stamp too far ahead, which does not say by how much. */
+    /** A broker found a batch's stamp too far from its own time, which does not say by how much. */
     public void onStampRefused(Moment sent) {
         Sighting last = sighting;
         if (last != null && sent.nanos() - last.until().nanos() >= 0) {

@@ -181,6 +181,11 @@ public final class Lifetime {
         }
 
         @Override
+        public void guardOutput(String topic, boolean mayChange, Consumer<Result<Optional<String>>> then) {
+            outer.log().guardOutput(topic, mayChange, whileAlive(then));
+        }
+
+        @Override
         public void exists(Partition partition, Consumer<Result<Boolean>> then) {
             outer.log().exists(partition, whileAlive(then));
         }
@@ -203,8 +208,18 @@ public final class Lifetime {
                 int count,
                 byte[] records,
                 Compression compression,
+                long stampMillis,
                 Consumer<Result<Position>> then) {
-            outer.log().publish(partition, producerId, firstSequence, count, records, compression, whileAlive(then));
+            outer.log()
+                    .publish(
+                            partition,
+                            producerId,
+                            firstSequence,
+                            count,
+                            records,
+                            compression,
+                            stampMillis,
+                            whileAlive(then));
         }
 
         @Override

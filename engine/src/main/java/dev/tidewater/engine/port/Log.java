@@ -40,7 +40,7 @@ public interface Log {
     long nowMillis();
 
     /**
-     * Whether a batch published now might be stamped so early that its producer is forgotten at once. It is so from a
+     * Whether {@link #nowMillis} may be so wrong that a batch with that stamp would be refused. It is so from a
      * jump of this machine's clocks, or a refused stamp, until an append made after that to a job's own topics has been
      * acknowledged.
      */
@@ -92,6 +92,16 @@ public interface Log {
     }
 
     /**
+     * Has a topic refuse a batch whose stamp is so old that a broker might have forgotten a copy of it. If this client cannot
+     * bring that about, it answers with what an operator must do. A log that forgets no producer needs nothing.
+     *
+     * @param mayChange whether it may change the topic's settings, or only check them
+     */
+    default void guardOutput(String topic, boolean mayChange, Consumer<Result<Optional<String>>> then) {
+        then.accept(Result.ok(Optional.empty()));
+    }
+
+    /**
      * Whether any broker knows of a partition. "No" is the word of all brokers but one, so it shows that the partition had
      * acknowledged no record on two replicas before this call, however far behind some broker is.
      */
@@ -112,11 +122,13 @@ public interface Log {
      * without a second copy, though a broker that has restarted may remember only the last.
      * Otherwise a broker that knows the id takes only the next sequence, and one that does not
      * takes any. It forgets an id when the stamp on its last batch is a day old. Sequences wrap from
-     * {@link Integer#MAX_VALUE} to 0. The batch is stamped with the brokers' time as it leaves. A broker checks its size
+     * {@link Integer#MAX_VALUE} to 0. A broker checks a batch's size and stamp
      * before its sequence, so it may refuse a batch that it already has. A batch that may have waited in this client for
      * {@link #MAX_PUBLISH_WAIT_NANOS}, as behind a quota or through a pause, fails and is not sent.
      *
      * @param records {@code count} records in the layout of {@link OutputRecords}
+     * @param stampMillis a time, by the brokers' clocks, at which the partition lacked these records. A topic that is
+     *     {@linkplain #guardOutput guarded} then takes no second copy, however late this one arrives
      * @param then is told where the batch ends
      */
     void publish(
@@ -126,6 +138,7 @@ public interface Log {
             int count,
             byte[] records,
             Compression compression,
+            long stampMillis,
             Consumer<Result<Position>> then);
 
     /**

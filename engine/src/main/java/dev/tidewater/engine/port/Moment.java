@@ -19,11 +19,6 @@ public record Moment(long nanos, long wallMillis) {
         return TimeUnit.NANOSECONDS.toMillis(nanos - earlier.nanos);
     }
 
-    /** By whichever clock has gone further. */
-    long mostMillisSince(Moment earlier) {
-        return Math.max(leastMillisSince(earlier), wallMillis - earlier.wallMillis);
-    }
-
     /** Whether more time than this may have passed. After a jump there is no telling. */
     public boolean mayBeLaterThan(Moment earlier, long allowedNanos) {
         return nanos - earlier.nanos > allowedNanos || clockJumpedSince(earlier);

@@ -31,6 +31,8 @@ public sealed interface Result<T> {
         RECREATED,
         /** The topic does not take this batch, for its size or for one of its records. Nothing was written. */
         BATCH_REFUSED,
+        /** The batch's stamp is too far from the broker's time, either way. Nothing was written. */
+        STAMP_REFUSED,
         /** Trying again will not help until somebody acts: a missing topic, no permission, an offset past the end. */
         REFUSED
     }

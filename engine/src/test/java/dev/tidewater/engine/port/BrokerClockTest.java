@@ -3,6 +3,7 @@ package dev.tidewater.engine.port;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class BrokerClockTest {
@@ -15,20 +16,25 @@ class BrokerClockTest {
     private final BrokerClock clock = new BrokerClock(() -> new Moment(0, wallMillis));
 
     @Test
-    void afterASuspensionBatchesAreStampedByTheTimeOfDay() {
+    void afterASuspensionTheTimeIsInDoubtAndNeverAhead() {
         clock.onStamp(START_MILLIS, clock.moment());
         wallMillis += DAY_MILLIS;
 
-        assertThat(clock.latestMillis()).isEqualTo(START_MILLIS + DAY_MILLIS);
+        assertThat(clock.isInDoubt()).isTrue();
+        assertThat(clock.earliestMillis()).isEqualTo(START_MILLIS);
     }
 
     @Test
-    void aStampFromBeforeASuspensionThatArrivesAfterItDoesNotSetTheClockBack() {
-        Moment sent = clock.moment();
-        wallMillis += DAY_MILLIS;
-        clock.onStamp(START_MILLIS, sent);
+    void evenASlowAnswerCorrectsClocksThatRanAheadTogether() {
+        AtomicLong millis = new AtomicLong();
+        BrokerClock racing = new BrokerClock(() -> new Moment(millis.get() * 1_000_000, START_MILLIS + millis.get()));
+        racing.onStamp(START_MILLIS, racing.moment());
+        millis.set(DAY_MILLIS);
+        Moment sent = racing.moment();
+        millis.addAndGet(5_000);
+        racing.onStamp(START_MILLIS + 100, sent);
 
-        assertThat(clock.latestMillis()).isEqualTo(START_MILLIS + DAY_MILLIS);
+        assertThat(racing.earliestMillis()).isEqualTo(START_MILLIS + 100);
     }
 
     @Test
@@ -42,7 +48,7 @@ class BrokerClockTest {
 
         clock.onStamp(START_MILLIS, clock.moment());
         assertThat(clock.isInDoubt()).isFalse();
-        assertThat(clock.latestMillis()).isEqualTo(START_MILLIS);
+        assertThat(clock.earliestMillis()).isEqualTo(START_MILLIS);
     }
 
     @Test
@@ -65,21 +71,10 @@ class BrokerClockTest {
     }
 
     @Test
-    void aRefusalFromBeforeASuspensionSaysNothingAboutIt() {
-        clock.onStamp(START_MILLIS, clock.moment());
-        Moment sent = clock.moment();
-        wallMillis += DAY_MILLIS;
-        clock.onStampRefused(sent);
-
-        assertThat(clock.latestMillis()).isEqualTo(START_MILLIS + DAY_MILLIS);
-    }
-
-    @Test
     void aClockSetBackIsOverruled() {
         clock.onStamp(START_MILLIS, clock.moment());
         wallMillis -= DAY_MILLIS;
 
         assertThat(clock.earliestMillis()).isEqualTo(START_MILLIS);
-        assertThat(clock.latestMillis()).isEqualTo(START_MILLIS);
     }
 }

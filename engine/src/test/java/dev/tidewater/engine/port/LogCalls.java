@@ -93,12 +93,20 @@ public abstract class LogCalls {
 
     protected final Result<Position> publish(Partition partition, long producerId, int sequence, String... values) {
         return settle(then -> log().publish(
-                        partition, producerId, sequence, values.length, outputs(values), Log.Compression.QUICK, then));
+                        partition,
+                        producerId,
+                        sequence,
+                        values.length,
+                        outputs(values),
+                        Log.Compression.QUICK,
+                        log().nowMillis(),
+                        then));
     }
 
     /** Publishes the first record of a producer id. */
     protected final Result<Position> publishFirst(Log log, Partition partition, long producerId) {
-        return settle(then -> log.publish(partition, producerId, 0, 1, outputs("first"), Log.Compression.QUICK, then));
+        return settle(then -> log.publish(
+                partition, producerId, 0, 1, outputs("first"), Log.Compression.QUICK, log.nowMillis(), then));
     }
 
     protected final ProducerTrace trace(Partition partition, long producerId, Position floor) {

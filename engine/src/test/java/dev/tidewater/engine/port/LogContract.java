@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -139,7 +140,29 @@ public abstract class LogContract extends BasicLogContract {
         Log ahead = logWithClockOffBy(Duration.ofHours(2));
 
         assertThat(faultOf(publishFirst(ahead, newPartition(), newProducerId())))
-                .isEqualTo(REFUSED);
+                .isEqualTo(Result.Fault.STAMP_REFUSED);
+    }
+
+    @Test
+    void aGuardedTopicRefusesABatchThatIsOldEnoughForACopyToBeForgotten() {
+        Partition partition = newPartition();
+        Log late = logWithClockOffBy(Duration.ofHours(-12));
+        valueOf(publishFirst(late, partition, newProducerId()));
+
+        assertThat(valueOf(this.<Optional<String>>settle(then -> log().guardOutput(partition.topic(), true, then))))
+                .isEmpty();
+
+        // A new setting takes a moment to reach the leader.
+        long producer = newProducerId();
+        Result<Position> answer = publishFirst(late, partition, producer);
+        for (int sent = 0; sent < 10_000 && faultOf(answer) == null; sent++) {
+            answer = publishFirst(late, partition, producer);
+        }
+        assertThat(faultOf(answer)).isEqualTo(Result.Fault.STAMP_REFUSED);
+        long end = extent(partition).end();
+        assertThat(faultOf(publishFirst(late, partition, newProducerId()))).isEqualTo(Result.Fault.STAMP_REFUSED);
+        assertThat(valueOf(publishFirst(log(), partition, newProducerId())).offset())
+                .isEqualTo(end + 1);
     }
 
     @Test
@@ -234,8 +257,15 @@ public abstract class LogContract extends BasicLogContract {
                 .toArray(String[]::new);
         byte[] records = outputs(values);
         int limit = BATCH_HEADER_BYTES + log().tightBytes(values.length, records);
-        Supplier<Result<Position>> publish = () -> settle(
-                then -> log().publish(partition, producer, 0, values.length, records, Log.Compression.TIGHT, then));
+        Supplier<Result<Position>> publish = () -> settle(then -> log().publish(
+                        partition,
+                        producer,
+                        0,
+                        values.length,
+                        records,
+                        Log.Compression.TIGHT,
+                        log().nowMillis(),
+                        then));
 
         setMaxMessageBytes(partition.topic(), limit - 1);
         assertThat(faultOf(publish.get())).isEqualTo(Result.Fault.BATCH_REFUSED);

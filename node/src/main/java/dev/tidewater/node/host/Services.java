@@ -130,7 +130,11 @@ public final class Services {
             Optional<Integer> partitions) {
         try (KafkaTopics kafka = connect.apply(access.clientConfig())) {
             if (partitions.isPresent()) {
-                kafka.createMissing(new Topics(jobName), new Topics(jobName).usedBy(job), partitions.get());
+                kafka.createMissing(
+                        new Topics(jobName),
+                        new Topics(jobName).usedBy(job),
+                        new Topics(jobName).outputsOf(job),
+                        partitions.get());
             } else {
                 kafka.requirePresent(new Topics(jobName), new Topics(jobName).usedBy(job));
             }

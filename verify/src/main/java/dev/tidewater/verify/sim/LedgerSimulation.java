@@ -269,6 +269,11 @@ final class LedgerSimulation extends Simulation {
             trial.playRound(this::settleAndAudit);
             settleAndAudit();
         }
+        // A real job would not run on outputs that ignore their senders' stamps.
+        if (scenario.outputClockLagMillis() == 0 && world.dice().chance(0.3)) {
+            trial.holdOutputsBack();
+            settleAndAudit();
+        }
     }
 
     private void runWithoutControllers() {

@@ -58,6 +58,16 @@ final class OutputTrial {
         }
     }
 
+    /** A worker's last outputs reach Kafka only when the copies that its finisher published are forgotten. */
+    void holdOutputsBack() {
+        // Workers find that a topic has been created again, and guard it, once in ten failure timeouts.
+        world.timeline().runFor(11 * scenario.settings().failureTimeout().toNanos());
+        senders.touchEveryKey();
+        LongAbsence absence = new LongAbsence(world, cluster);
+        absence.beginUnnoticed();
+        absence.sitOut();
+    }
+
     /** New terms have learnt where the outputs end and have written nothing, so no producer state shows them the loss. */
     private void cutBackUnderNewTerms(Runnable settle) {
         for (Machine worker : cluster.workers()) {

@@ -5,13 +5,13 @@ import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
+import dev.tidewater.engine.commit.Evidence;
 import dev.tidewater.engine.commit.FenceCheck;
 import dev.tidewater.engine.commit.JournalRecord.Commit;
 import dev.tidewater.engine.commit.JournalRecord.OutputBatch;
 import dev.tidewater.engine.commit.OutputWatch;
 import dev.tidewater.engine.commit.Publisher;
 import dev.tidewater.engine.keyspace.Term;
-import dev.tidewater.engine.port.Moment;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
@@ -65,7 +65,7 @@ class LateOutputTest {
         Ports zombiePorts = ports(zombieLoop);
         Ports finisherPorts = ports(new SimLoop(world, "finisher"));
         Commit commit = commitAt(end());
-        Moment counted = Moment.now(zombieLoop);
+        Evidence counted = Evidence.now(zombiePorts);
         Runnable wake = zombieLoop.pause();
         zombieLoop.schedule(0, () -> ownPublisher(zombiePorts, counted, FENCED).add(commit));
         world.timeline().after(pauseSeconds * SECONDS, wake);
@@ -91,7 +91,7 @@ class LateOutputTest {
         Publisher finisher = Publisher.ofFencedTerm(ports(new SimLoop(world, "finisher")), JOURNAL, PRODUCER, UNFENCED);
         List<Commit> commits = List.of(commitOf(1, "first", end()), commitOf(2, "second", end()));
         List<Runnable> checks = new ArrayList<>();
-        Publisher zombie = ownPublisher(zombiePorts, Moment.now(zombieLoop), checks::add);
+        Publisher zombie = ownPublisher(zombiePorts, Evidence.now(zombiePorts), checks::add);
         commits.forEach(zombie::add);
         world.timeline().runUntil(() -> partition().writtenEnd() > 0, SECONDS);
         Runnable wake = zombieLoop.pause();
@@ -104,7 +104,7 @@ class LateOutputTest {
         for (int commit = 0; commit < 5; commit++) {
             List<Runnable> passed = List.copyOf(checks);
             checks.clear();
-            zombie.wasUnfencedAt(Moment.now(zombieLoop));
+            zombie.wasUnfencedAt(Evidence.now(zombiePorts));
             passed.forEach(Runnable::run);
             world.timeline().runFor(SECONDS);
         }
@@ -118,7 +118,7 @@ class LateOutputTest {
         Ports ports = ports(new SimLoop(world, "worker"));
         List<Runnable> checks = new ArrayList<>();
         kafka.setMaxMessageBytes(OUTPUT.topic(), 1);
-        Publisher publisher = ownPublisher(ports, Moment.now(ports.loop()), checks::add);
+        Publisher publisher = ownPublisher(ports, Evidence.now(ports), checks::add);
         publisher.add(commitAt(end()));
         world.timeline().runFor(100 * MILLIS);
         assertThat(publisher.silentOutputs()).isEmpty();
@@ -173,7 +173,7 @@ class LateOutputTest {
         List.of("kept", "lost").forEach(this::produce);
         Commit commit = commitAt(end());
         partition().electUncleanly(1, (_, _) -> {});
-        ownPublisher(ports, Moment.now(ports.loop()), UNFENCED).add(commit);
+        ownPublisher(ports, Evidence.now(ports), UNFENCED).add(commit);
         world.timeline().runFor(LongAbsence.DURATION_NANOS);
 
         Publisher finisher = Publisher.ofFencedTerm(ports(new SimLoop(world, "finisher")), JOURNAL, PRODUCER, UNFENCED);
@@ -184,7 +184,7 @@ class LateOutputTest {
         assertThat(written).containsExactly("kept", "lost", "term's");
     }
 
-    private static Publisher ownPublisher(Ports ports, Moment counted, FenceCheck check) {
+    private static Publisher ownPublisher(Ports ports, Evidence counted, FenceCheck check) {
         Publisher publisher = Publisher.ofOwnTerm(ports, JOURNAL, PRODUCER, new OutputWatch(ports), check, () -> {});
         publisher.wasUnfencedAt(counted);
         return publisher;

@@ -3,12 +3,12 @@ package dev.tidewater.verify.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
+import dev.tidewater.engine.commit.Evidence;
 import dev.tidewater.engine.commit.JournalRecord.Commit;
 import dev.tidewater.engine.commit.JournalRecord.OutputBatch;
 import dev.tidewater.engine.commit.OutputWatch;
 import dev.tidewater.engine.commit.Publisher;
 import dev.tidewater.engine.keyspace.Term;
-import dev.tidewater.engine.port.Moment;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
@@ -61,7 +61,7 @@ class SequenceWrapTest {
         List<Commit> commits = new ArrayList<>();
         for (int number = 0; number < COMMITS; number++) {
             commits.add(commit(number));
-            zombie.wasUnfencedAt(Moment.now(zombiePorts.loop()));
+            zombie.wasUnfencedAt(Evidence.now(zombiePorts));
             zombie.add(commits.getLast());
             world.timeline().runFor(10 * Timeline.MILLIS);
         }

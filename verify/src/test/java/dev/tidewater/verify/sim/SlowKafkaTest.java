@@ -50,6 +50,8 @@ class SlowKafkaTest extends StagedJob {
     @ParameterizedTest
     @ValueSource(longs = {2_400, 10_000})
     void aJobLivesWithAFollowerThatIsLateBy(long millis) {
+        // The limit that a real output gets. Producers are still forgotten after the simulator's 45 s.
+        cluster.kafka().setMostStampAgeMillis(300_000);
         slowness.delayFollowers(millis * MILLIS);
         cluster.start();
         liveThroughMovesAndFailures();

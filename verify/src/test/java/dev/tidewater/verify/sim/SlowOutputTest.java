@@ -4,13 +4,13 @@ import static dev.tidewater.verify.sim.world.Timeline.MILLIS;
 import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.engine.commit.Evidence;
 import dev.tidewater.engine.commit.JournalRecord.Commit;
 import dev.tidewater.engine.commit.JournalRecord.OutputBatch;
 import dev.tidewater.engine.commit.OutputTopic;
 import dev.tidewater.engine.commit.OutputWatch;
 import dev.tidewater.engine.commit.Publisher;
 import dev.tidewater.engine.keyspace.Term;
-import dev.tidewater.engine.port.Moment;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
@@ -68,7 +68,7 @@ class SlowOutputTest {
             world.timeline().runFor(10 * SECONDS);
         }
 
-        publisher.wasUnfencedAt(Moment.now(loop));
+        publisher.wasUnfencedAt(Evidence.now(ports));
         publisher.add(commit());
         commitEvery(commitSeconds, publisher);
         world.timeline().runFor(120 * SECONDS + 500 * MILLIS);
@@ -81,7 +81,7 @@ class SlowOutputTest {
     }
 
     private void commitEvery(int seconds, Publisher publisher) {
-        Moment sent = Moment.now(loop);
+        Evidence sent = Evidence.now(ports);
         List<Runnable> passing = List.copyOf(fenceChecks);
         fenceChecks.clear();
         loop.schedule(seconds * SECONDS, () -> {

@@ -50,6 +50,10 @@ public final class CommitDraft {
         this.outputs = job.outputs();
         for (Layout.Topic topic : layout.outputs()) {
             OutputTopic known = new OutputTopic(topic.name(), topic.partitions());
+            if (job.stages().stream()
+                    .anyMatch(stage -> !stage.isInternal() && stage.input().equals(topic.name()))) {
+                known.markAsInput();
+            }
             topics.put(topic.name(), new Topic(topics.size(), known, new OutputBuffer[topic.partitions()]));
         }
         this.topicOfOutput = outputs.stream()

@@ -3,6 +3,7 @@ package dev.tidewater.engine.worker.committing;
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.checkpoint.RecoveryPoint;
 import dev.tidewater.engine.checkpoint.Restatement;
+import dev.tidewater.engine.commit.Evidence;
 import dev.tidewater.engine.commit.FencedAppender;
 import dev.tidewater.engine.commit.JournalRecord;
 import dev.tidewater.engine.commit.JournalRecord.Commit;
@@ -12,7 +13,6 @@ import dev.tidewater.engine.migration.Facilities;
 import dev.tidewater.engine.port.BrokerClock;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Loop;
-import dev.tidewater.engine.port.Moment;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Patience;
 import dev.tidewater.engine.port.Rare;
@@ -298,7 +298,7 @@ public final class Committer {
 
         byte[] record = JournalRecord.FORMAT.encode(commit, payloadBytes(commit));
         facilities.tally().journalBytes += record.length;
-        Moment sent = Moment.now(loop);
+        Evidence sent = Evidence.now(facilities.ports());
         journal.append(record, offset -> {
             long latencyNanos = loop.nanos() - now;
             cadence.onCounted(latencyNanos);

@@ -61,6 +61,21 @@ public final class LongAbsence implements SimPartition.Observer {
         begin(_ -> someWorkers().stream().map(LongAbsence::pause).toList());
     }
 
+    /** Instead those outputs are held back where their worker cannot see it: in its sockets, or by a freeze of its clocks too. */
+    public void beginUnnoticed() {
+        strikesAtCommit = true;
+        begin(_ -> someWorkers().stream().map(this::holdBack).toList());
+    }
+
+    private Runnable holdBack(Machine machine) {
+        if (dice.chance(0.5)) {
+            LOG.info("{} is frozen with its clocks for long", machine);
+            return machine.loop().freezeWithItsClocks();
+        }
+        LOG.info("what {} sends to Kafka is held back for long", machine);
+        return world.weather().holdBackRequests(machine.host());
+    }
+
     private void begin(Function<Partition, List<Runnable>> how) {
         blow = how;
         mustSetClocksBack = !strikesAtCommit && dice.chance(0.5);

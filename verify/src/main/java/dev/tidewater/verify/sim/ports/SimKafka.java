@@ -1,5 +1,6 @@
 package dev.tidewater.verify.sim.ports;
 
+import dev.tidewater.engine.port.BrokerClock;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Result;
@@ -28,6 +29,10 @@ public final class SimKafka {
     private final List<Broker> brokers = new ArrayList<>();
     private final List<SimPartition.Observer> observers = new ArrayList<>();
     private final int firstSequence;
+
+    /** The most that is safe. A real topic gets half as much. */
+    private long mostStampAgeMillis = SimPartition.PRODUCER_EXPIRY_MILLIS / 2 - BrokerClock.TOLERANCE_MILLIS;
+
     private long lastProducerId;
     private long lastTopicId;
 
@@ -100,6 +105,15 @@ public final class SimKafka {
     /** Only published batches are held to it. */
     public void setMaxMessageBytes(String topic, int bytes) {
         maxMessageBytes.put(topic, bytes);
+    }
+
+    /** For a world whose writes take so much of the simulator's short day that no safe limit would let a batch in. */
+    public void setMostStampAgeMillis(long millis) {
+        mostStampAgeMillis = millis;
+    }
+
+    void guard(String topic) {
+        partitions(topic).forEach(partition -> partition.refuseStampsOlderThan(mostStampAgeMillis));
     }
 
     int maxMessageBytes(String topic) {

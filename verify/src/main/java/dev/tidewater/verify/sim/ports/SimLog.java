@@ -134,6 +134,13 @@ public final class SimLog implements Log {
                         partition.index() < kafka.partitions(partition.topic()).size())));
     }
 
+    /** It takes no time and never fails, so a simulated job has all the rights that it needs. */
+    @Override
+    public void guardOutput(String topic, boolean mayChange, Consumer<Result<Optional<String>>> then) {
+        kafka.guard(topic);
+        then.accept(Result.ok(Optional.empty()));
+    }
+
     @Override
     public void growTopic(String topic, int partitions, Consumer<Result<Done>> then) {
         call(then, answer -> {
@@ -174,6 +181,7 @@ public final class SimLog implements Log {
             int count,
             byte[] records,
             Compression compression,
+            long stampMillis,
             Consumer<Result<Position>> then) {
         world.timeline().observe(records);
         ByteReader in = new ByteReader(records);
@@ -181,10 +189,9 @@ public final class SimLog implements Log {
         while (entries.size() < count) {
             entries.add(OutputRecords.read(in));
         }
-        long millis = clock.latestMillis();
         Moment sent = clock.moment();
         Consumer<Result<Position>> watchingTheClock = result -> {
-            if (result instanceof Result.Failed<Position> failed && failed.fault() == Result.Fault.REFUSED) {
+            if (result instanceof Result.Failed<Position> failed && failed.fault() == Result.Fault.STAMP_REFUSED) {
                 clock.onStampRefused(sent);
             }
             then.accept(result);
@@ -200,7 +207,7 @@ public final class SimLog implements Log {
                         producerId,
                         firstSequence,
                         entries,
-                        millis,
+                        stampMillis,
                         result -> answer.accept(result.map(first -> new Position(id, first + count, epoch))));
             }
         };
@@ -307,7 +314,9 @@ public final class SimLog implements Log {
             if (late) {
                 maybeFailEarly();
             }
-            world.timeline().after(late ? world.longDelayNanos() : pace.hopNanos(), () -> request.accept(this::reply));
+            long delayNanos = late ? world.longDelayNanos() : pace.hopNanos();
+            weather.whenLetThrough(
+                    loop.host(), () -> world.timeline().after(delayNanos, () -> request.accept(this::reply)));
         }
 
         private void reply(Result<T> result) {

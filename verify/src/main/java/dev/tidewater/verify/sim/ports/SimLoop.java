@@ -166,6 +166,16 @@ public final class SimLoop implements Loop {
         };
     }
 
+    /** A suspension in which the time of day stands still too, so that nothing in the process can tell. */
+    public Runnable freezeWithItsClocks() {
+        long frozenAtMillis = world.timeline().wallMillis();
+        Runnable wake = suspend();
+        return () -> {
+            wallSkewMillis -= world.timeline().wallMillis() - frozenAtMillis;
+            wake.run();
+        };
+    }
+
     private void resume() {
         pauses--;
         while (pauses == 0 && !heldBeside.isEmpty()) {

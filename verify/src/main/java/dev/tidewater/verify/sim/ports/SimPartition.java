@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class SimPartition {
     static final long NO_PRODUCER = -1;
 
-    /** Kafka's day. The documented limit holds here too: no batch is on its way, or unreplicated, for nearly this long. */
+    /** Kafka's day. */
     public static final long PRODUCER_EXPIRY_MILLIS = 45_000;
 
     /** As a job's topics are created. */
@@ -64,6 +64,7 @@ public final class SimPartition {
     private long start;
     private boolean stalled;
     private boolean requiresKeys;
+    private long mostStampAgeMillis = Long.MAX_VALUE;
     private boolean frozen;
     private @Nullable SimPartition successor;
 
@@ -78,6 +79,11 @@ public final class SimPartition {
     /** As with {@code LogAppendTime}: it ignores senders' stamps, and uses a clock that is behind the other brokers'. */
     public void stampByOwnClock(long lagMillis) {
         ownClockLagMillis = OptionalLong.of(lagMillis);
+    }
+
+    /** As with {@code message.timestamp.before.max.ms}. */
+    void refuseStampsOlderThan(long millis) {
+        mostStampAgeMillis = millis;
     }
 
     /** As a compacted topic does. */
@@ -133,7 +139,11 @@ public final class SimPartition {
         }
         long stamp = ownClockLagMillis.isPresent() ? nowMillis() : millis;
         if (stamp > nowMillis() + MOST_STAMP_LEAD_MILLIS) {
-            then.accept(Result.failed(Result.Fault.REFUSED, name + " takes no record from so far in the future"));
+            then.accept(Result.failed(Result.Fault.STAMP_REFUSED, name + " takes no record from so far in the future"));
+            return;
+        }
+        if (nowMillis() - stamp > mostStampAgeMillis) {
+            then.accept(Result.failed(Result.Fault.STAMP_REFUSED, name + " takes no record from so long ago"));
             return;
         }
         if (requiresKeys && entries.stream().anyMatch(entry -> entry.key() == null)) {

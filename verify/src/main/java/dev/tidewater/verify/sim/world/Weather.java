@@ -2,6 +2,7 @@ package dev.tidewater.verify.sim.world;
 
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -38,6 +39,7 @@ public final class Weather {
 
     private final Map<Mishap, Double> odds = new EnumMap<>(Mishap.class);
     private final List<Cut> cuts = new ArrayList<>();
+    private final Map<String, List<Runnable>> heldRequests = new HashMap<>();
     private final Slowness slowness = new Slowness();
     private final Dice dice;
     private final Coverage coverage;
@@ -71,6 +73,26 @@ public final class Weather {
         Cut cut = new Cut(from, to);
         cuts.add(cut);
         return () -> cuts.remove(cut);
+    }
+
+    /** A cut in which a host's requests to Kafka stay in its sockets. Returns what mends it, and so delivers them. */
+    public Runnable holdBackRequests(String host) {
+        List<Runnable> held = new ArrayList<>();
+        heldRequests.put(host, held);
+        return () -> {
+            heldRequests.remove(host);
+            held.forEach(Runnable::run);
+        };
+    }
+
+    /** Starts a request on its way, now or when its host's cut is mended. */
+    public void whenLetThrough(String host, Runnable request) {
+        List<Runnable> held = heldRequests.get(host);
+        if (held == null) {
+            request.run();
+        } else {
+            held.add(request);
+        }
     }
 
     public boolean connects(String from, String to) {
