@@ -18,7 +18,7 @@ public sealed interface JournalRecord {
     /**
      * A checkpoint of every range of a term that advanced.
      *
-     * @param publishedThrough the outputs of all commits up to this one are in their topics
+     * @param publishedThrough the outputs of all commits up to this one are in their topics, or are carried again in {@code outputs}
      * @param restatement includes this commit's own sections
      * @param silentOutputs blocked partitions to which the term has no batch on its way, and sends none before another commit
      */
@@ -58,5 +58,9 @@ public sealed interface JournalRecord {
             @Field(2) long firstSequence,
             @Field(3) int count,
             @Field(4) byte[] records,
-            @Field(5) Position floor) {}
+            @Field(5) Position floor) {
+        long endSequence() {
+            return firstSequence + count;
+        }
+    }
 }

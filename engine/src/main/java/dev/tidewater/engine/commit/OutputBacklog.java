@@ -6,6 +6,7 @@ import dev.tidewater.engine.wire.ByteReader;
 import dev.tidewater.engine.wire.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Optional;
 
 /** One partition's committed records that are not known to be published. It cuts them into batches of any size. */
 final class OutputBacklog {
@@ -21,7 +22,7 @@ final class OutputBacklog {
 
     private record Entry(OutputBatch batch, Runnable onPublished) {
         long endSequence() {
-            return batch.firstSequence() + batch.count();
+            return batch.endSequence();
         }
     }
 
@@ -61,6 +62,20 @@ final class OutputBacklog {
             entries.removeFirst().onPublished().run();
         }
         return !entries.isEmpty();
+    }
+
+    /** All the commits' batches that are left, as one. The first one's floor lies before the others' records too. */
+    Optional<OutputBatch> joined() {
+        if (entries.isEmpty()) {
+            return Optional.empty();
+        }
+        OutputBatch first = entries.getFirst().batch();
+        ByteWriter out = new ByteWriter(first.records().length);
+        entries.forEach(
+                entry -> out.write(entry.batch().records(), 0, entry.batch().records().length));
+        int count = (int) (endSequence() - first.firstSequence());
+        return Optional.of(
+                new OutputBatch(first.partition(), first.firstSequence(), count, out.toArray(), first.floor()));
     }
 
     /** As many records as fit, from the next sequence on, and at least one. */

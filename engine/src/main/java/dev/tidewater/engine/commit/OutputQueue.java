@@ -62,6 +62,9 @@ final class OutputQueue {
     /** The records before this sequence may have been written by requests that were never answered. */
     private long unansweredThrough;
 
+    /** Where a fenced term's records end, if they are added a few at a time. */
+    private long expectedEnd;
+
     /** Until then a batch of this queue that was never answered may still arrive. */
     private long ownQuietNanos;
 
@@ -78,6 +81,7 @@ final class OutputQueue {
     private boolean blocked;
     private boolean awaitingLateBatches;
     private boolean everAcknowledged;
+    private boolean begun;
     private boolean busy;
 
     /** @param unfenced when the term was last known to have no other publisher, if this is its own */
@@ -111,11 +115,22 @@ final class OutputQueue {
         }
         if (!busy) {
             busy = true;
-            floor = batch.floor();
-            othersQuietNanos = quietNanosFromNow();
+            // Batches that were expected are one backlog, of which the queue has had no room to see the rest.
+            floor = expectedEnd > 0 && begun ? floor : batch.floor();
+            othersQuietNanos = expectedEnd > 0 ? othersQuietNanos : quietNanosFromNow();
+            begun = true;
             evidence.ifPresent(lifetime::onUsed);
             proceed();
         }
+    }
+
+    void expectThrough(long endSequence) {
+        expectedEnd = endSequence;
+        othersQuietNanos = quietNanosFromNow();
+    }
+
+    Optional<OutputBatch> unpublished() {
+        return backlog.joined();
     }
 
     /** A commit is evidence for every partition, whether or not it has outputs for it. */
@@ -310,8 +325,8 @@ final class OutputQueue {
         }
         // Nobody but this queue can have written for a term that is not fenced.
         Optional<Evidence> alone = unfenced.get().filter(latest -> !lifetime.isOver(latest));
-        long maybeWritten =
-                Math.max(0, (alone.isPresent() ? unansweredThrough : backlog.endSequence()) - backlog.nextSequence());
+        long end = Math.max(expectedEnd, backlog.endSequence());
+        long maybeWritten = Math.max(0, (alone.isPresent() ? unansweredThrough : end) - backlog.nextSequence());
         Optional<String> lostEvidence = lostEvidence(trace);
         if (trace.remembered() && ahead < 0) {
             String detail = "it has lost the last " + -ahead + " records that it acknowledged to this worker,"

@@ -6,26 +6,27 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.protocol.OutputDoubt;
 import dev.tidewater.engine.protocol.Resumption;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /**
  * Publishes the outputs of one term's counted commits. Several may be at it for the same term, such as a zombie and its
  * finisher: they send the same records under the same sequence numbers, and the broker takes each number once.
  */
 public final class Publisher {
+    /** A commit with batches left, and the commits after it that wait only for those. */
     private static final class Unpublished {
-        final long commit;
         final List<Runnable> waiters = new ArrayList<>();
+        long lastCommit;
         int batchesLeft;
 
         Unpublished(long commit, int batches) {
-            this.commit = commit;
+            this.lastCommit = commit;
             this.batchesLeft = batches;
         }
     }
@@ -37,11 +38,12 @@ public final class Publisher {
     private final FenceCheck fenceCheck;
     private final Runnable onProgress;
     private final Map<Partition, OutputQueue> queues = new LinkedHashMap<>();
-    private final Deque<Unpublished> unpublished = new ArrayDeque<>();
+    private final NavigableMap<Long, Unpublished> unpublished = new TreeMap<>();
     private Optional<Evidence> unfenced = Optional.empty();
     private boolean journalIsWaived;
     private long publishedThrough;
     private long backlogBytes;
+    private long backlogBatches;
 
     private Publisher(
             Ports ports,
@@ -86,18 +88,40 @@ public final class Publisher {
     }
 
     public void add(Commit commit) {
-        Unpublished entry = new Unpublished(commit.number(), commit.outputs().size());
-        unpublished.add(entry);
+        long number = commit.number();
+        Unpublished entry = new Unpublished(number, commit.outputs().size());
+        unpublished.put(number, entry);
         for (OutputBatch batch : commit.outputs()) {
             int bytes = batch.records().length;
             backlogBytes += bytes;
+            backlogBatches++;
             queueOf(batch.partition()).add(batch, () -> {
                 backlogBytes -= bytes;
-                entry.batchesLeft--;
-                advance();
+                backlogBatches--;
+                if (--entry.batchesLeft == 0) {
+                    onFinished(number, entry);
+                }
             });
         }
-        advance();
+        if (commit.outputs().isEmpty()) {
+            onFinished(number, entry);
+        }
+    }
+
+    /** Says, before any commit is added, where a partition's records will end. A doubt then covers those still to come. */
+    void expectThrough(Partition partition, long endSequence) {
+        queueOf(partition).expectThrough(endSequence);
+    }
+
+    /** One batch for each partition, with all its records that are not known to be published. */
+    public List<OutputBatch> unpublishedOutputs() {
+        return queues.values().stream()
+                .flatMap(queue -> queue.unpublished().stream())
+                .toList();
+    }
+
+    long backlogBatches() {
+        return backlogBatches;
     }
 
     /** Only a term whose journal takes no more commits is resumed. Give them in the order in which they were logged. */
@@ -110,7 +134,7 @@ public final class Publisher {
         if (unpublished.isEmpty()) {
             action.run();
         } else {
-            unpublished.getLast().waiters.add(action);
+            unpublished.lastEntry().getValue().waiters.add(action);
         }
     }
 
@@ -142,7 +166,7 @@ public final class Publisher {
                 .toList();
     }
 
-    /** Says, after the last commit has been added, that no batch of an earlier publisher can still reach a partition. */
+    /** Says, after the last commit has been added or expected, that no batch of an earlier publisher can still reach a partition. */
     public void onOthersSilent(Partition partition) {
         queueOf(partition).onOthersSilent();
     }
@@ -152,12 +176,16 @@ public final class Publisher {
                 partition, _ -> new OutputQueue(ports, partition, producerId, watch, time, fenceCheck, () -> unfenced));
     }
 
-    private void advance() {
-        while (!unpublished.isEmpty() && unpublished.getFirst().batchesLeft == 0) {
-            Unpublished done = unpublished.removeFirst();
-            publishedThrough = done.commit;
+    private void onFinished(long commit, Unpublished done) {
+        unpublished.remove(commit);
+        Map.Entry<Long, Unpublished> earlier = unpublished.lowerEntry(commit);
+        if (earlier == null) {
+            publishedThrough = done.lastCommit;
             done.waiters.forEach(Runnable::run);
             onProgress.run();
+        } else {
+            earlier.getValue().lastCommit = done.lastCommit;
+            earlier.getValue().waiters.addAll(done.waiters);
         }
     }
 }

@@ -58,14 +58,20 @@ final class OutputTrial {
         }
     }
 
-    /** A worker's last outputs reach Kafka only when the copies that its finisher published are forgotten. */
+    /** A worker's last outputs reach Kafka only when the copies that its finisher published are forgotten, or gone with their topic. */
     void holdOutputsBack() {
         // Workers find that a topic has been created again, and guard it, once in ten failure timeouts.
         world.timeline().runFor(11 * scenario.settings().failureTimeout().toNanos());
         senders.touchEveryKey();
         LongAbsence absence = new LongAbsence(world, cluster);
-        absence.beginUnnoticed();
-        absence.sitOut();
+        if (dice.chance(0.7)) {
+            absence.beginUnnoticed();
+            absence.sitOut();
+        } else {
+            absence.beginSuspendedAmidACommit();
+            troubles.recreateAllOnceQuiet();
+            absence.end();
+        }
     }
 
     /** New terms have learnt where the outputs end and have written nothing, so no producer state shows them the loss. */

@@ -21,6 +21,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class ClosingTerms {
     private static final Logger LOG = LoggerFactory.getLogger(ClosingTerms.class);
+    private static final long MOST_OUTPUT_BYTES = 64 << 20;
+
+    /** Twice what a worker leaves unpublished before it waits. */
+    private static final int COMMITS_TO_HOLD = 8;
 
     private final LeaderContext context;
     private final Map<Term, TermCloser> closers = new TreeMap<>();
@@ -33,12 +37,19 @@ public final class ClosingTerms {
     /** All that has been decided about the member must be durable. */
     public void close(Member member, RecoveryPoint from, TermCloser.Sequel sequel) {
         Term term = member.term();
-        closers.put(term, TermCloser.close(context, member.admission(), from, (closings, fenceOffset) -> {
-            if (forget(term)) {
-                sequel.onClosed(closings, fenceOffset);
-            }
-        }));
+        closers.put(
+                term, TermCloser.close(context, member.admission(), from, this::roomBytes, (closings, fenceOffset) -> {
+                    if (forget(term)) {
+                        sequel.onClosed(closings, fenceOffset);
+                    }
+                }));
         Objects.requireNonNull(closers.get(term)).resume(member.resumptions());
+    }
+
+    /** A blocked output can have every worker fenced at once, so their closers share one budget. */
+    private long roomBytes() {
+        long enoughBytes = (long) COMMITS_TO_HOLD * context.settings().commitBytes();
+        return Math.min(enoughBytes, MOST_OUTPUT_BYTES / Math.max(1, closers.size()));
     }
 
     /** For a term that has ended. Returns whether it was being closed. */

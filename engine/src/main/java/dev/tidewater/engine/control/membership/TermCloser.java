@@ -4,6 +4,7 @@ import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.checkpoint.RecoveryPoint;
 import dev.tidewater.engine.checkpoint.Span;
 import dev.tidewater.engine.commit.CommitSequence;
+import dev.tidewater.engine.commit.Finisher;
 import dev.tidewater.engine.commit.JournalRecord;
 import dev.tidewater.engine.commit.JournalRecord.Commit;
 import dev.tidewater.engine.commit.LogScan;
@@ -17,14 +18,13 @@ import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.protocol.Admission;
 import dev.tidewater.engine.protocol.OutputDoubt;
 import dev.tidewater.engine.protocol.Resumption;
-import java.util.ArrayDeque;
 import java.util.Collection;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 
 /** Ends a term: fence first, then read what counted, then publish what it had not. */
 public final class TermCloser implements LogScan.Visitor<JournalRecord> {
@@ -40,15 +40,15 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
     private final Sequel sequel;
     private final CommitSequence commits;
     private final Publisher publisher;
+    private final Finisher finisher;
     private final Backoff fencing;
     private final Map<Epoch, Checkpoint> checkpoints = new TreeMap<>();
-    private final Deque<Commit> unpublished = new ArrayDeque<>();
-    private List<Partition> silentOutputs = List.of();
     private long ownFenceOffset;
     private int resumptionsTaken;
     private Optional<String> readProblem = Optional.empty();
 
-    private TermCloser(LeaderContext context, Admission admission, RecoveryPoint from, Sequel sequel) {
+    private TermCloser(
+            LeaderContext context, Admission admission, RecoveryPoint from, LongSupplier roomBytes, Sequel sequel) {
         this.ports = context.ports();
         this.journal = context.journal(admission.journal());
         this.admission = admission;
@@ -57,11 +57,13 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
         this.commits = new CommitSequence(admission.term(), from.commit(), ports.witness());
         this.publisher =
                 Publisher.ofFencedTerm(ports, journal, admission.producerId(), context.decisions()::whenConfirmed);
+        this.finisher = new Finisher(ports, journal, admission.term(), from, publisher, roomBytes);
         this.fencing = new Backoff(ports.loop());
     }
 
-    static TermCloser close(LeaderContext context, Admission admission, RecoveryPoint from, Sequel sequel) {
-        TermCloser closer = new TermCloser(context, admission, from, sequel);
+    static TermCloser close(
+            LeaderContext context, Admission admission, RecoveryPoint from, LongSupplier roomBytes, Sequel sequel) {
+        TermCloser closer = new TermCloser(context, admission, from, roomBytes, sequel);
         closer.appendFence(from);
         return closer;
     }
@@ -71,6 +73,7 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
         return fencing.problem()
                 .map(why -> "cannot write a fence to " + journal + ": " + why)
                 .or(() -> readProblem)
+                .or(finisher::problem)
                 .or(publisher::problem);
     }
 
@@ -108,15 +111,10 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
         if (offset < ownFenceOffset) {
             ports.witness().saw(Rare.SECOND_FENCE);
         }
-        unpublished.forEach(publisher::add);
-        // An earlier fence is another closer's, which may have sent batches of its own.
-        if (offset == ownFenceOffset) {
-            silentOutputs.forEach(publisher::onOthersSilent);
-        }
+        finisher.finish(offset, offset == ownFenceOffset, () -> sequel.onClosed(checkpoints.values(), offset));
         if (publisher.backlogBytes() > 0) {
             ports.witness().saw(Rare.OUTPUTS_FINISHED_FOR_DEAD_TERM);
         }
-        publisher.whenPublished(() -> sequel.onClosed(checkpoints.values(), offset));
         return false;
     }
 
@@ -133,9 +131,7 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
     }
 
     private void replay(Commit commit, long offset) {
-        silentOutputs = commit.silentOutputs();
-        unpublished.add(commit);
-        unpublished.removeIf(earlier -> earlier.number() <= commit.publishedThrough());
+        finisher.onCommit(commit);
         if (commit.restatement().isPresent()) {
             commit.restatement()
                     .get()

@@ -41,6 +41,15 @@ public final class Committer {
     private static final int PART_OVERHEAD_BYTES = 64;
     private static final long MAX_TIMEOUT_MILLIS = 120_000;
 
+    /** Behind a blocked output, the oldest commits beyond this many are given up on as measurements. */
+    private static final int MOST_AWAITED_COMMITS = 1_024;
+
+    /** What one append has room for, besides a restatement. */
+    private static final int MOST_PAYLOAD_BYTES = Log.MAX_APPEND_BYTES - (2 << 20);
+
+    /** A commit that counts, and whose outputs, or earlier ones, are not all published. */
+    private record Awaited(RecoveryPoint place, boolean restates, long sealedNanos, long countedNanos) {}
+
     private final Facilities facilities;
     private final Pulse pulse;
     private final Loop loop;
@@ -53,8 +62,10 @@ public final class Committer {
     private final Publisher publisher;
     private final Cadence cadence;
     private final CommitRoom room;
+    private final RecoveryPoints recoveryPoints;
     private final Patience patience = new Patience(MAX_TIMEOUT_MILLIS);
 
+    private final Deque<Awaited> awaited = new ArrayDeque<>();
     private final Deque<Long> releasedNanos = new ArrayDeque<>();
     private List<Runnable> waiters = new ArrayList<>();
     private boolean wanted = true;
@@ -68,7 +79,6 @@ public final class Committer {
 
     private long counted;
     private Restatement restatement = Restatement.NONE;
-    private RecoveryPoint recoveryPoint;
 
     public Committer(
             Facilities facilities,
@@ -100,8 +110,8 @@ public final class Committer {
                 settings.failureTimeout().multipliedBy(TIMEOUTS_PER_OUTPUT_SURVEY),
                 wake);
         this.publisher = Publisher.ofOwnTerm(
-                facilities.ports(), partition, admission.producerId(), outputs, this::checkFence, wake);
-        this.recoveryPoint = new RecoveryPoint(1, admission.startOffset());
+                facilities.ports(), partition, admission.producerId(), outputs, this::checkFence, this::onProgress);
+        this.recoveryPoints = new RecoveryPoints(loop, settings, new RecoveryPoint(1, admission.startOffset()));
         this.cadence = new Cadence(settings.commitInterval(), loop.nanos());
         this.restatedNanos = loop.nanos();
         this.publishedNanos = loop.nanos();
@@ -238,7 +248,7 @@ public final class Committer {
     }
 
     public RecoveryPoint recoveryPoint() {
-        return recoveryPoint;
+        return recoveryPoints.current();
     }
 
     /** How long the commit in flight has taken, or a release has waited with no commit's outputs being finished. */
@@ -296,7 +306,10 @@ public final class Committer {
         timerNanos = Long.MAX_VALUE;
         cadence.onSealed(now, facilities.tally().events);
 
-        byte[] record = JournalRecord.FORMAT.encode(commit, payloadBytes(commit));
+        Optional<Commit> carrying = carryIfDue(commit);
+        Commit written = carrying.orElse(commit);
+        byte[] record = JournalRecord.FORMAT.encode(written, payloadBytes(written));
+        recoveryPoints.onSealed(record.length);
         facilities.tally().journalBytes += record.length;
         Evidence sent = Evidence.now(facilities.ports());
         journal.append(record, offset -> {
@@ -307,17 +320,57 @@ public final class Committer {
             pulse.waited(Pulse.Stage.COMMIT, latencyNanos);
             pulse.sampler().onCounted(latencyNanos);
             publisher.wasUnfencedAt(sent);
-            onCounted(commit, here, released);
-            publisher.whenPublished(() -> onPublished(now));
+            carrying.ifPresent(_ -> recoveryPoints.advanceTo(here));
+            await(new Awaited(here, commit.restatement().isPresent(), now, loop.nanos()));
+            onCounted(commit, released);
             waiting.forEach(Runnable::run);
             wake.run();
         });
         wake.run();
     }
 
-    private void onPublished(long sealedNanos) {
+    /** The same commit with all unpublished outputs before its own, so that a finisher needs no earlier one. */
+    private Optional<Commit> carryIfDue(Commit commit) {
+        if (commit.restatement().isEmpty() || !recoveryPoints.isCarryDue(publisher.backlogBytes())) {
+            return Optional.empty();
+        }
+        List<JournalRecord.OutputBatch> all = new ArrayList<>(publisher.unpublishedOutputs());
+        all.addAll(commit.outputs());
+        Commit carrying = new Commit(
+                commit.term(),
+                commit.number(),
+                commit.number() - 1,
+                commit.restatement(),
+                commit.sections(),
+                all,
+                commit.silentOutputs());
+        // A backlog that never fits has stopped processing, so the journal hardly grows.
+        return Optional.of(carrying).filter(it -> payloadBytes(it) <= MOST_PAYLOAD_BYTES);
+    }
+
+    private void await(Awaited commit) {
+        if (awaited.size() == MOST_AWAITED_COMMITS) {
+            awaited.removeFirst();
+            pulse.sampler().onPublished();
+        }
+        awaited.add(commit);
+    }
+
+    private void onProgress() {
+        while (!awaited.isEmpty() && awaited.getFirst().place().commit() <= publisher.publishedThrough()) {
+            onPublished(awaited.removeFirst());
+        }
+        wake.run();
+    }
+
+    private void onPublished(Awaited commit) {
         publishedNanos = loop.nanos();
-        Duration took = Duration.ofNanos(publishedNanos - sealedNanos);
+        pulse.waited(Pulse.Stage.PUBLISH, publishedNanos - commit.countedNanos());
+        pulse.sampler().onPublished();
+        if (commit.restates()) {
+            recoveryPoints.advanceTo(commit.place());
+        }
+        Duration took = Duration.ofNanos(publishedNanos - commit.sealedNanos());
         patience.waited(took.toMillis());
         slow = took.compareTo(CommitRoom.SLOW_COMMIT) > 0;
         room.onPublished(took.compareTo(settings.failureTimeout()) > 0 && isThrottled());
@@ -355,28 +408,24 @@ public final class Committer {
                 .map(layer -> layer.run().name());
     }
 
-    private void onCounted(Commit commit, RecoveryPoint here, List<Participant> released) {
+    private void onCounted(Commit commit, List<Participant> released) {
         counted = commit.number();
         facilities.tally().commits++;
         publisher.add(commit);
-        long countedNanos = loop.nanos();
-        publisher.whenPublished(() -> pulse.waited(Pulse.Stage.PUBLISH, loop.nanos() - countedNanos));
-        publisher.whenPublished(pulse.sampler()::onPublished);
         commit.restatement().ifPresent(restated -> {
             runsOf(restatement).forEach(facilities.shelf()::release);
             restatement = restated;
             if (!released.isEmpty() && publisher.backlogBytes() > 0) {
                 facilities.ports().witness().saw(Rare.RELEASE_WAITED_FOR_OUTPUTS);
             }
-            released.forEach(range -> releasedNanos.add(loop.nanos()));
-            // A successor that began any sooner could publish a key's newer results ahead of these.
-            publisher.whenPublished(() -> {
-                recoveryPoint = here;
-                for (Participant range : released) {
+            for (Participant range : released) {
+                releasedNanos.add(loop.nanos());
+                // A successor that began any sooner could publish a key's newer results ahead of these.
+                publisher.whenPublished(() -> {
                     releasedNanos.removeFirst();
                     range.close();
-                }
-            });
+                });
+            }
         });
     }
 }

@@ -67,6 +67,12 @@ public final class LongAbsence implements SimPartition.Observer {
         begin(_ -> someWorkers().stream().map(this::holdBack).toList());
     }
 
+    /** Instead those workers' machines are suspended. */
+    public void beginSuspendedAmidACommit() {
+        strikesAtCommit = true;
+        begin(_ -> someWorkers().stream().map(LongAbsence::suspend).toList());
+    }
+
     private Runnable holdBack(Machine machine) {
         if (dice.chance(0.5)) {
             LOG.info("{} is frozen with its clocks for long", machine);

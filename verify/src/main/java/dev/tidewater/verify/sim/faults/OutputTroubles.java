@@ -70,6 +70,12 @@ public final class OutputTroubles {
         topics.forEach(this::recreateInUse);
     }
 
+    /** A new topic knows no producer, and has no limit on old stamps yet. */
+    public void recreateAllOnceQuiet() {
+        world.timeline().runFor(QUIET_NANOS);
+        topics.forEach(this::recreate);
+    }
+
     /** Lets an absence of this length pass, which began just now and after which nothing more is sent. */
     public void during(long absenceNanos) {
         world.timeline().runFor(dice.uniform(0, 100 * MILLIS));
