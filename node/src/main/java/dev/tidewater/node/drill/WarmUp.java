@@ -3,6 +3,7 @@ package dev.tidewater.node.drill;
 import dev.tidewater.adapters.transport.MutualTls;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
+import dev.tidewater.engine.port.JobFailure;
 import dev.tidewater.node.setup.LoadedJob;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -61,7 +62,7 @@ public final class WarmUp {
             LoadedJob job, String store, Optional<MutualTls> tls, Path directory, Duration patience) {
         WarmUp warmUp =
                 new WarmUp(job, store.startsWith("s3://"), tls, directory, patience.multipliedBy(LONGEST_IN_PATIENCES));
-        Drill first = warmUp.drill(StandIn.job(), InputSample.EMPTY);
+        Drill first = warmUp.drill(StandIn.job(), WarmUp.class.getClassLoader(), InputSample.EMPTY);
         Thread.ofPlatform().name("warm-up").daemon().start(() -> warmUp.run(first));
         first.awaitEnd(patience);
         return warmUp;
@@ -90,20 +91,19 @@ public final class WarmUp {
     }
 
     private void run(Drill first) {
-        loaded.claimThread();
         try {
             if (loaded.job().stages().stream().allMatch(Stage::warmsUp)) {
                 drillTheJob(first, sampler.join());
             }
-        } catch (RuntimeException | LinkageError | AssertionError e) {
-            LOG.warn("The warm-up could not build the job again, so the first move may be felt more", e);
+        } catch (Throwable e) {
+            LOG.warn("The warm-up could not build the job again, so the first move may be felt more", JobFailure.of(e));
         }
         first.awaitEnd();
         warm = true;
     }
 
     private void drillTheJob(Drill first, Supplier<InputSample> samples) {
-        Job job = null;
+        LoadedJob.Copy copy = null;
         Duration pause = FIRST_PAUSE;
         long drilledPosition = -1;
         while (!stopped.isDone()) {
@@ -111,10 +111,10 @@ public final class WarmUp {
             InputSample sample = samples.get();
             if (!sample.isEmpty() && sample.position() != drilledPosition) {
                 // Its own, since a function may keep scratch fields or a cache, and the real one must not see ours.
-                job = job == null ? StandIn.beside(loaded.another().get()) : job;
+                copy = copy == null ? loaded.another().get() : copy;
                 first.stop("there is input to go on with");
                 first.awaitEnd();
-                if (!drill(job, sample).awaitEnd()) {
+                if (!drill(StandIn.beside(copy.job()), copy.loader(), sample).awaitEnd()) {
                     return;
                 }
                 drilledPosition = sample.position();
@@ -133,8 +133,9 @@ public final class WarmUp {
         }
     }
 
-    private Drill drill(Job job, InputSample sample) {
-        Drill drill = new Drill(job, sample, loaded::claimThread, storeIsS3 && !warm, tls, directory);
+    private Drill drill(Job job, ClassLoader loader, InputSample sample) {
+        Runnable claimThread = () -> Thread.currentThread().setContextClassLoader(loader);
+        Drill drill = new Drill(job, sample, claimThread, storeIsS3 && !warm, tls, directory);
         current = drill;
         if (stopped.isDone()) {
             drill.stop("the worker is needed");

@@ -1,5 +1,6 @@
 package dev.tidewater.node.host;
 
+import dev.tidewater.adapters.kafka.KafkaLog;
 import dev.tidewater.adapters.runtime.EventLoop;
 import dev.tidewater.adapters.runtime.LowPriority;
 import dev.tidewater.adapters.runtime.ResidentCode;
@@ -10,6 +11,7 @@ import dev.tidewater.engine.control.Controller;
 import dev.tidewater.engine.control.savepoints.Origin;
 import dev.tidewater.engine.control.storage.Site;
 import dev.tidewater.engine.port.Disk;
+import dev.tidewater.engine.port.JobFailure;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Store;
 import dev.tidewater.engine.protocol.WorkerInfo;
@@ -29,6 +31,7 @@ import dev.tidewater.node.problem.ProblemException;
 import dev.tidewater.node.security.Defences;
 import dev.tidewater.node.setup.Endpoint;
 import dev.tidewater.node.setup.Inheritance;
+import dev.tidewater.node.setup.Jobs;
 import dev.tidewater.node.state.SavepointRoutes;
 import dev.tidewater.node.state.StateRoutes;
 import java.io.IOException;
@@ -36,6 +39,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -63,7 +67,7 @@ public final class Node {
 
     private Node(NodeConfig config) {
         Logs.start();
-        Thread.setDefaultUncaughtExceptionHandler((_, failure) -> crash(failure));
+        Thread.setDefaultUncaughtExceptionHandler(Node::onUncaught);
         this.config = config;
         this.defences = Defences.raise(config.protection(), config.listen(), config.http());
         if (!config.kafka().isEncrypted() && defences.peers().isPresent()) {
@@ -96,16 +100,17 @@ public final class Node {
     }
 
     /** Never returns. */
-    public static void runController(NodeConfig config, Optional<Integer> partitionsOfNewTopics, Scaling scaling) {
-        new Node(config).control(partitionsOfNewTopics, scaling);
+    public static void runController(
+            NodeConfig config, Optional<Integer> partitionsOfNewTopics, OptionalInt replicas, Scaling scaling) {
+        new Node(config).control(partitionsOfNewTopics, replicas, scaling);
     }
 
     private void work(String id, Path directory, Disk disk, Optional<WarmUp> drill, Duration drainTimeout) {
         TcpNetwork network = bindNetwork();
         Services.awaitKafka(config, api::waitsFor);
         Services.awaitController(config, api::waitsFor);
-        Services.prepareTopics(config, Optional.empty(), api::waitsFor);
-        Ports ports = ports(network, disk);
+        Services.prepareTopics(config, Optional.empty(), OptionalInt.empty(), api::waitsFor);
+        Ports ports = ports(Services.openLog(config, loop), network, disk);
         WorkerInfo info = new WorkerInfo(
                 id, network.address(), api.url(), ProcessHandle.current().pid(), directory.toString());
         ResidentCode.lock();
@@ -152,15 +157,17 @@ public final class Node {
         }
     }
 
-    private void control(Optional<Integer> partitionsOfNewTopics, Scaling scaling) {
+    private void control(Optional<Integer> partitionsOfNewTopics, OptionalInt replicas, Scaling scaling) {
         Thread.ofPlatform().name("planner-drill").daemon().start(PlannerDrill::run);
         Services.awaitKafka(config, api::waitsFor);
-        Services.prepareTopics(config, partitionsOfNewTopics, api::waitsFor);
+        Services.prepareTopics(config, partitionsOfNewTopics, replicas, api::waitsFor);
         Site site = new Site(
                 Services.kafkaClusterId(config, api::waitsFor),
                 config.loaded().choice().inheritance().abandonedJobs());
         TcpNetwork network = bindNetwork();
-        Ports ports = ports(network, new ScratchDisk());
+        KafkaLog log = Services.openLog(config, loop);
+        replicas.ifPresent(log::acceptReplicas);
+        Ports ports = ports(log, network, new ScratchDisk());
         LOG.info(
                 "A controller of {} listens at {}, with its API at {}", config.jobName(), network.address(), api.url());
         run(() -> true, () -> {
@@ -214,10 +221,10 @@ public final class Node {
         }
     }
 
-    private Ports ports(TcpNetwork network, Disk disk) {
+    private Ports ports(KafkaLog log, TcpNetwork network, Disk disk) {
         // A seed from the clock would be the same in processes that start together.
         SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
-        return new Ports(loop, Services.openLog(config, loop), network, new TaskPools(loop), disk, store, random);
+        return new Ports(loop, log, network, new TaskPools(loop), disk, store, random);
     }
 
     private TcpNetwork bindNetwork() {
@@ -245,6 +252,14 @@ public final class Node {
     private static ProblemException cannotListen(String option, Endpoint endpoint, IOException cause) {
         return new ProblemException(
                 "cannot listen at " + endpoint + " (" + cause.getMessage() + "); choose another " + option, cause);
+    }
+
+    private static void onUncaught(Thread thread, Throwable failure) {
+        if (Jobs.endedOwnThread(failure)) {
+            LOG.error("The job's own thread {} failed", thread.getName(), JobFailure.of(failure));
+        } else {
+            crash(failure);
+        }
     }
 
     /** Nothing that is committed depends on this process, so it is safer dead than in a state that nobody foresaw. */

@@ -9,14 +9,28 @@ import java.net.URLClassLoader;
  * ours. The API is always ours, even if a jar has a copy. It is no sandbox: a job can do all that the JDK allows.
  */
 final class JobClassLoader extends URLClassLoader {
+    static final String NAME = "job";
+
     private static final String API = Job.class.getPackageName() + ".";
 
     static {
         registerAsParallelCapable();
     }
 
-    JobClassLoader(URL[] jars) {
-        super("job", jars, ClassLoader.getPlatformClassLoader());
+    private final boolean isForWarmUp;
+
+    JobClassLoader(URL[] jars, boolean isForWarmUp) {
+        super(NAME, jars, ClassLoader.getPlatformClassLoader());
+        this.isForWarmUp = isForWarmUp;
+    }
+
+    /** The JVM gives a native library to one class loader only, which must be the real job's. */
+    @Override
+    protected String findLibrary(String name) {
+        if (isForWarmUp) {
+            throw new UnsatisfiedLinkError("a warm-up does not load the native library " + name);
+        }
+        return super.findLibrary(name);
     }
 
     @Override
