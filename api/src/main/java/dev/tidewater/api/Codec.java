@@ -1,5 +1,6 @@
 package dev.tidewater.api;
 
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -27,5 +28,18 @@ public interface Codec<T> {
     /** The other formats that {@link #decode} reads. It is not told which it is given, so the bytes must show that. */
     default Set<String> olderFormats() {
         return Set.of();
+    }
+
+    /**
+     * Lists the fields of what it writes, as {@link RecordFormat} describes, for a codec whose {@link #format} stays the same
+     * when they change. An upgrade compares them, and is not checked in this way if either list is empty.
+     */
+    default String describeFields() {
+        return "";
+    }
+
+    /** The codecs that this one is wrapped around, so that an upgrade can check each of them. */
+    default List<Codec<?>> parts() {
+        return List.of();
     }
 }

@@ -66,9 +66,9 @@ public final class Codecs {
      * records; or an array, {@code List}, {@code Set}, {@code Map} or {@code Optional} of any of these. Anything may be null.
      * Values may be nested 128 deep. Sets and maps do not keep their order.
      *
-     * <p>Fields are known by their names, so a later version of a job may reorder, add and remove them. An added field reads as
+     * <p>Fields are known by their names, so a later version of a job may reorder and add them. An added field reads as
      * zero, false, an empty collection or optional, or else null; a compact constructor can put something else in its place.
-     * To rename a field is to remove one and add another. Enum constants and a sealed interface's cases may be added, and an
+     * An operator must give up by name a field that is removed or renamed. Enum constants and a sealed interface's cases may be added, and an
      * {@code int} may become a {@code long}. An upgrade that makes any other change to declared state is refused.
      *
      * <p><b>It does not keep order.</b> As the key of a {@link MapSpec} it finds entries, but they come in no useful order, and

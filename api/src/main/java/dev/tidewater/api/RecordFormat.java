@@ -10,6 +10,8 @@ import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The {@linkplain Codec#format format} of a {@linkplain Codecs#record record's codec}, which the engine compares at an upgrade. A
@@ -17,21 +19,51 @@ import java.util.regex.Pattern;
  *
  * <p>Such a format lists every type in the record, so two versions can be compared with the code of neither. In {@code
  * record/1[record(id:long,tags:1);list(element:String)]}, the number is the place of another type in the list.
+ *
+ * <p>Other codecs {@linkplain Codec#describeFields describe their fields} in the same notation. An {@code object} knows its
+ * fields by their names, and a {@code message} by their numbers, as in {@code message(1=id:long)}. The type {@code any} is not
+ * checked.
  */
 public final class RecordFormat {
     private static final String START = "record/1[";
     private static final Pattern DESCRIPTION = Pattern.compile(Pattern.quote(START) + "([^]]*)]");
-    private static final List<String> INTEGERS = List.of("byte", "short", "int", "long");
+    private static final String ROOT = "value";
+    private static final String ANY = "any";
+    private static final Set<String> WITH_FIELDS = Set.of("record", "object", "message");
 
-    private record Definition(String label, Map<String, String> members) {}
+    /** In each list, a type reads those before it. All but the first are of JSON and Protobuf. */
+    private static final List<List<String>> WIDENINGS = List.of(
+            List.of("byte", "short", "int", "long"),
+            List.of("int", "long", "integer", "decimal"),
+            List.of("int", "number", "decimal"),
+            List.of("single", "number", "decimal"),
+            List.of("enum", "text"),
+            List.of("uint32", "uint64"),
+            List.of("sint32", "sint64"));
+
+    /**
+     * A stored field that a reader does not have, and so erases when it writes the value again.
+     *
+     * @param path the names that lead to it, each after a dot
+     * @param tellsApart whether it is part of a set's element or a map's key, two of which may differ in nothing else
+     */
+    public record LostField(String path, boolean tellsApart) {}
+
+    /** @param numbers for a message, the number of each field by its name; its members are known by their numbers */
+    private record Definition(String label, Map<String, String> members, Map<String, String> numbers) {}
+
+    private record Pair(String readerType, String storedType, boolean tellsApart) {}
 
     private final String[] reader;
     private final String[] stored;
-    private final Set<List<String>> compared = new HashSet<>();
+    private final Set<Pair> compared = new HashSet<>();
+    private final List<String> obstacles = new ArrayList<>();
+    private final List<LostField> lost = new ArrayList<>();
 
     private RecordFormat(String reader, String stored) {
         this.reader = reader.split(";", -1);
         this.stored = stored.split(";", -1);
+        compare(new Pair("0", "0", false), "");
     }
 
     /** Whether two formats differ in nothing but the types of records. Either may be that of a codec around a record's. */
@@ -44,13 +76,24 @@ public final class RecordFormat {
 
     /** Why a codec of one format cannot read what was stored in another {@linkplain #areVersions version}, if it cannot. */
     public static Optional<String> obstacle(String readerFormat, String storedFormat) {
+        return comparisons(readerFormat, storedFormat)
+                .flatMap(comparison -> comparison.obstacles.stream())
+                .findFirst();
+    }
+
+    /** The fields of another {@linkplain #areVersions version} that a codec skips. That of a type which is used twice is listed once. */
+    public static List<LostField> lostFields(String readerFormat, String storedFormat) {
+        return comparisons(readerFormat, storedFormat)
+                .flatMap(comparison -> comparison.lost.stream())
+                .toList();
+    }
+
+    private static Stream<RecordFormat> comparisons(String readerFormat, String storedFormat) {
         List<MatchResult> readers = DESCRIPTION.matcher(readerFormat).results().toList();
         List<MatchResult> writers = DESCRIPTION.matcher(storedFormat).results().toList();
-        Optional<String> obstacle = Optional.empty();
-        for (int i = 0; i < readers.size() && obstacle.isEmpty(); i++) {
-            obstacle = new RecordFormat(readers.get(i).group(1), writers.get(i).group(1)).compare("0", "0", "value");
-        }
-        return obstacle;
+        return IntStream.range(0, readers.size())
+                .mapToObj(i ->
+                        new RecordFormat(readers.get(i).group(1), writers.get(i).group(1)));
     }
 
     static String describe(ValueType root) {
@@ -77,35 +120,46 @@ public final class RecordFormat {
         return Integer.toString(listed.indexOf(type));
     }
 
-    private Optional<String> compare(String readerType, String storedType, String path) {
-        if (!compared.add(List.of(readerType, storedType))) {
-            return Optional.empty();
+    private void compare(Pair types, String path) {
+        Definition now = define(types.readerType(), reader);
+        Definition then = define(types.storedType(), stored);
+        if (now.label().equals(ANY) || then.label().equals(ANY) || !compared.add(types)) {
+            return;
         }
-        Definition now = define(readerType, reader);
-        Definition then = define(storedType, stored);
-        boolean isWider =
-                INTEGERS.contains(then.label()) && INTEGERS.indexOf(now.label()) > INTEGERS.indexOf(then.label());
-        if (!now.label().equals(then.label()) && !isWider) {
-            return Optional.of("%s is declared as %s, but stored as %s; put the new type in a field of a new name"
-                    .formatted(path, now.label(), then.label()));
+        String where = ROOT + path;
+        if (!now.label().equals(then.label())) {
+            if (!isWider(now.label(), then.label())) {
+                obstacles.add("%s is declared as %s, but stored as %s; put the new type in a field of a new %s"
+                        .formatted(where, now.label(), then.label(), path.matches(".*[.][0-9]+") ? "number" : "name"));
+            }
+            return;
         }
-        for (Map.Entry<String, String> member : then.members().entrySet()) {
-            String name = member.getKey();
-            String type = now.members().get(name);
-            Optional<String> obstacle = Optional.empty();
+        then.numbers().forEach((name, number) -> {
+            if (!now.numbers().getOrDefault(name, number).equals(number)) {
+                obstacles.add("%s.%s has the number %s, but is stored under %s; give it that number again"
+                        .formatted(where, name, now.numbers().get(name), number));
+            }
+        });
+        then.members().forEach((name, storedType) -> {
             if (now.label().equals("record")) {
-                obstacle = confusion(name, now, then, path);
-            } else if (type == null) {
-                obstacle = Optional.of("%s may be stored as %s, which is gone; put it back".formatted(path, name));
+                confusion(name, now, then, where).ifPresent(obstacles::add);
             }
-            if (obstacle.isEmpty() && type != null) {
-                obstacle = compare(type, member.getValue(), path + "." + name);
+            String type = now.members().get(name);
+            boolean tellsApart = types.tellsApart()
+                    || now.label().equals("set")
+                    || (now.label().equals("map") && name.equals("key"));
+            if (type != null) {
+                compare(new Pair(type, storedType, tellsApart), path + "." + name);
+            } else if (WITH_FIELDS.contains(now.label())) {
+                lost.add(new LostField(path + "." + name, tellsApart));
+            } else {
+                obstacles.add("%s may be stored as %s, which is gone; put it back".formatted(where, name));
             }
-            if (obstacle.isPresent()) {
-                return obstacle;
-            }
-        }
-        return Optional.empty();
+        });
+    }
+
+    private static boolean isWider(String now, String then) {
+        return WIDENINGS.stream().anyMatch(types -> types.contains(then) && types.indexOf(now) > types.indexOf(then));
     }
 
     /** A field that was stored by its hash alone must not meet another field of that hash. */
@@ -126,16 +180,21 @@ public final class RecordFormat {
 
     private static Definition define(String type, String[] listed) {
         if (type.isEmpty() || !Character.isDigit(type.charAt(0))) {
-            return new Definition(type, Map.of());
+            return new Definition(type, Map.of(), Map.of());
         }
         String[] words = listed[Integer.parseInt(type)].split("[(,)]", -1);
         Map<String, String> members = new TreeMap<>();
+        Map<String, String> numbers = new TreeMap<>();
         for (int i = 1; i < words.length; i++) {
             String[] nameAndType = (words[i] + ":").split(":", -1);
+            String[] numberAndName = nameAndType[0].split("=", -1);
             if (!nameAndType[0].isEmpty()) {
-                members.put(nameAndType[0], nameAndType[1]);
+                members.put(numberAndName[0], nameAndType[1]);
+            }
+            if (numberAndName.length > 1) {
+                numbers.put(numberAndName[1], numberAndName[0]);
             }
         }
-        return new Definition(words[0], members);
+        return new Definition(words[0], members, numbers);
     }
 }

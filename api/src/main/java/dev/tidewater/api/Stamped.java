@@ -1,6 +1,7 @@
 package dev.tidewater.api;
 
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -39,6 +40,11 @@ public record Stamped<T>(
         @Override
         public Set<String> olderFormats() {
             return codec.olderFormats().stream().map(LAYOUT::concat).collect(Collectors.toSet());
+        }
+
+        @Override
+        public List<Codec<?>> parts() {
+            return List.of(codec);
         }
 
         @Override

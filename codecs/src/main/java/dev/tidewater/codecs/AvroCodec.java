@@ -92,6 +92,11 @@ public final class AvroCodec<T> implements Codec<T> {
     }
 
     @Override
+    public String describeFields() {
+        return AvroFields.describe(schema);
+    }
+
+    @Override
     public byte[] encode(T value) {
         ByteArrayOutputStream out = new ByteArrayOutputStream();
         out.writeBytes(header);

@@ -21,9 +21,11 @@ public final class JsonCodec<T> implements Codec<T> {
     private final Class<T> type;
     private final ObjectReader reader;
     private final ObjectWriter writer;
+    private final ObjectMapper mapper;
 
     private JsonCodec(Class<T> type, ObjectMapper mapper) {
         this.type = type;
+        this.mapper = mapper;
         this.reader = mapper.readerFor(type);
         this.writer = mapper.writerFor(type);
     }
@@ -54,10 +56,15 @@ public final class JsonCodec<T> implements Codec<T> {
                 .disable(SerializationFeature.WRITE_DATES_AS_TIMESTAMPS);
     }
 
-    /** Fields may come and go, so this does not name them. */
+    /** Fields may come and go, so {@link #describeFields} names them instead. */
     @Override
     public String format() {
         return "json";
+    }
+
+    @Override
+    public String describeFields() {
+        return JsonFields.describe(type, mapper);
     }
 
     @Override

@@ -8,8 +8,13 @@ import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Codec;
 import java.io.IOException;
 
-/** A Protobuf message, with nothing around it. Needs {@code protobuf-java} or {@code protobuf-javalite}. */
+/**
+ * A Protobuf message, with nothing around it. Needs {@code protobuf-java} or {@code protobuf-javalite}. Only the first knows a
+ * message's fields, so only with it are they compared at an upgrade, and is a field of the wrong type a bad record.
+ */
 public final class ProtobufCodec<T extends MessageLite> implements Codec<T> {
+    private static final boolean HAS_DESCRIPTORS = hasDescriptors();
+
     private final Parser<T> parser;
 
     private ProtobufCodec(Parser<T> parser) {
@@ -21,10 +26,19 @@ public final class ProtobufCodec<T extends MessageLite> implements Codec<T> {
         return new ProtobufCodec<>(parser);
     }
 
-    /** Fields may come and go, so this does not name them. */
+    /** Fields may come and go, so {@link #describeFields} names them instead. */
     @Override
     public String format() {
         return "protobuf";
+    }
+
+    @Override
+    public String describeFields() {
+        try {
+            return HAS_DESCRIPTORS ? ProtobufFields.describe(parser.parsePartialFrom(new byte[0])) : "";
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("the parser refuses an empty message", e);
+        }
     }
 
     @Override
@@ -44,9 +58,22 @@ public final class ProtobufCodec<T extends MessageLite> implements Codec<T> {
     @Override
     public T decode(byte[] bytes, int offset, int length) {
         try {
-            return parser.parseFrom(bytes, offset, length);
+            T value = parser.parseFrom(bytes, offset, length);
+            if (HAS_DESCRIPTORS) {
+                ProtobufFields.requireDeclaredTypes(value);
+            }
+            return value;
         } catch (InvalidProtocolBufferException e) {
             throw new BadRecordException("not the expected Protobuf message: " + e.getMessage());
+        }
+    }
+
+    private static boolean hasDescriptors() {
+        try {
+            Class.forName("com.google.protobuf.Message", false, MessageLite.class.getClassLoader());
+            return true;
+        } catch (ClassNotFoundException e) {
+            return false;
         }
     }
 }

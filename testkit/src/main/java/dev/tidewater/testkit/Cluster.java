@@ -21,6 +21,7 @@ import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.protocol.Verdict;
 import dev.tidewater.engine.protocol.WorkerInfo;
 import dev.tidewater.engine.scaling.Scaling;
+import dev.tidewater.engine.schema.Code;
 import dev.tidewater.engine.worker.Worker;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -77,6 +78,7 @@ final class Cluster {
     private final SplittableRandom random = new SplittableRandom(0);
     private final WatchedLog log;
     private final Client client;
+    private final List<String> abandoned = new ArrayList<>();
     private Node worker;
     private int workersStarted;
     private @Nullable Throwable thrown;
@@ -93,6 +95,10 @@ final class Cluster {
                 .client();
         this.worker = startWorker();
         command(new Command.Rescale(1));
+    }
+
+    void abandonState(String name) {
+        abandoned.add(name);
     }
 
     ManualLoop loop() {
@@ -157,7 +163,11 @@ final class Cluster {
         Address address = new Address(id + ":1");
         Node node = new Node(id, address, new Lifetime(portsAt(address)));
         WorkerInfo info = new WorkerInfo(id, address, "", 0, "");
-        Worker.start(node.lifetime().ports(), SETTINGS, TOPICS.job(), jobs.get(), info, CONTROLLERS, () -> end(node));
+        Job job = jobs.get();
+        Worker.start(node.lifetime().ports(), SETTINGS, TOPICS.job(), job, info, CONTROLLERS, () -> end(node))
+                .introduce(Code.of(job, "", abandoned), why -> {
+                    throw new AssertionError("the job refuses this version of its code: " + why);
+                });
         await(
                 id + " to join",
                 status -> status.workers().stream()

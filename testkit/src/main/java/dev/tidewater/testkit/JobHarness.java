@@ -79,6 +79,11 @@ public final class JobHarness {
         change(sends);
     }
 
+    /** As {@code --abandon-state} does, lets the workers that a {@link Disruption} starts from now on lack a state or a field. */
+    public void abandonState(String name) {
+        cluster.abandonState(name);
+    }
+
     /** The job's time of day, which starts at 0 and stands still unless it is advanced. */
     public long nowMillis() {
         return cluster.loop().wallMillis();

@@ -2,6 +2,7 @@ package dev.tidewater.testkit;
 
 import static java.util.Map.entry;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
@@ -25,6 +26,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 class RecordUpgradeTest {
     private static final Output<String, String> OUT = Output.appends("out", Codecs.STRING, Codecs.STRING);
 
+    private static final String LAST_PAGE = "visit.ttl.lastPage";
+
     record First(int clicks, String lastPage) {}
 
     record Second(List<String> pages, long clicks) {}
@@ -40,9 +43,22 @@ class RecordUpgradeTest {
         clicks.send("ann", "/").send("ann", "/cart");
         assertThat(harness.take(OUT)).last().isEqualTo(entry("ann", "First[clicks=2, lastPage=/cart]"));
 
+        harness.abandonState(LAST_PAGE);
         code.set(RecordUpgradeTest::second);
         clicks.send("ann", "/pay");
         assertThat(harness.take(OUT)).containsExactly(entry("ann", "Second[pages=[/pay], clicks=3]"));
+    }
+
+    @Test
+    void aNewWorkerThatWouldEraseAFieldIsRefused() {
+        AtomicReference<Supplier<Job>> code = new AtomicReference<>(RecordUpgradeTest::first);
+        JobHarness harness = JobHarness.start(() -> code.get().get(), Disruption.MOVE);
+        Input<String, String> clicks = harness.input("clicks", Codecs.STRING, Codecs.STRING);
+        clicks.send("ann", "/");
+
+        code.set(RecordUpgradeTest::second);
+
+        assertThatThrownBy(() -> clicks.send("ann", "/pay")).hasMessageContaining("--abandon-state " + LAST_PAGE);
     }
 
     @Test
@@ -57,7 +73,7 @@ class RecordUpgradeTest {
 
     private static Optional<String> obstacle(Job reader, Job... writers) {
         return Compatibility.ofState(
-                JobSchema.of(reader, List.of()),
+                JobSchema.of(reader, List.of(LAST_PAGE, "visit.ttl.pages")),
                 Stream.of(writers).map(job -> JobSchema.of(job, List.of())).toList());
     }
 

@@ -10,6 +10,7 @@ interface Wrapper<T> extends Codec<T> {
     /** Its own part of the bytes, with a version. */
     String layout();
 
+    @Override
     List<Codec<?>> parts();
 
     @Override

@@ -10,6 +10,7 @@ import dev.tidewater.api.ValueSpec;
 import dev.tidewater.engine.cell.CellNames;
 import dev.tidewater.engine.cell.CellReader;
 import dev.tidewater.engine.cell.Groups;
+import dev.tidewater.engine.keyspace.Grains;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
@@ -36,11 +37,14 @@ public final class CellTrial {
     }
 
     public boolean hasSeenEnough() {
-        return states.isEmpty() || cellsTried >= ENOUGH_CELLS;
+        return (states.isEmpty() && !stage.isInternal()) || cellsTried >= ENOUGH_CELLS;
     }
 
     /** Tries the group that a cursor stands on. */
     public void run(Groups group) {
+        if (stage.isInternal() && obstacle.isEmpty()) {
+            tryKey(group);
+        }
         cell.reset(group);
         while (obstacle.isEmpty() && cell.next()) {
             StateSpec spec = states.get(CellNames.stateOf(cell.name(), cell.nameLength()));
@@ -57,24 +61,42 @@ public final class CellTrial {
         }
     }
 
+    /** The job's own codec wrote the keys of an internal topic, whether or not their state is declared. */
+    private void tryKey(Groups group) {
+        byte[] key = Arrays.copyOfRange(group.array(), group.keyStart(), group.keyStart() + group.keyLength());
+        if (Arrays.equals(key, Grains.keyOf(Grains.of(group.hash())))) {
+            return;
+        }
+        if (states.isEmpty()) {
+            cellsTried++;
+        }
+        try {
+            requireSameKey(stage.keyCodec(), key, "it is now encoded differently, so its state would not be found");
+        } catch (RuntimeException | LinkageError | AssertionError e) {
+            obstacle =
+                    Optional.of("its stage %s cannot use a stored sample of its keys: %s".formatted(stage.name(), e));
+        }
+    }
+
     private void decode(StateSpec spec) {
         Codec<?> values = switch (spec) {
             case ValueSpec<?> _ when !cell.isWholeState() -> throw new IllegalStateException("it is not a value");
             case ValueSpec<?> value -> value.codec();
             case ListSpec<?> list -> cell.isWholeState() ? Codecs.BYTES : list.codec();
             case MapSpec<?, ?> map -> {
-                requireSameKey(map.keyCodec());
+                byte[] key = Arrays.copyOfRange(
+                        cell.name(), CellNames.stateLength(cell.name(), cell.nameLength()), cell.nameLength());
+                requireSameKey(
+                        map.keyCodec(), key, "a map's key is now encoded differently, so its entry would not be found");
                 yield map.valueCodec();
             }
         };
         values.decode(cell.array(), cell.valueStart(), cell.valueLength());
     }
 
-    private <K> void requireSameKey(Codec<K> codec) {
-        byte[] stored = Arrays.copyOfRange(
-                cell.name(), CellNames.stateLength(cell.name(), cell.nameLength()), cell.nameLength());
+    private static <K> void requireSameKey(Codec<K> codec, byte[] stored, String otherwise) {
         if (!Arrays.equals(stored, codec.encode(codec.decode(stored, 0, stored.length)))) {
-            throw new IllegalStateException("a map's key is now encoded differently, so its entry would not be found");
+            throw new IllegalStateException(otherwise);
         }
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.schema;
 
+import dev.tidewater.engine.schema.JobSchema.Formats;
 import dev.tidewater.engine.schema.JobSchema.StageSchema;
 import dev.tidewater.engine.schema.JobSchema.StateSchema;
 import java.util.List;
@@ -13,6 +14,11 @@ public final class Compatibility {
 
     /** Why some code cannot carry on from the state that these have written, if it cannot. */
     public static Optional<String> ofState(JobSchema reader, List<JobSchema> writers) {
+        return ofDecoding(reader, writers).or(() -> LostFields.obstacle(reader, writers));
+    }
+
+    /** As {@link #ofState}, for code that only looks at the state, and so erases no field that it skips. */
+    public static Optional<String> ofDecoding(JobSchema reader, List<JobSchema> writers) {
         return first(writers.stream().map(writer -> ofState(reader, writer)));
     }
 
@@ -21,9 +27,9 @@ public final class Compatibility {
         return first(IntStream.range(0, running.stages().size())
                 .mapToObj(i -> unreadableRecords(
                                 running.stages().get(i), newer.stages().get(i))
-                        .map(format ->
-                                "it would send stage %s records of format '%s', which the running code cannot read. Upgrade first to code that reads both formats and still writes the old one"
-                                        .formatted(running.stages().get(i).name(), format))));
+                        .map(records ->
+                                "it would send stage %s %s, which the running code cannot read. Upgrade first to code that reads both formats and still writes the old one"
+                                        .formatted(running.stages().get(i).name(), records))));
     }
 
     private static Optional<String> ofState(JobSchema reader, JobSchema writer) {
@@ -49,8 +55,13 @@ public final class Compatibility {
             return Optional.of("has keys of format '%s', but those in the state are '%s'"
                     .formatted(reader.keyFormat(), writer.keyFormat()));
         }
+        if (!JobSchema.areAlike(reader.keyFields(), writer.keyFields())) {
+            return Optional.of(
+                    "has keys with the fields %s, but those in the state have %s, and would not be found; put the key's type back as it was"
+                            .formatted(reader.keyFields(), writer.keyFields()));
+        }
         return unreadableRecords(reader, writer)
-                .map(format -> "cannot read records of format '" + format + "', which its internal topic may hold")
+                .map(records -> "cannot read " + records + ", which its internal topic may hold")
                 .or(() -> first(writer.states().stream().map(written -> ofOneState(reader, written, abandoned))));
     }
 
@@ -76,7 +87,11 @@ public final class Compatibility {
             return Optional.of("gives %s keys of format '%s', but the stored ones are '%s'; use a new name"
                     .formatted(state, read.keyFormat(), written.keyFormat()));
         }
-        String stored = written.values().written();
+        if (!JobSchema.areAlike(read.keyFields(), written.keyFields())) {
+            return Optional.of("gives %s keys with the fields %s, but the stored ones have %s; use a new name"
+                    .formatted(state, read.keyFields(), written.keyFields()));
+        }
+        Formats stored = written.values();
         if (read.values().canRead(stored)) {
             return Optional.empty();
         }
@@ -85,15 +100,19 @@ public final class Compatibility {
                 .map(change -> "cannot read " + state + ": " + change)
                 .orElse(
                         "reads %s as '%s', but it is stored as '%s'; teach the codec that format and list it in olderFormats()"
-                                .formatted(state, read.values().written(), stored)));
+                                .formatted(state, read.values().written(), stored.written())));
     }
 
     private static Optional<String> unreadableRecords(StageSchema reader, StageSchema writer) {
         return writer.records()
-                .map(JobSchema.Formats::written)
-                .filter(format -> reader.records()
-                        .filter(formats -> formats.canRead(format))
-                        .isEmpty());
+                .filter(sent -> reader.records()
+                        .filter(formats -> formats.canRead(sent))
+                        .isEmpty())
+                .map(sent -> "records of format '" + sent.written() + "'"
+                        + reader.records()
+                                .flatMap(formats -> formats.changeSince(sent))
+                                .map(change -> " (" + change + ")")
+                                .orElse(""));
     }
 
     private static Optional<String> first(Stream<Optional<String>> obstacles) {

@@ -16,48 +16,61 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The parts of a job's code that its stored state depends on.
  *
- * @param abandoned the names of state that it may leave unread
+ * @param abandoned the names of state, and of fields of state, that it may leave unread
+ * @param namesLostFields false if it is from a build that let code drop a stored field without naming it
  */
 public record JobSchema(
-        @Field(1) List<StageSchema> stages, @Field(2) List<String> abandoned) {
+        @Field(1) List<StageSchema> stages,
+        @Field(2) List<String> abandoned,
+        @Field(value = 3, optional = true) boolean namesLostFields) {
     private static final Pattern SOURCE = Pattern.compile("reads (\\S+) partitioned by (\\w+)");
     private static final String WITH_TIMERS = " and with onTimer(...)";
     private static final String WITHOUT_TIMERS = " and without onTimer(...)";
     /**
      * @param wiring everything that decides which records reach which key, when, and where ranges may be cut, in words for an error message
      * @param records the values in its input, if that is an internal topic
+     * @param keyFields those of its keys, if the job's own codec writes them and describes them
      */
     public record StageSchema(
             @Field(1) String name,
             @Field(2) String wiring,
             @Field(3) String keyFormat,
             @Field(4) Optional<Formats> records,
-            @Field(5) List<StateSchema> states) {
+            @Field(5) List<StateSchema> states,
+            @Field(value = 6, optional = true) String keyFields) {
 
         /** What it would have been on another topic. */
         StageSchema reading(Optional<String> topic) {
             String moved = topic.map(
                             other -> SOURCE.matcher(wiring).replaceFirst("reads " + other + " partitioned by $2"))
                     .orElse(wiring);
-            return new StageSchema(name, moved, keyFormat, records, states);
+            return new StageSchema(name, moved, keyFormat, records, states, keyFields);
         }
 
         /** What it would have been with an onTimer(...) that it never used. */
         StageSchema withTimers() {
-            return new StageSchema(name, wiring.replace(WITHOUT_TIMERS, WITH_TIMERS), keyFormat, records, states);
+            return new StageSchema(
+                    name, wiring.replace(WITHOUT_TIMERS, WITH_TIMERS), keyFormat, records, states, keyFields);
         }
     }
 
-    /** @param keyFormat that of a map's keys */
+    /**
+     * @param keyFormat that of a map's keys
+     * @param keyFields those of a map's keys, if their codec describes them
+     */
     public record StateSchema(
             @Field(1) String name,
             @Field(2) Kind kind,
             @Field(3) String keyFormat,
-            @Field(4) Formats values) {}
+            @Field(4) Formats values,
+            @Field(value = 5, optional = true) String keyFields) {}
 
     /** How a state is laid out in cells. */
     public enum Kind {
@@ -69,12 +82,25 @@ public record JobSchema(
         LIST
     }
 
-    /** What a codec writes, and what else it reads. One that does not name its format is taken at its word. */
+    /**
+     * What a codec writes, and what else it reads. One that does not name its format is taken at its word.
+     *
+     * @param parts the innermost codecs that it is made of, or itself, where they say more than its format does
+     */
     public record Formats(
-            @Field(1) String written, @Field(2) List<String> older) {
+            @Field(1) String written,
+            @Field(2) List<String> older,
+            @Field(3) List<Part> parts) {
+        public Formats(String written, List<String> older) {
+            this(written, older, List.of());
+        }
+
         public static Formats of(Codec<?> codec) {
-            return new Formats(
-                    codec.format(), codec.olderFormats().stream().sorted().toList());
+            List<Part> parts = innermost(codec)
+                    .map(part -> new Part(part.format(), olderFormatsOf(part), part.describeFields()))
+                    .toList();
+            boolean sayMore = parts.size() > 1 || !parts.getFirst().fields().isEmpty();
+            return new Formats(codec.format(), olderFormatsOf(codec), sayMore ? parts : List.of());
         }
 
         public boolean canRead(String format) {
@@ -84,18 +110,69 @@ public record JobSchema(
                             && RecordFormat.obstacle(written, format).isEmpty());
         }
 
-        /** The change to a record that keeps it from reading a format, if that is the trouble. */
-        Optional<String> changeSince(String format) {
-            return RecordFormat.areVersions(written, format)
-                    ? RecordFormat.obstacle(written, format)
-                    : Optional.empty();
+        /** Whether it decodes what was stored, although it may skip some fields. */
+        boolean canRead(Formats stored) {
+            return canRead(stored.written()) && changeSince(stored).isEmpty();
+        }
+
+        /** The change to a field or a part that keeps it from reading what was stored, if that is the trouble. */
+        Optional<String> changeSince(Formats stored) {
+            return Stream.concat(
+                            descriptionsBeside(stored)
+                                    .flatMap(both -> RecordFormat.obstacle(both.now(), both.then()).stream()),
+                            partsBeside(stored)
+                                    .filter(both -> !both.now()
+                                            .formats()
+                                            .canRead(both.then().written()))
+                                    .map(both -> "a part of it is declared as '%s', but stored as '%s'"
+                                            .formatted(
+                                                    both.now().written(),
+                                                    both.then().written())))
+                    .findFirst();
+        }
+
+        Stream<RecordFormat.LostField> lostFields(Formats stored) {
+            return descriptionsBeside(stored)
+                    .flatMap(both -> RecordFormat.lostFields(both.now(), both.then()).stream())
+                    .distinct();
+        }
+
+        /** The lists of fields that are versions of each other. A codec that lists a stored format as older vouches for it. */
+        private Stream<Both<String>> descriptionsBeside(Formats stored) {
+            Stream<Both<String>> whole = older.contains(stored.written())
+                    ? Stream.empty()
+                    : Stream.of(new Both<>(written, stored.written()));
+            Stream<Both<String>> ofParts = partsBeside(stored)
+                    .flatMap(both -> Stream.concat(
+                            both.now().formats().descriptionsBeside(both.then().formats()),
+                            Stream.of(
+                                    new Both<>(both.now().fields(), both.then().fields()))));
+            return Stream.concat(whole, ofParts).filter(both -> RecordFormat.areVersions(both.now(), both.then()));
+        }
+
+        private Stream<Both<Part>> partsBeside(Formats stored) {
+            return IntStream.range(0, parts.size() == stored.parts().size() ? parts.size() : 0)
+                    .mapToObj(i -> new Both<>(parts.get(i), stored.parts().get(i)));
         }
     }
+
+    /** A codec that is not wrapped around another. */
+    public record Part(
+            @Field(1) String written,
+            @Field(2) List<String> older,
+            @Field(3) String fields) {
+        Formats formats() {
+            return new Formats(written, older);
+        }
+    }
+
+    private record Both<T>(T now, T then) {}
 
     public static JobSchema of(Job job, List<String> abandoned) {
         return new JobSchema(
                 job.stages().stream().map(stage -> describe(job, stage)).toList(),
-                abandoned.stream().sorted().toList());
+                abandoned.stream().sorted().toList(),
+                true);
     }
 
     /** This as the past of a new job, which is laid out afresh and so may have timers where this had none. */
@@ -105,7 +182,8 @@ public record JobSchema(
                         .map(stage -> heir.hasTimersIn(stage.name()) ? stage.withTimers() : stage)
                         .map(stage -> stage.reading(heir.topicOf(stage.name())))
                         .toList(),
-                abandoned);
+                abandoned,
+                namesLostFields);
     }
 
     /** How a stage divides its keys among partitions, unless it reads an internal topic. */
@@ -134,6 +212,20 @@ public record JobSchema(
         return oneFormat.isEmpty() || other.isEmpty() || oneFormat.equals(other);
     }
 
+    private static List<String> olderFormatsOf(Codec<?> codec) {
+        return codec.olderFormats().stream().sorted().toList();
+    }
+
+    private static Stream<Codec<?>> innermost(Codec<?> codec) {
+        return codec.parts().isEmpty()
+                ? Stream.of(codec)
+                : codec.parts().stream().flatMap(JobSchema::innermost);
+    }
+
+    private static String fieldsOf(Codec<?> codec) {
+        return innermost(codec).map(Codec::describeFields).collect(Collectors.joining());
+    }
+
     private static StageSchema describe(Job job, Stage<?, ?> stage) {
         String source = stage.isInternal()
                 ? "reads the internal topic %s from %s"
@@ -150,15 +242,31 @@ public record JobSchema(
                 stage.states().stream()
                         .map(JobSchema::describe)
                         .sorted(Comparator.comparing(StateSchema::name))
-                        .toList());
+                        .toList(),
+                stage.isInternal() ? fieldsOf(stage.keyCodec()) : "");
     }
 
-    public static StateSchema describe(StateSpec spec) {
+    /** The names alone, which is all that a read needs to compare. */
+    public static Formats formatsOf(StateSpec spec) {
+        Codec<?> values = switch (spec) {
+            case ValueSpec<?> value -> value.codec();
+            case ListSpec<?> list -> list.codec();
+            case MapSpec<?, ?> map -> map.valueCodec();
+        };
+        return new Formats(values.format(), olderFormatsOf(values));
+    }
+
+    private static StateSchema describe(StateSpec spec) {
         return switch (spec) {
-            case ValueSpec<?> value -> new StateSchema(spec.name(), Kind.VALUE, "", Formats.of(value.codec()));
-            case ListSpec<?> list -> new StateSchema(spec.name(), Kind.LIST, "", Formats.of(list.codec()));
+            case ValueSpec<?> value -> new StateSchema(spec.name(), Kind.VALUE, "", Formats.of(value.codec()), "");
+            case ListSpec<?> list -> new StateSchema(spec.name(), Kind.LIST, "", Formats.of(list.codec()), "");
             case MapSpec<?, ?> map ->
-                new StateSchema(spec.name(), Kind.MAP, map.keyCodec().format(), Formats.of(map.valueCodec()));
+                new StateSchema(
+                        spec.name(),
+                        Kind.MAP,
+                        map.keyCodec().format(),
+                        Formats.of(map.valueCodec()),
+                        fieldsOf(map.keyCodec()));
         };
     }
 }

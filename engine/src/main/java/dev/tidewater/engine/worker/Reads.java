@@ -98,8 +98,8 @@ final class Reads {
     private static boolean isUnreadable(Stage<?, ?> stage, Selection cells) {
         return stage.states().stream()
                 .filter(spec -> spec.name().equals(cells.state()))
-                .anyMatch(spec -> !cells.reader()
-                        .canRead(JobSchema.describe(spec).values().written()));
+                .anyMatch(spec ->
+                        !cells.reader().canRead(JobSchema.formatsOf(spec).written()));
     }
 
     private void answer(

@@ -12,7 +12,8 @@ import picocli.CommandLine.Option;
 
 /** The options that say which job to run: its code, its name, and the state that it takes over. */
 final class JobOptions {
-    static final String ABANDON_STATE = "Accepts that this code leaves a state of earlier code unread.";
+    static final String ABANDON_STATE =
+            "Accepts that this code leaves a state of earlier code unread, or erases a field, as STATE.FIELD.";
 
     @Mixin
     private CodeOptions code;

@@ -71,7 +71,7 @@ final class Export {
                 .map(JobSchema.StateSchema::name)
                 .toList();
         JobSchema reader = JobSchema.of(job, names);
-        return Compatibility.ofState(
+        return Compatibility.ofDecoding(
                         reader,
                         savepoint.writers().stream()
                                 .map(writer -> writer.inheritedBy(reader))

@@ -44,9 +44,7 @@ record NamedState(String name, @Nullable StateSpec spec) {
     /** Bounds are a map's keys or a list's positions, as typed. */
     Selection select(Optional<byte[]> from, Optional<byte[]> until, int limit) {
         byte[] start = CellNames.startOf(storedName());
-        JobSchema.Formats formats = spec == null
-                ? JobSchema.Formats.of(Codecs.BYTES)
-                : JobSchema.describe(spec).values();
+        JobSchema.Formats formats = spec == null ? JobSchema.Formats.of(Codecs.BYTES) : JobSchema.formatsOf(spec);
         if (spec instanceof ValueSpec<?>) {
             if (from.isPresent() || until.isPresent()) {
                 throw new IllegalArgumentException("the state '" + name + "' is one value, so it takes no bounds");

@@ -9,6 +9,7 @@ import dev.tidewater.engine.protocol.JobStatus.Role;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.cluster.Scenario;
+import dev.tidewater.verify.sim.world.Timeline;
 import java.util.Optional;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
@@ -16,6 +17,48 @@ import org.junit.jupiter.api.Test;
 /** The only worker with the new code dies in the middle of an upgrade. */
 class UpgradeFailoverTest {
     private static final ValueSpec<Long> ADDED = new ValueSpec<>("added", Codecs.LONG);
+
+    record Plain(long events) {}
+
+    record Credited(long events, boolean hasCredit) {}
+
+    @Nested
+    class WithAnAddedField extends StagedUpgrade {
+        private final ValueSpec<Plain> plain = new ValueSpec<>("account", Codecs.record(Plain.class));
+        private final ValueSpec<Credited> credited = new ValueSpec<>("account", Codecs.record(Credited.class));
+        private int credits;
+
+        WithAnAddedField() {
+            super(Scenario.ofFleet(8));
+        }
+
+        @Test
+        void oldWorkersDoNotGetTheKeysAndEraseTheField() {
+            deploy("old", ledgerWith(plain, state -> state.state(plain).set(new Plain(1))));
+            startAndServeEveryKey();
+            deploy("new", ledgerWith(credited, state -> state.state(credited).set(new Credited(1, true))));
+            Machine first = upgradeOneWorker();
+            serveEveryKey();
+
+            first.retire();
+            senders.touchEveryKey();
+            world.timeline().runFor(30 * Timeline.SECONDS);
+
+            assertThat(status().unowned()).isNotEmpty();
+            deploy(
+                    "new",
+                    ledgerWith(
+                            credited,
+                            state -> credits += state.state(credited)
+                                            .orElse(new Credited(0, false))
+                                            .hasCredit()
+                                    ? 1
+                                    : 0));
+            var _ = cluster.addWorker("second");
+            serveEveryKey();
+            assertThat(credits).isPositive();
+        }
+    }
 
     @Nested
     class WithMuchState extends StagedUpgrade {

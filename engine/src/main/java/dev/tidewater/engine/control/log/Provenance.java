@@ -23,7 +23,7 @@ public record Provenance(
         @Field(3) Optional<String> latestBuild) {
     static final Provenance NONE = new Provenance(Optional.empty(), List.of(), Optional.empty());
 
-    Provenance with(Code code) {
+    public Provenance with(Code code) {
         return new Provenance(
                 origin,
                 Stream.concat(writers.stream(), Stream.of(code.schema()))

@@ -102,9 +102,10 @@ final class Vetting {
         return problems;
     }
 
-    private static Optional<String> conflict(JobSchema newcomer, Member member) {
+    private Optional<String> conflict(JobSchema newcomer, Member member) {
         JobSchema present = member.code().schema();
-        return Compatibility.ofState(newcomer, List.of(present))
+        List<JobSchema> writers = state.provenance().with(member.code()).writers();
+        return Compatibility.ofState(newcomer, writers)
                 .filter(_ -> Compatibility.ofState(present, List.of(newcomer)).isPresent())
                 .or(() -> Compatibility.ofRecords(present, newcomer))
                 .map(why -> "it cannot work beside " + member.id() + ": " + why);

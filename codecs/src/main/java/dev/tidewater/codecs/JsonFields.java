@@ -1,0 +1,160 @@
+package dev.tidewater.codecs;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.BeanProperty;
+import com.fasterxml.jackson.databind.JavaType;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializationConfig;
+import com.fasterxml.jackson.databind.jsonFormatVisitors.JsonArrayFormatVisitor;
+import com.fasterxml.jackson.databind.jsonFormatVisitors.JsonBooleanFormatVisitor;
+import com.fasterxml.jackson.databind.jsonFormatVisitors.JsonFormatVisitorWrapper;
+import com.fasterxml.jackson.databind.jsonFormatVisitors.JsonIntegerFormatVisitor;
+import com.fasterxml.jackson.databind.jsonFormatVisitors.JsonMapFormatVisitor;
+import com.fasterxml.jackson.databind.jsonFormatVisitors.JsonNumberFormatVisitor;
+import com.fasterxml.jackson.databind.jsonFormatVisitors.JsonObjectFormatVisitor;
+import com.fasterxml.jackson.databind.jsonFormatVisitors.JsonStringFormatVisitor;
+import com.fasterxml.jackson.databind.jsontype.NamedType;
+import com.fasterxml.jackson.databind.type.TypeFactory;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Asks Jackson how it writes one type, so that annotations and the mapper's settings count. */
+final class JsonFields extends JsonFormatVisitorWrapper.Base {
+    private final Map<String, JavaType> members = new LinkedHashMap<>();
+    private String label = Shape.any().label();
+
+    private JsonFields() {}
+
+    static String describe(Class<?> type, ObjectMapper mapper) {
+        return Shape.describe(mapper.constructType(type), each -> shapeOf(each, mapper));
+    }
+
+    private static Shape<JavaType> shapeOf(JavaType type, ObjectMapper mapper) {
+        if (type.isJavaLangObject()) {
+            return Shape.any();
+        }
+        Map<String, JavaType> subtypes = subtypesOf(type, mapper);
+        if (type.isAbstract() && !subtypes.isEmpty()) {
+            return new Shape<>("sealed", subtypes);
+        }
+        JsonFields fields = new JsonFields();
+        try {
+            mapper.acceptJsonFormatVisitor(type, fields);
+        } catch (JsonMappingException e) {
+            // Jackson cannot write it either, and says why when it is asked to.
+            return Shape.any();
+        }
+        subtypes.forEach(fields.members::putIfAbsent);
+        return new Shape<>(fields.label, fields.members);
+    }
+
+    private static Map<String, JavaType> subtypesOf(JavaType type, ObjectMapper mapper) {
+        Map<String, JavaType> subtypes = new TreeMap<>();
+        if (type.isContainerType()) {
+            return subtypes;
+        }
+        SerializationConfig config = mapper.getSerializationConfig();
+        for (NamedType named : mapper.getSubtypeResolver()
+                .collectAndResolveSubtypesByClass(
+                        config, config.introspectClassAnnotations(type).getClassInfo())) {
+            Class<?> subtype = named.getType();
+            if (!type.hasRawClass(subtype) && type.isTypeOrSuperTypeOf(subtype)) {
+                subtypes.put(
+                        Shape.escape(named.hasName() ? named.getName() : subtype.getSimpleName()),
+                        mapper.constructType(subtype));
+            }
+        }
+        return subtypes;
+    }
+
+    @Override
+    public JsonObjectFormatVisitor expectObjectFormat(JavaType type) {
+        label = "object";
+        return new JsonObjectFormatVisitor.Base(getProvider()) {
+            @Override
+            public void property(BeanProperty property) {
+                add(Shape.escape(property.getName()), property.getType());
+            }
+
+            @Override
+            public void optionalProperty(BeanProperty property) {
+                property(property);
+            }
+        };
+    }
+
+    @Override
+    public JsonArrayFormatVisitor expectArrayFormat(JavaType type) {
+        label = "list";
+        add("element", type == null ? null : type.getContentType());
+        return new JsonArrayFormatVisitor.Base(getProvider());
+    }
+
+    @Override
+    public JsonMapFormatVisitor expectMapFormat(JavaType type) {
+        label = "map";
+        add("key", type.getKeyType());
+        add("value", type.getContentType());
+        return new JsonMapFormatVisitor.Base(getProvider());
+    }
+
+    @Override
+    public JsonStringFormatVisitor expectStringFormat(JavaType type) {
+        label = "text";
+        return new JsonStringFormatVisitor.Base() {
+            @Override
+            public void enumTypes(Set<String> constants) {
+                label = "enum";
+                new TreeSet<>(constants).forEach(constant -> add(Shape.escape(constant), null));
+            }
+        };
+    }
+
+    @Override
+    public JsonIntegerFormatVisitor expectIntegerFormat(JavaType type) {
+        label = "long";
+        return new JsonIntegerFormatVisitor.Base() {
+            @Override
+            public void numberType(JsonParser.NumberType number) {
+                label = labelOf(number);
+            }
+        };
+    }
+
+    @Override
+    public JsonNumberFormatVisitor expectNumberFormat(JavaType type) {
+        label = "number";
+        return new JsonNumberFormatVisitor.Base() {
+            @Override
+            public void numberType(JsonParser.NumberType number) {
+                label = labelOf(number);
+            }
+        };
+    }
+
+    @Override
+    public JsonBooleanFormatVisitor expectBooleanFormat(JavaType type) {
+        label = "boolean";
+        return new JsonBooleanFormatVisitor.Base();
+    }
+
+    private void add(String name, @Nullable JavaType type) {
+        members.put(name, type == null ? TypeFactory.unknownType() : type);
+    }
+
+    private static String labelOf(JsonParser.NumberType number) {
+        return switch (number) {
+            case INT -> "int";
+            case LONG -> "long";
+            case BIG_INTEGER -> "integer";
+            case FLOAT -> "single";
+            case DOUBLE -> "number";
+            case BIG_DECIMAL -> "decimal";
+        };
+    }
+}

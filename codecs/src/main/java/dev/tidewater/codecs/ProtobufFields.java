@@ -1,0 +1,90 @@
+package dev.tidewater.codecs;
+
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.UnknownFieldSet;
+import dev.tidewater.api.BadRecordException;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/** What needs a message's descriptor. The lite runtime has none, and cannot load this class. */
+final class ProtobufFields {
+    /** The type of a field, of one element of a repeated field, or of a whole message. */
+    private sealed interface Type {}
+
+    private record Whole(Descriptor message) implements Type {}
+
+    private record Repeated(Type element) implements Type {}
+
+    private record Scalar(String label) implements Type {}
+
+    private ProtobufFields() {}
+
+    static String describe(MessageLite example) {
+        return example instanceof Message message
+                ? Shape.<Type>describe(new Whole(message.getDescriptorForType()), ProtobufFields::shapeOf)
+                : "";
+    }
+
+    /** Protobuf takes a field that is written as another type for an unknown one, and would give its default instead. */
+    static void requireDeclaredTypes(Object value) {
+        if (!(value instanceof Message message)) {
+            return;
+        }
+        UnknownFieldSet unknown = message.getUnknownFields();
+        for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
+            if (unknown.hasField(field.getNumber()) && isOfAnotherType(unknown.getField(field.getNumber()), field)) {
+                throw new BadRecordException("not the expected Protobuf message: field " + field.getNumber()
+                        + " is not written as the type of " + field.getFullName());
+            }
+            if (field.getJavaType() != FieldDescriptor.JavaType.MESSAGE) {
+                continue;
+            }
+            if (field.isRepeated()) {
+                ((List<?>) message.getField(field)).forEach(ProtobufFields::requireDeclaredTypes);
+            } else if (message.hasField(field)) {
+                requireDeclaredTypes(message.getField(field));
+            }
+        }
+    }
+
+    /** A closed enum's unknown constant is kept among the unknown fields too, and so is a map's entry that has one. */
+    private static boolean isOfAnotherType(UnknownFieldSet.Field found, FieldDescriptor declared) {
+        return !found.getFixed32List().isEmpty()
+                || !found.getFixed64List().isEmpty()
+                || !found.getGroupList().isEmpty()
+                || (!found.getVarintList().isEmpty() && declared.getType() != FieldDescriptor.Type.ENUM)
+                || (!found.getLengthDelimitedList().isEmpty() && !declared.isMapField());
+    }
+
+    private static Shape<Type> shapeOf(Type type) {
+        if (type instanceof Scalar scalar) {
+            return Shape.of(scalar.label());
+        }
+        if (type instanceof Repeated repeated) {
+            return new Shape<>("list", Map.of("element", repeated.element()));
+        }
+        Map<String, Type> members = new LinkedHashMap<>();
+        ((Whole) type)
+                .message().getFields().stream()
+                        .sorted(Comparator.comparingInt(FieldDescriptor::getNumber))
+                        .forEach(field -> members.put(
+                                field.getNumber() + "=" + field.getName(),
+                                field.isRepeated() ? new Repeated(elementOf(field)) : elementOf(field)));
+        return new Shape<>("message", members);
+    }
+
+    private static Type elementOf(FieldDescriptor field) {
+        return switch (field.getType()) {
+            case MESSAGE, GROUP -> new Whole(field.getMessageType());
+            case INT32 -> new Scalar("int");
+            case INT64 -> new Scalar("long");
+            default -> new Scalar(field.getType().name().toLowerCase(Locale.ROOT));
+        };
+    }
+}

@@ -1,0 +1,94 @@
+package dev.tidewater.engine.schema;
+
+import dev.tidewater.engine.schema.JobSchema.Formats;
+import dev.tidewater.engine.schema.JobSchema.StageSchema;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Code that lacks a stored field erases it from every value that it writes, so it may have the state only if an operator has
+ * given the field up by name. That holds for old code beside new as well, which makes it outdated.
+ *
+ * <p>A field is given up once and for all. It cannot come back, because some values would still have it and others would not,
+ * and because the code that was allowed to erase it would go on doing so.
+ */
+final class LostFields {
+    /** @param name that of its state, or of its stage if it is in the records between stages, and then its path */
+    private record Loss(String stage, String name, boolean tellsApart) {}
+
+    private LostFields() {}
+
+    /** All these schemas must have the same stages. */
+    static Optional<String> obstacle(JobSchema reader, List<JobSchema> writers) {
+        for (int i = 0; i < writers.size(); i++) {
+            JobSchema writer = writers.get(i);
+            for (Loss loss : between(reader, writer)) {
+                if (isGone(loss, writers, i)) {
+                    continue;
+                }
+                if (loss.tellsApart()) {
+                    return Optional.of(
+                            "its stage %s lacks the stored field %s, without which two elements of a set or keys of a map could read as equal; put it back"
+                                    .formatted(loss.stage(), loss.name()));
+                }
+                if (!reader.abandoned().contains(loss.name())) {
+                    return Optional.of(
+                            "its stage %s lacks the stored field %s, and would erase it; put it back as it was, or give its values up with --abandon-state %s"
+                                    .formatted(loss.stage(), loss.name(), loss.name()));
+                }
+            }
+            for (Loss loss : between(writer, reader)) {
+                if (writer.abandoned().contains(loss.name())) {
+                    return Optional.of(
+                            "its stage %s has the field %s, which was given up with --abandon-state, so that only some values still have it; give it a new name, or in Protobuf a new number"
+                                    .formatted(loss.stage(), loss.name()));
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Whether other code has been allowed to drop a field of one of the writers: by name, or later on by a build that did not ask. */
+    private static boolean isGone(Loss loss, List<JobSchema> writers, int index) {
+        for (int i = 0; i < writers.size(); i++) {
+            JobSchema other = writers.get(i);
+            boolean wasAllowed = other.abandoned().contains(loss.name())
+                    || (i > index
+                            && !other.namesLostFields()
+                            && !writers.get(index).namesLostFields());
+            if (wasAllowed && between(other, writers.get(index)).contains(loss)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static List<Loss> between(JobSchema reader, JobSchema writer) {
+        List<Loss> losses = new ArrayList<>();
+        for (int i = 0; i < reader.stages().size(); i++) {
+            StageSchema now = reader.stages().get(i);
+            StageSchema then = writer.stages().get(i);
+            if (now.records().isPresent() && then.records().isPresent()) {
+                losses.addAll(between(
+                        now.name(),
+                        now.name(),
+                        now.records().get(),
+                        then.records().get()));
+            }
+            for (JobSchema.StateSchema stored : then.states()) {
+                now.states().stream()
+                        .filter(state -> state.name().equals(stored.name()))
+                        .forEach(state ->
+                                losses.addAll(between(now.name(), state.name(), state.values(), stored.values())));
+            }
+        }
+        return losses;
+    }
+
+    private static List<Loss> between(String stage, String holder, Formats reader, Formats stored) {
+        return reader.lostFields(stored)
+                .map(field -> new Loss(stage, holder + field.path(), field.tellsApart()))
+                .toList();
+    }
+}

@@ -1,0 +1,237 @@
+package dev.tidewater.engine.schema;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.MapSpec;
+import dev.tidewater.api.Output;
+import dev.tidewater.api.StateSpec;
+import dev.tidewater.api.Ttl;
+import dev.tidewater.api.ValueSpec;
+import dev.tidewater.engine.cell.CellNames;
+import dev.tidewater.engine.cell.CellWriter;
+import dev.tidewater.engine.cell.Groups;
+import dev.tidewater.engine.keyspace.Grains;
+import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.wire.ByteWriter;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+
+/** Upgrades that change the fields of stored values and keys. */
+class FieldChangesTest {
+    private static final String FROM_TO = "record/1[object(from:text,to:text)]";
+    private static final String TO_FROM = "record/1[object(to:text,from:text)]";
+
+    record Plain(long events) {}
+
+    record Credited(long events, long credit) {}
+
+    record Renamed(long events, long balance) {}
+
+    /** Like the codecs for JSON and Protobuf, whose format is the same for every type. */
+    private record Described(String format, String describeFields, UnaryOperator<String> spelling)
+            implements Codec<String> {
+        Described(String fields) {
+            this("json", fields, text -> text);
+        }
+
+        @Override
+        public byte[] encode(String value) {
+            return Codecs.STRING.encode(spelling.apply(value));
+        }
+
+        @Override
+        public String decode(byte[] bytes, int offset, int length) {
+            return Codecs.STRING.decode(bytes, offset, length);
+        }
+    }
+
+    /** Names no format, as a wrapper does when one of its parts names none. */
+    private record Around(List<Codec<?>> parts) implements Codec<String> {
+        @Override
+        public byte[] encode(String value) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public String decode(byte[] bytes, int offset, int length) {
+            throw new UnsupportedOperationException();
+        }
+    }
+
+    @Test
+    void aFieldIsRenamedOnlyIfTheOldNameIsGivenUp() {
+        assertThat(obstacle(account(Renamed.class), account(Credited.class)))
+                .contains("--abandon-state account.credit");
+        assertThat(obstacle(account(Renamed.class, "account"), account(Credited.class)))
+                .isNotEmpty();
+        assertThat(obstacle(account(Renamed.class, "account.credit"), account(Credited.class)))
+                .isEmpty();
+    }
+
+    @Test
+    void oldCodeCannotReadAWriterThatAddedAFieldUnlessThatIsGivenUp() {
+        JobSchema old = account(Plain.class);
+        JobSchema added = account(Credited.class);
+
+        assertThat(obstacle(added, old)).isEmpty();
+        assertThat(obstacle(old, old, added)).contains("account.credit");
+        // One plan can put both to work, in either order.
+        assertThat(obstacle(old, added, old)).contains("account.credit");
+        assertThat(obstacle(account(Plain.class, "account.credit"), old, added)).isEmpty();
+    }
+
+    @Test
+    void aFieldThatWasGivenUpNeedNotBeNamedAgainAndCannotComeBack() {
+        JobSchema[] writers = {account(Credited.class), account(Plain.class, "account.credit")};
+
+        assertThat(obstacle(account(Renamed.class), writers)).isEmpty();
+        assertThat(obstacle(account(Credited.class), writers)).contains("was given up");
+        assertThat(obstacle(account(Credited.class, "account.credit"), writers)).contains("was given up");
+    }
+
+    @Test
+    void aFieldThatAnEarlierBuildLetGoIsGoneAlready() {
+        JobSchema plain = ofEarlierBuild(account(Plain.class));
+        JobSchema credited = ofEarlierBuild(account(Credited.class));
+
+        assertThat(obstacle(account(Plain.class), credited, plain)).isEmpty();
+        assertThat(obstacle(account(Plain.class), plain, credited)).contains("account.credit");
+        assertThat(obstacle(account(Plain.class), credited, plain, account(Credited.class)))
+                .contains("account.credit");
+    }
+
+    @Test
+    void codeThatOnlyLooksAtStateMayLackAField() {
+        assertThat(Compatibility.ofDecoding(account(Plain.class), List.of(account(Credited.class))))
+                .isEmpty();
+    }
+
+    @Test
+    void aFieldThatTellsASetsElementsApartCannotBeGivenUp() {
+        record Before(Plain last, Set<Credited> all) {}
+        record After(Plain last, Set<Plain> all) {}
+
+        assertThat(obstacle(account(After.class, "account.all.element.credit"), account(Before.class)))
+                .contains("could read as equal");
+    }
+
+    @Test
+    void aFieldOfTheRecordsBetweenStagesIsAddedFreelyButRenamedOnlyIfItIsGivenUp() {
+        JobSchema plain = schemaOf(sending(Codecs.STRING, Codecs.record(Plain.class)));
+        JobSchema credited = schemaOf(sending(Codecs.STRING, Codecs.record(Credited.class)));
+        Job renamed = sending(Codecs.STRING, Codecs.record(Renamed.class));
+
+        assertThat(obstacle(credited, plain)).isEmpty();
+        assertThat(Compatibility.ofRecords(plain, credited)).isEmpty();
+        assertThat(obstacle(schemaOf(renamed), credited)).contains("--abandon-state between.credit");
+        assertThat(obstacle(schemaOf(renamed, "between.credit"), credited)).isEmpty();
+    }
+
+    @Test
+    void theFieldsOfAKeyCannotChangeEvenInTheirOrder() {
+        JobSchema stored = schemaOf(sending(new Described(FROM_TO), Codecs.LONG));
+
+        assertThat(obstacle(stored, stored)).isEmpty();
+        assertThat(obstacle(schemaOf(sending(new Described(TO_FROM), Codecs.LONG)), stored))
+                .contains("would not be found");
+        assertThat(obstacle(
+                        keeping(new MapSpec<>("m", new Described(TO_FROM), Codecs.LONG)),
+                        keeping(new MapSpec<>("m", new Described(FROM_TO), Codecs.LONG))))
+                .contains("keys with the fields");
+    }
+
+    @Test
+    void whatHasNoDescriptionOfItsFieldsIsLeftToTheTrial() {
+        assertThat(obstacle(
+                        schemaOf(sending(new Described(FROM_TO), new Described(FROM_TO))),
+                        schemaOf(sending(new Described(""), new Described("")))))
+                .isEmpty();
+    }
+
+    @Test
+    void theTrialFindsAKeyThatIsNowEncodedDifferentlyAlthoughItsStateIsNotDeclared() {
+        Codec<String> shouting = new Described("json", "", text -> text.toUpperCase(Locale.ROOT));
+
+        assertThat(tryKey(shouting, Codecs.STRING.encode("ann"))).contains("encoded differently");
+        assertThat(tryKey(Codecs.STRING, Codecs.STRING.encode("ann"))).isEmpty();
+        assertThat(tryKey(Codecs.STRING, Grains.keyOf(5))).isEmpty();
+    }
+
+    @Test
+    void describedFieldsAreComparedThroughATimeToLive() {
+        JobSchema stored = expiring("record/1[message(1=sum:long,2=count:long)]");
+
+        assertThat(obstacle(expiring("record/1[message(1=sum:double,2=count:long)]"), stored))
+                .contains("value.1 is declared as double, but stored as long");
+        assertThat(obstacle(expiring("record/1[message(1=sum:long)]"), stored)).contains("--abandon-state sum.ttl.2");
+    }
+
+    @Test
+    void aPartThatNamesNoFormatDoesNotSwitchOffTheCheckOfTheOthers() {
+        JobSchema stored = besideBytes(Codecs.record(Credited.class));
+
+        assertThat(obstacle(besideBytes(Codecs.record(Renamed.class)), stored)).contains("--abandon-state both.credit");
+        assertThat(obstacle(besideBytes(Codecs.LONG), stored)).contains("a part of it is declared as 'long'");
+    }
+
+    private static String tryKey(Codec<String> codec, byte[] key) {
+        CellWriter cells = new CellWriter();
+        byte[] name = CellNames.startOf("undeclared");
+        cells.add(name, name.length, new byte[1], 0, 1);
+        ByteWriter out = new ByteWriter(64);
+        Groups.write(out, Keys.hash(key), key, cells);
+        byte[] bytes = out.toArray();
+        Groups group = new Groups().reset(bytes, 0, bytes.length);
+        CellTrial trial = new CellTrial(sending(codec, Codecs.LONG).stages().getLast());
+        while (!trial.hasSeenEnough() && group.next()) {
+            trial.run(group);
+        }
+        return trial.obstacle().orElse("");
+    }
+
+    private static String obstacle(JobSchema reader, JobSchema... writers) {
+        return Compatibility.ofState(reader, List.of(writers)).orElse("");
+    }
+
+    private static JobSchema ofEarlierBuild(JobSchema schema) {
+        return new JobSchema(schema.stages(), schema.abandoned(), false);
+    }
+
+    private static JobSchema account(Class<?> type, String... abandoned) {
+        return keeping(new ValueSpec<>("account", Codecs.record(type)), abandoned);
+    }
+
+    private static JobSchema besideBytes(Codec<?> codec) {
+        return keeping(new ValueSpec<>("both", new Around(List.of(Codecs.BYTES, codec))));
+    }
+
+    private static JobSchema keeping(StateSpec state, String... abandoned) {
+        return schemaOf(
+                Job.reading("in", Codecs.STRING, Codecs.BYTES).keeping(state).process((_, _, _) -> {}), abandoned);
+    }
+
+    private static JobSchema expiring(String fields) {
+        return schemaOf(Job.reading("in", Codecs.STRING, Codecs.BYTES)
+                .expiring(new ValueSpec<>("sum", new Described(fields)), Ttl.inProcessingTime(Duration.ofDays(1)))
+                .process((_, _, _) -> {}));
+    }
+
+    private static JobSchema schemaOf(Job job, String... abandoned) {
+        return JobSchema.of(job, List.of(abandoned));
+    }
+
+    private static <V> Job sending(Codec<String> keys, Codec<V> records) {
+        Output<String, V> between = Output.internal("between", keys, records);
+        return Job.reading("in", Codecs.STRING, Codecs.BYTES)
+                .writing(between)
+                .process((_, _, _) -> {})
+                .then(Job.reading(between).process((_, _, _) -> {}));
+    }
+}
