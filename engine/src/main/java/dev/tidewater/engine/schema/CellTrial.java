@@ -11,6 +11,7 @@ import dev.tidewater.engine.cell.CellNames;
 import dev.tidewater.engine.cell.CellReader;
 import dev.tidewater.engine.cell.Groups;
 import dev.tidewater.engine.keyspace.Grains;
+import dev.tidewater.engine.port.JobFailure;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
@@ -53,9 +54,9 @@ public final class CellTrial {
                 try {
                     stage.keyCodec().decode(group.array(), group.keyStart(), group.keyLength());
                     decode(spec);
-                } catch (RuntimeException | LinkageError | AssertionError e) {
+                } catch (Throwable e) {
                     obstacle = Optional.of("its stage %s cannot decode a stored sample of the state '%s': %s"
-                            .formatted(stage.name(), spec.name(), e));
+                            .formatted(stage.name(), spec.name(), JobFailure.of(e)));
                 }
             }
         }
@@ -72,9 +73,9 @@ public final class CellTrial {
         }
         try {
             requireSameKey(stage.keyCodec(), key, "it is now encoded differently, so its state would not be found");
-        } catch (RuntimeException | LinkageError | AssertionError e) {
-            obstacle =
-                    Optional.of("its stage %s cannot use a stored sample of its keys: %s".formatted(stage.name(), e));
+        } catch (Throwable e) {
+            obstacle = Optional.of("its stage %s cannot use a stored sample of its keys: %s"
+                    .formatted(stage.name(), JobFailure.of(e)));
         }
     }
 
