@@ -44,6 +44,8 @@ public final class Controller {
     private final Exchange exchange;
     private final Client client;
     private final Obstacle obstacle;
+    private final OwnCode ownCode;
+    private Consumer<Boolean> onVetted = _ -> {};
     private @Nullable Leader leader;
 
     /** Why it does not serve the job, as a predicate of a sentence. */
@@ -64,6 +66,7 @@ public final class Controller {
         this.settings = settings;
         this.topics = new Topics(jobName);
         this.job = job.requireWhole();
+        this.ownCode = new OwnCode(job, topics);
         this.scaling = scaling;
         this.exchange = new Exchange(ports.loop(), ports.network(), ports.random());
         this.obstacle = new Obstacle(ports.loop());
@@ -93,6 +96,11 @@ public final class Controller {
         return client;
     }
 
+    /** Sets who is told, again and again while this is a standby, whether its code could lead the job. */
+    public void whenVetted(Consumer<Boolean> listener) {
+        onVetted = listener;
+    }
+
     /** Empty unless this controller leads. */
     public Optional<Observation> observe(long lastMillis) {
         return Optional.ofNullable(leader).map(it -> it.observe(lastMillis));
@@ -116,7 +124,19 @@ public final class Controller {
                 settings,
                 new Partition(topics.control(), 0),
                 obstacle,
-                this::lead,
+                new Standby.Heir() {
+                    @Override
+                    public void lead(Partition log, ControlState state, long generation) {
+                        Controller.this.lead(log, state, generation);
+                    }
+
+                    @Override
+                    public Optional<String> obstacleIn(ControlState state) {
+                        Optional<String> unfitness = ownCode.obstacleIn(state);
+                        onVetted.accept(unfitness.isEmpty());
+                        return unfitness;
+                    }
+                },
                 trouble -> trouble.ifPresentOrElse(this::waitBecause, () -> waiting = Client.NOT_LEADING));
     }
 

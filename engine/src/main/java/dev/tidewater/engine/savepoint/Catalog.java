@@ -203,6 +203,7 @@ public final class Catalog {
             Savepoint savepoint = readManifest(id.prefix() + MANIFEST);
             String problem = lostRunOf(savepoint, objects)
                     .map(run -> subject + " has lost its run " + run)
+                    .or(() -> savepoint.gap().map(gap -> subject + " does not cover its job: " + gap))
                     .orElse("");
             Condition condition = problem.isEmpty() ? Condition.COMPLETE : Condition.UNREADABLE;
             return new Entry(id, condition, Optional.of(savepoint), problem, usedBy);

@@ -1,6 +1,8 @@
 package dev.tidewater.engine.savepoint;
 
 import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.run.Layer;
 import dev.tidewater.engine.run.Run;
@@ -11,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * A savepoint's manifest. Every build reads the manifests of all earlier ones, so a field that is added here, or to a
@@ -71,6 +74,26 @@ public record Savepoint(
                 .filter(part -> part.range().partition() == number)
                 .sorted(Comparator.comparing(Checkpoint::range))
                 .toList();
+    }
+
+    /** The first part of its job that it does not cover, if there is any. */
+    public Optional<String> gap() {
+        List<String> stages = inputs.stream().map(Input::stage).toList();
+        for (JobSchema writer : writers) {
+            if (!writer.stageNames().equals(stages)) {
+                return Optional.of("it has the stages %s, but its job has %s".formatted(stages, writer.stageNames()));
+            }
+        }
+        int[] coveredUntil = new int[inputs.stream().mapToInt(Input::partitions).sum()];
+        for (Range range : parts.stream().map(Checkpoint::range).sorted().toList()) {
+            if (range.partition() < coveredUntil.length && range.slice().from() == coveredUntil[range.partition()]) {
+                coveredUntil[range.partition()] = range.slice().until();
+            }
+        }
+        return IntStream.range(0, coveredUntil.length)
+                .filter(partition -> coveredUntil[partition] < Slice.ALL.until())
+                .mapToObj(partition -> "it lacks keys of " + Range.whole(partition))
+                .findFirst();
     }
 
     public List<Run> runs() {

@@ -5,6 +5,7 @@ import dev.tidewater.engine.schema.JobSchema.StageSchema;
 import dev.tidewater.engine.schema.JobSchema.StateSchema;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -32,25 +33,47 @@ public final class Compatibility {
                                         .formatted(running.stages().get(i).name(), records))));
     }
 
-    private static Optional<String> ofState(JobSchema reader, JobSchema writer) {
-        List<String> names = reader.stages().stream().map(StageSchema::name).toList();
-        List<String> formerNames =
-                writer.stages().stream().map(StageSchema::name).toList();
-        if (!names.equals(formerNames)) {
-            return Optional.of("its stages are %s, but the state is that of %s".formatted(names, formerNames));
-        }
-        return first(IntStream.range(0, names.size())
-                .mapToObj(i -> ofStage(reader.stages().get(i), writer.stages().get(i), reader.abandoned())
-                        .map(obstacle -> "its stage " + names.get(i) + " " + obstacle)));
+    /** Why some code would send a record or a read to another stage or key than a job does, if it would. */
+    public static Optional<String> ofWiring(JobSchema code, JobSchema job) {
+        return ofEachStage(code, job, Compatibility::ofWiring);
     }
 
-    private static Optional<String> ofStage(StageSchema reader, StageSchema writer, List<String> abandoned) {
+    /** As {@link #ofWiring(JobSchema, JobSchema)}, and why it would take a key for another. */
+    public static Optional<String> ofKeys(JobSchema code, JobSchema job) {
+        return ofEachStage(code, job, Compatibility::ofKeys);
+    }
+
+    private static Optional<String> ofState(JobSchema reader, JobSchema writer) {
+        return ofEachStage(reader, writer, (now, then) -> ofStage(now, then, reader.abandoned()));
+    }
+
+    private static Optional<String> ofEachStage(
+            JobSchema reader, JobSchema writer, BiFunction<StageSchema, StageSchema, Optional<String>> check) {
+        List<String> names = reader.stageNames();
+        if (!names.equals(writer.stageNames())) {
+            return Optional.of("its stages are %s, but the state is that of %s".formatted(names, writer.stageNames()));
+        }
+        return first(IntStream.range(0, names.size())
+                .mapToObj(
+                        i -> check.apply(reader.stages().get(i), writer.stages().get(i))
+                                .map(obstacle -> "its stage " + names.get(i) + " " + obstacle)));
+    }
+
+    private static Optional<String> ofWiring(StageSchema reader, StageSchema writer) {
         if (!reader.wiring().equals(writer.wiring())) {
             return Optional.of(
                     reader.wiring().equals(writer.withTimers().wiring())
                             ? "would be the first with onTimer(...), a time to live, a window or a process(...) there, and a running stage cannot gain timers; start a new job from a savepoint"
                             : reader.wiring() + ", but the state is that of one which " + writer.wiring());
         }
+        return Optional.empty();
+    }
+
+    private static Optional<String> ofKeys(StageSchema reader, StageSchema writer) {
+        return ofWiring(reader, writer).or(() -> ofKeyFormats(reader, writer));
+    }
+
+    private static Optional<String> ofKeyFormats(StageSchema reader, StageSchema writer) {
         if (!JobSchema.areAlike(reader.keyFormat(), writer.keyFormat())) {
             return Optional.of("has keys of format '%s', but those in the state are '%s'"
                     .formatted(reader.keyFormat(), writer.keyFormat()));
@@ -60,8 +83,13 @@ public final class Compatibility {
                     "has keys with the fields %s, but those in the state have %s, and would not be found; put the key's type back as it was"
                             .formatted(reader.keyFields(), writer.keyFields()));
         }
-        return unreadableRecords(reader, writer)
-                .map(records -> "cannot read " + records + ", which its internal topic may hold")
+        return Optional.empty();
+    }
+
+    private static Optional<String> ofStage(StageSchema reader, StageSchema writer, List<String> abandoned) {
+        return ofKeys(reader, writer)
+                .or(() -> unreadableRecords(reader, writer)
+                        .map(records -> "cannot read " + records + ", which its internal topic may hold"))
                 .or(() -> first(writer.states().stream().map(written -> ofOneState(reader, written, abandoned))));
     }
 

@@ -175,6 +175,10 @@ public record JobSchema(
                 true);
     }
 
+    public List<String> stageNames() {
+        return stages.stream().map(StageSchema::name).toList();
+    }
+
     /** This as the past of a new job, which is laid out afresh and so may have timers where this had none. */
     public JobSchema inheritedBy(JobSchema heir) {
         return new JobSchema(

@@ -3,6 +3,9 @@ package dev.tidewater.engine.savepoint;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Output;
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.checkpoint.RunName;
 import dev.tidewater.engine.keyspace.Epoch;
@@ -15,6 +18,7 @@ import dev.tidewater.engine.run.Family;
 import dev.tidewater.engine.run.Layer;
 import dev.tidewater.engine.run.Run;
 import dev.tidewater.engine.savepoint.Catalog.Condition;
+import dev.tidewater.engine.schema.JobSchema;
 import dev.tidewater.engine.wire.ByteWriter;
 import dev.tidewater.engine.wire.WireFormat;
 import java.io.IOException;
@@ -23,6 +27,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class CatalogTest {
@@ -182,6 +187,36 @@ class CatalogTest {
         catalog.sweep(ID, false);
 
         assertThat(store.objects).containsOnlyKeys(RUN, ID.prefix() + "manifest");
+    }
+
+    @Test
+    void aSavepointIsCompleteOnlyIfItCoversEveryKeyOfEveryStage() throws IOException {
+        Output<String, String> between = Output.internal("between", Codecs.STRING, Codecs.STRING);
+        Job job = Job.reading("in", Codecs.STRING, Codecs.STRING)
+                .writing(between)
+                .process((_, _, _) -> {})
+                .then(Job.reading(between).process((_, _, _) -> {}));
+        List<JobSchema> writers = List.of(JobSchema.of(job, List.of()));
+        Savepoint.Input first = new Savepoint.Input("in", "in", false, 1);
+        List<Savepoint.Input> both = List.of(first, new Savepoint.Input("between", "between", true, 1));
+        Range front = new Range(1, new Slice(0, 100));
+        Range back = new Range(1, new Slice(100, Slice.ALL.until()));
+
+        assertThat(conditionOf(both, writers, Range.whole(0), back, front)).isEqualTo(Catalog.Condition.COMPLETE);
+        assertThat(conditionOf(List.of(first), writers, Range.whole(0))).isEqualTo(Catalog.Condition.UNREADABLE);
+        assertThat(conditionOf(both, writers, Range.whole(0))).isEqualTo(Catalog.Condition.UNREADABLE);
+        assertThat(conditionOf(both, writers, Range.whole(0), front)).isEqualTo(Catalog.Condition.UNREADABLE);
+        assertThat(conditionOf(both, writers, Range.whole(0), back)).isEqualTo(Catalog.Condition.UNREADABLE);
+    }
+
+    private Catalog.Condition conditionOf(List<Savepoint.Input> inputs, List<JobSchema> writers, Range... ranges)
+            throws IOException {
+        List<Checkpoint> parts = Stream.of(ranges)
+                .map(range -> Checkpoint.empty(new Epoch(1), range, 0))
+                .toList();
+        store.objects.clear();
+        catalog.publish(new Savepoint(ID, "job", "", 0, inputs, writers, parts));
+        return entry().condition();
     }
 
     private Catalog.Entry publish() throws IOException {

@@ -41,6 +41,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -165,7 +166,9 @@ public final class Node {
         Ports ports = ports(network, new ScratchDisk());
         LOG.info(
                 "A controller of {} listens at {}, with its API at {}", config.jobName(), network.address(), api.url());
-        run(() -> true, () -> {
+        // A rolling restart with the wrong code must stop at the first controller.
+        AtomicBoolean couldLead = new AtomicBoolean(true);
+        run(couldLead::get, () -> {
             Controller controller = Controller.start(
                     ports,
                     config.settings(),
@@ -176,6 +179,7 @@ public final class Node {
                     scaling,
                     site);
             new Watchdog(Thread.currentThread(), monitor::stall, Optional::empty, (_, _) -> {}).start();
+            controller.whenVetted(couldLead::set);
             monitor.watchController(controller::observe);
             return controller.client();
         });

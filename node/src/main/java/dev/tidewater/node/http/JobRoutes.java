@@ -88,7 +88,8 @@ final class JobRoutes {
         return job.isWarm()
                 ? new Response(HTTP_OK, Map.of(), "{}".getBytes(UTF_8))
                 : Response.error(
-                        HTTP_UNAVAILABLE, "this worker is warming up or has not joined the job; its log says which");
+                        HTTP_UNAVAILABLE,
+                        "this worker is warming up or has not joined the job, or this controller has other code than the job; its log says which");
     }
 
     private Response rescale(Request request) {

@@ -24,6 +24,9 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
     /** Is given the state as of the claim, which is at this offset. */
     public interface Heir {
         void lead(Partition log, ControlState state, long generation);
+
+        /** Why it must not lead a job in this state, if it must not. */
+        Optional<String> obstacleIn(ControlState state);
     }
 
     private static final long NONE = -1;
@@ -54,6 +57,9 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
     private boolean probing;
     private boolean claiming;
     private long claimOffset = NONE;
+
+    /** As of when it had last read to the end. While there is any, it only follows. */
+    private Optional<String> unfitness = Optional.empty();
 
     private Standby(
             Ports ports,
@@ -142,17 +148,21 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
 
     @Override
     public boolean onProgress(long nextOffset, long endOffset) {
-        onTrouble.accept(Optional.empty());
+        boolean hasReadItsClaim = claimOffset != NONE && nextOffset > claimOffset;
+        if (hasReadItsClaim || nextOffset >= endOffset) {
+            unfitness = heir.obstacleIn(state);
+        }
+        onTrouble.accept(unfitness.map(why -> Client.REFUSES + ": " + why));
         pace.endRead();
-        if (claimOffset != NONE && nextOffset > claimOffset) {
-            if (generation == claimOffset) {
+        if (hasReadItsClaim) {
+            if (generation == claimOffset && unfitness.isEmpty()) {
                 heir.lead(log, state, generation);
                 return false;
             }
             claiming = false;
             claimOffset = NONE;
         }
-        if (nextOffset < endOffset || claiming) {
+        if (nextOffset < endOffset || claiming || unfitness.isPresent()) {
             return true;
         }
         long quietNanos = ports.loop().nanos() - quietSinceNanos;

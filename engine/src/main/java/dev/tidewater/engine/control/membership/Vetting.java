@@ -36,6 +36,10 @@ final class Vetting {
     private final LeaderContext context;
     private final ControlState state;
     private final Supplier<Optional<List<Checkpoint>>> roots;
+
+    /** A controller leads only if it is wired as the layout is, so this stands for the job until a worker has been at work. */
+    private final JobSchema leaders;
+
     private final Map<String, Refusal> refusals = new TreeMap<>();
 
     /** The workers that go on asking, but cannot read the samples for their trial. */
@@ -48,6 +52,7 @@ final class Vetting {
         this.context = context;
         this.state = context.state();
         this.roots = roots;
+        this.leaders = JobSchema.of(context.job(), List.of());
     }
 
     /** Whether the worker may be admitted now. If not, it is told why, or what to try first, or it just asks again. */
@@ -70,6 +75,8 @@ final class Vetting {
     Optional<String> obstacleTo(Code code) {
         return state.provenance()
                 .obstacleTo(code)
+                .or(() -> Compatibility.ofWiring(code.schema(), leaders)
+                        .map(why -> "it differs from the code that the job was created with: " + why))
                 .or(() -> state.oneOfEachSchema()
                         .filter(member -> !member.code().schema().equals(code.schema()))
                         .flatMap(member -> conflict(code.schema(), member).stream())

@@ -138,6 +138,11 @@ final class PartCopier {
                 Restoration.inputsOf(context.job(), state.layout()),
                 List.copyOf(state.provenance().writers().subList(0, saving.writers())),
                 saving.parts());
+        Optional<String> gap = manifest.gap();
+        if (gap.isPresent()) {
+            onDone.accept(gap.map(why -> why + ". Take another"));
+            return;
+        }
         Tasks.Task<Optional<String>> task = () -> {
             Catalog catalog = new Catalog(context.ports().store());
             Optional<String> lost = catalog.findLostRun(manifest);

@@ -178,20 +178,14 @@ public final class Overview {
     private JobStatus.Stage stageOf(int number) {
         Layout.Input input = state.layout().inputs().get(number);
         Job job = context.job();
-        // A controller's own code is not vetted, so it may lack a stage of the running job.
-        Optional<Stage<?, ?>> stage = job.stages().stream()
-                .filter(it -> it.name().equals(input.stage()))
-                .findFirst();
+        Stage<?, ?> stage = job.stages().get(number);
         return new JobStatus.Stage(
                 input.stage(),
                 input.topic(),
                 state.layout().firstPartitionOf(number),
                 input.partitions(),
-                stage.filter(job::hasEventTime).isPresent(),
-                stage.stream()
-                        .flatMap(it -> job.sendersTo(it).stream())
-                        .map(Stage::name)
-                        .toList());
+                job.hasEventTime(stage),
+                job.sendersTo(stage).stream().map(Stage::name).toList());
     }
 
     /** With several stages, a range's number does not say where to look in Kafka. */

@@ -75,6 +75,7 @@ public final class Cluster {
     private long warmUpNanos;
     private Optional<Settings> workerSettings = Optional.empty();
     private Supplier<Build> builds;
+    private Job controllersJob;
     private Optional<Origin> origin = Optional.empty();
     private Site site = Site.UNNAMED;
     private int breakages;
@@ -91,6 +92,7 @@ public final class Cluster {
         this.store = new SimStore(world);
         this.network = new SimNetwork(world);
         this.job = jobWhen.apply(() -> breakages > 0);
+        this.controllersJob = job;
         this.builds = () -> new Build(job, "", why -> {
             throw new Violation("P11", why);
         });
@@ -145,6 +147,7 @@ public final class Cluster {
                 machine, ports(machine, machine.workerId() == null ? overheard(machine, endpoint) : endpoint));
         String id = machine.workerId();
         Build build = builds.get();
+        Job controllersCode = controllersJob;
         machine.loop().runAfter(world.dice().uniform(0, 30 * Timeline.MILLIS), () -> {
             machine.client(
                     id == null
@@ -152,7 +155,7 @@ public final class Cluster {
                                             ports,
                                             scenario.settings(),
                                             TOPICS.job(),
-                                            job,
+                                            controllersCode,
                                             controllerAddresses(),
                                             origin,
                                             scaling,
@@ -275,6 +278,11 @@ public final class Cluster {
     public void deploy(Supplier<Build> newBuilds, BiConsumer<String, String> refusals) {
         builds = newBuilds;
         onRefusal = refusals;
+    }
+
+    /** Sets the code of each controller that starts from now on. */
+    public void deployControllers(Job code) {
+        controllersJob = code;
     }
 
     /** Boots every machine as part of a new job. */
