@@ -32,7 +32,8 @@ public interface Codec<T> {
 
     /**
      * Lists the fields of what it writes, as {@link RecordFormat} describes, for a codec whose {@link #format} stays the same
-     * when they change. An upgrade compares them, and is not checked in this way if either list is empty.
+     * when they change. An upgrade compares them, and is not checked in this way if either list is empty. A codec that has {@link #parts}
+     * leaves that to them. It may say here what each part stands for, which then cannot change in the records between stages.
      */
     default String describeFields() {
         return "";

@@ -12,8 +12,8 @@ final class Packing {
     private Packing() {}
 
     /** A byte for the side, and then the value. */
-    static <L, R> Codec<Either<L, R>> either(Codec<L> left, Codec<R> right) {
-        return new EitherCodec<>(left, right);
+    static <L, R> Codec<Either<L, R>> either(Codec<L> left, Codec<R> right, String sides) {
+        return new EitherCodec<>(left, right, sides);
     }
 
     /** A byte that says whether a value follows. */
@@ -40,7 +40,7 @@ final class Packing {
         return bytes[offset] == 1;
     }
 
-    private record EitherCodec<L, R>(Codec<L> left, Codec<R> right) implements Wrapper<Either<L, R>> {
+    private record EitherCodec<L, R>(Codec<L> left, Codec<R> right, String sides) implements Wrapper<Either<L, R>> {
         @Override
         public String layout() {
             return "either/1";
@@ -49,6 +49,11 @@ final class Packing {
         @Override
         public List<Codec<?>> parts() {
             return List.of(left, right);
+        }
+
+        @Override
+        public String describeFields() {
+            return sides;
         }
 
         @Override

@@ -44,8 +44,14 @@ record Route<K, V>(
         List<Feed<K, Either<V, W>>> both = new ArrayList<>();
         feeds.forEach(feed -> both.add(feed.map(Either.Left::new)));
         other.feeds.forEach(feed -> both.add(feed.map(Either.Right::new)));
+        // Schemas keep this text, so it must not change.
+        String sides = senders() + " with " + other.senders();
         return new Route<>(
-                pipeline, both, null, keyCodec, Packing.either(requireValueCodec(), other.requireValueCodec()));
+                pipeline, both, null, keyCodec, Packing.either(requireValueCodec(), other.requireValueCodec(), sides));
+    }
+
+    private List<String> senders() {
+        return feeds.stream().map(feed -> feed.stage().settings().name()).toList();
     }
 
     /** Connects an operator, and returns the stage that it is in. */

@@ -33,6 +33,14 @@ public final class Compatibility {
                                         .formatted(running.stages().get(i).name(), records))));
     }
 
+    /** Why some code could not read what other code would send it through an internal topic, if it could not. */
+    public static Optional<String> ofRecordsFrom(JobSchema reader, JobSchema sender) {
+        return ofEachStage(
+                reader,
+                sender,
+                (now, then) -> unreadableRecords(now, then).map(records -> "cannot read its " + records));
+    }
+
     /** Why some code would send a record or a read to another stage or key than a job does, if it would. */
     public static Optional<String> ofWiring(JobSchema code, JobSchema job) {
         return ofEachStage(code, job, Compatibility::ofWiring);
@@ -65,6 +73,10 @@ public final class Compatibility {
                     reader.wiring().equals(writer.withTimers().wiring())
                             ? "would be the first with onTimer(...), a time to live, a window or a process(...) there, and a running stage cannot gain timers; start a new job from a savepoint"
                             : reader.wiring() + ", but the state is that of one which " + writer.wiring());
+        }
+        if (!JobSchema.areAlike(reader.sides(), writer.sides())) {
+            return Optional.of("joins %s, but the state is that of one which joins %s; put the sides back in that order"
+                    .formatted(reader.sides(), writer.sides()));
         }
         return Optional.empty();
     }

@@ -37,6 +37,7 @@ public record JobSchema(
      * @param wiring everything that decides which records reach which key, when, and where ranges may be cut, in words for an error message
      * @param records the values in its input, if that is an internal topic
      * @param keyFields those of its keys, if the job's own codec writes them and describes them
+     * @param sides which stages feed which side, if its records are those of a join
      */
     public record StageSchema(
             @Field(1) String name,
@@ -44,20 +45,21 @@ public record JobSchema(
             @Field(3) String keyFormat,
             @Field(4) Optional<Formats> records,
             @Field(5) List<StateSchema> states,
-            @Field(value = 6, optional = true) String keyFields) {
+            @Field(value = 6, optional = true) String keyFields,
+            @Field(value = 7, optional = true) String sides) {
 
         /** What it would have been on another topic. */
         StageSchema reading(Optional<String> topic) {
             String moved = topic.map(
                             other -> SOURCE.matcher(wiring).replaceFirst("reads " + other + " partitioned by $2"))
                     .orElse(wiring);
-            return new StageSchema(name, moved, keyFormat, records, states, keyFields);
+            return new StageSchema(name, moved, keyFormat, records, states, keyFields, sides);
         }
 
         /** What it would have been with an onTimer(...) that it never used. */
         StageSchema withTimers() {
             return new StageSchema(
-                    name, wiring.replace(WITHOUT_TIMERS, WITH_TIMERS), keyFormat, records, states, keyFields);
+                    name, wiring.replace(WITHOUT_TIMERS, WITH_TIMERS), keyFormat, records, states, keyFields, sides);
         }
     }
 
@@ -230,6 +232,13 @@ public record JobSchema(
         return innermost(codec).map(Codec::describeFields).collect(Collectors.joining());
     }
 
+    private static String sidesOf(Codec<?> codec) {
+        return codec.parts().isEmpty()
+                ? ""
+                : codec.describeFields()
+                        + codec.parts().stream().map(JobSchema::sidesOf).collect(Collectors.joining());
+    }
+
     private static StageSchema describe(Job job, Stage<?, ?> stage) {
         String source = stage.isInternal()
                 ? "reads the internal topic %s from %s"
@@ -247,7 +256,8 @@ public record JobSchema(
                         .map(JobSchema::describe)
                         .sorted(Comparator.comparing(StateSchema::name))
                         .toList(),
-                stage.isInternal() ? fieldsOf(stage.keyCodec()) : "");
+                stage.isInternal() ? fieldsOf(stage.keyCodec()) : "",
+                stage.isInternal() ? sidesOf(stage.valueCodec()) : "");
     }
 
     /** The names alone, which is all that a read needs to compare. */

@@ -272,6 +272,23 @@ class PipelineTest {
                 .contains("'own'");
     }
 
+    @Test
+    void anUpgradeThatSwapsTheSidesOfAJoinIsRefused() {
+        assertThat(Compatibility.ofState(joined(false), List.of(joined(false)))).isEmpty();
+        assertThat(Compatibility.ofState(joined(true), List.of(joined(false))).orElse(""))
+                .contains("joins [right] with [left]");
+    }
+
+    private static JobSchema joined(boolean swapped) {
+        Job job = Rig.job(pipeline -> {
+            KeyedFlow<String, String> left = pipeline.from(topic("left")).byKey();
+            KeyedFlow<String, String> right = pipeline.from(topic("right")).byKey();
+            (swapped ? right : left)
+                    .intervalJoin("pairs", swapped ? left : right, ofMillis(-5), ofMillis(5), String::concat);
+        });
+        return JobSchema.of(job, List.of());
+    }
+
     private static void sessions(Flow<String, String> flow, long gap, Aggregate<Object, ?> aggregate) {
         flow.byKey().window(Windows.session(ofMillis(gap))).aggregate("visits", aggregate);
     }

@@ -2,6 +2,7 @@ package dev.tidewater.verify.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
@@ -22,16 +23,19 @@ import dev.tidewater.verify.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** A controller, or a job's first worker, whose code is wired in another way than the job. */
+/** A controller or a worker whose code does not fit the job, although it could read the state. */
 class OtherCodeTest {
     private static final Output<String, String> BETWEEN = Output.internal("between", Codecs.STRING, Codecs.STRING);
     private static final Output<String, String> FURTHER = Output.internal("further", Codecs.STRING, Codecs.STRING);
@@ -40,6 +44,18 @@ class OtherCodeTest {
     private final World world = World.create(new Dice(1).fork());
     private final Cluster cluster = new Cluster(world, scenario, _ -> job("in", stage -> stage));
     private final Operator operator = new Operator(world, scenario, cluster, Optional::empty);
+
+    private record Versioned(String format, Set<String> olderFormats) implements Codec<String> {
+        @Override
+        public byte[] encode(String value) {
+            return Codecs.STRING.encode(value);
+        }
+
+        @Override
+        public String decode(byte[] bytes, int offset, int length) {
+            return Codecs.STRING.decode(bytes, offset, length);
+        }
+    }
 
     static Stream<Arguments> otherCode() {
         Job fewer = first("in").process((_, _, _) -> {});
@@ -128,6 +144,32 @@ class OtherCodeTest {
 
         await(() -> !refusals.isEmpty());
         assertThat(refusals.getFirst()).contains(reason);
+    }
+
+    @Test
+    void aWorkerThatMissedAnUpgradeIsRefusedBesideASpareWhoseRecordsItCannotRead() {
+        List<String> refusals = new ArrayList<>();
+        deploy("reads both", new Versioned("r/1", Set.of("r/2")), Assertions::fail);
+        runTheJob();
+        deploy("writes the new", new Versioned("r/2", Set.of("r/1")), Assertions::fail);
+        var _ = cluster.addWorker("newest");
+        await(() -> operator.status().orElseThrow().workers().stream()
+                .anyMatch(worker -> worker.info().id().equals("newest")));
+
+        deploy("reads the old", new Versioned("r/1", Set.of()), refusals::add);
+        var _ = cluster.addWorker("oldest");
+
+        await(() -> !refusals.isEmpty());
+        assertThat(refusals.getFirst()).contains("beside newest", "r/2");
+    }
+
+    private void deploy(String build, Codec<String> records, Consumer<String> onUnfit) {
+        Output<String, String> between = Output.internal(BETWEEN.topic(), Codecs.STRING, records);
+        Job job = first("in")
+                .writing(between)
+                .process((_, _, _) -> {})
+                .then(Job.reading(between).process((_, _, _) -> {}));
+        cluster.deploy(() -> new Cluster.Build(job, build, onUnfit), (_, _) -> {});
     }
 
     private void runTheJob() {

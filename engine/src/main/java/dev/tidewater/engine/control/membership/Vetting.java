@@ -115,6 +115,7 @@ final class Vetting {
         return Compatibility.ofState(newcomer, writers)
                 .filter(_ -> Compatibility.ofState(present, List.of(newcomer)).isPresent())
                 .or(() -> Compatibility.ofRecords(present, newcomer))
+                .or(() -> Compatibility.ofRecordsFrom(newcomer, present))
                 .map(why -> "it cannot work beside " + member.id() + ": " + why);
     }
 
