@@ -11,10 +11,12 @@ A stored field that the reader lacked was taken for one that had been removed on
 
 ## Fix
 `LostFields` is now part of `Compatibility.ofState`: code cannot read a writer that has a field which it lacks, unless an operator has given that field up. That makes the old workers
-outdated as soon as the new code is put to work. It covers JSON, Protobuf and Avro too, through [their descriptions](bug-A1-fields-of-a-json-key.md). [K9](bug-K9-renamed-field.md) has the rules for giving a field up.
+outdated as soon as the new code is put to work. It covers JSON, Protobuf and Avro too, through [their descriptions](bug-A1-fields-of-a-json-key.md). Code whose jar has earlier codecs, which describe nothing, counts as
+lacking fields too. [K9](bug-K9-renamed-field.md) has the rules for giving a field up.
 
 The cost is availability. Adding a field is now a one-way upgrade, so if every new worker dies, its ranges wait for another, and an old worker that is fenced cannot join again.
 Going back takes `--abandon-state STATE.FIELD`. The rule is the controller's, so it does not hold while a controller of an earlier build leads.
+Nor does it hold for JSON, Protobuf or Avro on a worker that runs an earlier build, or that such a controller admitted.
 
 ## Test
 `UpgradeFailoverTest.oldWorkersDoNotGetTheKeysAndEraseTheField` and `FieldChangesTest.oldCodeCannotReadAWriterThatAddedAFieldUnlessThatIsGivenUp` fail without `LostFields`.

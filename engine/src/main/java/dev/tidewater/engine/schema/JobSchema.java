@@ -139,6 +139,20 @@ public record JobSchema(
                     .distinct();
         }
 
+        /** Whether it claims the very format of something whose fields were described, and describes none itself. */
+        boolean isSilentAbout(Formats stored) {
+            if (parts.isEmpty()) {
+                return !written.isEmpty()
+                        && written.equals(stored.written())
+                        && stored.parts().stream()
+                                .anyMatch(part -> !part.fields().isEmpty());
+            }
+            return partsBeside(stored)
+                    .anyMatch(both -> both.now().written().equals(both.then().written())
+                            && both.now().fields().isEmpty()
+                            && !both.then().fields().isEmpty());
+        }
+
         /** The lists of fields that are versions of each other. A codec that lists a stored format as older vouches for it. */
         private Stream<Both<String>> descriptionsBeside(Formats stored) {
             Stream<Both<String>> whole = older.contains(stored.written())

@@ -14,7 +14,10 @@ import java.util.Optional;
  * and because the code that was allowed to erase it would go on doing so.
  */
 final class LostFields {
-    /** @param name that of its state, or of its stage if it is in the records between stages, and then its path */
+    /** A state that two schemas have, or a stage's internal topic, which goes by the stage's name. */
+    private record Holder(String stage, String name, Formats declared, Formats stored) {}
+
+    /** @param name that of its holder, and then its path */
     private record Loss(String stage, String name, boolean tellsApart) {}
 
     private LostFields() {}
@@ -23,6 +26,14 @@ final class LostFields {
     static Optional<String> obstacle(JobSchema reader, List<JobSchema> writers) {
         for (int i = 0; i < writers.size(); i++) {
             JobSchema writer = writers.get(i);
+            for (Holder holder : holders(reader, writer)) {
+                // An earlier build's controller logged no descriptions, so its workers may well have them.
+                if (reader.namesLostFields() && holder.declared().isSilentAbout(holder.stored())) {
+                    return Optional.of(
+                            "its stage %s does not describe the fields of %s, as earlier code did, so it might erase some; build it with this version's tidewater-codecs"
+                                    .formatted(holder.stage(), holder.name()));
+                }
+            }
             for (Loss loss : between(reader, writer)) {
                 if (isGone(loss, writers, i)) {
                     continue;
@@ -65,12 +76,20 @@ final class LostFields {
     }
 
     private static List<Loss> between(JobSchema reader, JobSchema writer) {
-        List<Loss> losses = new ArrayList<>();
+        return holders(reader, writer).stream()
+                .flatMap(holder -> holder.declared()
+                        .lostFields(holder.stored())
+                        .map(field -> new Loss(holder.stage(), holder.name() + field.path(), field.tellsApart())))
+                .toList();
+    }
+
+    private static List<Holder> holders(JobSchema reader, JobSchema writer) {
+        List<Holder> holders = new ArrayList<>();
         for (int i = 0; i < reader.stages().size(); i++) {
             StageSchema now = reader.stages().get(i);
             StageSchema then = writer.stages().get(i);
             if (now.records().isPresent() && then.records().isPresent()) {
-                losses.addAll(between(
+                holders.add(new Holder(
                         now.name(),
                         now.name(),
                         now.records().get(),
@@ -80,15 +99,9 @@ final class LostFields {
                 now.states().stream()
                         .filter(state -> state.name().equals(stored.name()))
                         .forEach(state ->
-                                losses.addAll(between(now.name(), state.name(), state.values(), stored.values())));
+                                holders.add(new Holder(now.name(), state.name(), state.values(), stored.values())));
             }
         }
-        return losses;
-    }
-
-    private static List<Loss> between(String stage, String holder, Formats reader, Formats stored) {
-        return reader.lostFields(stored)
-                .map(field -> new Loss(stage, holder + field.path(), field.tellsApart()))
-                .toList();
+        return holders;
     }
 }

@@ -155,6 +155,15 @@ class FieldChangesTest {
                 .isEmpty();
     }
 
+    /** As a jar with an earlier build's codecs does. Nobody can tell whether it has every field. */
+    @Test
+    void codeThatDoesNotDescribeItsFieldsCannotFollowCodeThatDoes() {
+        assertThat(obstacle(expiring(FROM_TO), expiring(""))).isEmpty();
+        assertThat(obstacle(expiring(""), expiring(FROM_TO))).contains("does not describe the fields of sum.ttl");
+        // An earlier build's controller drops the descriptions of the workers that it admits.
+        assertThat(obstacle(ofEarlierBuild(expiring("")), expiring(FROM_TO))).isEmpty();
+    }
+
     @Test
     void theTrialFindsAKeyThatIsNowEncodedDifferentlyAlthoughItsStateIsNotDeclared() {
         Codec<String> shouting = new Described("json", "", text -> text.toUpperCase(Locale.ROOT));
