@@ -3,12 +3,14 @@ package dev.tidewater.testkit;
 import static java.util.Map.entry;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.Ttl;
 import dev.tidewater.api.ValueSpec;
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.schema.Compatibility;
 import dev.tidewater.engine.schema.JobSchema;
 import java.time.Duration;
@@ -17,6 +19,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,6 +72,30 @@ class RecordUpgradeTest {
         assertThat(obstacle(retyped, second())).isEmpty();
         assertThat(obstacle(retyped, first(), second()).orElseThrow())
                 .contains("'visit.ttl': value.lastPage is declared as long, but stored as String");
+    }
+
+    @Test
+    void aFieldOfUndeclaredStateIsNotErasedByAnUpgrade() {
+        record Before(long total) {}
+        record After(long sum) {}
+        AtomicReference<Supplier<Job>> code = new AtomicReference<>(
+                () -> undeclared(new Before(0), Before.class, old -> new Before(old.total() + 1)));
+        JobHarness harness = JobHarness.start(() -> code.get().get(), Disruption.MOVE);
+        Input<String, String> clicks = harness.input("clicks", Codecs.STRING, Codecs.STRING);
+        clicks.send("ann", "/");
+
+        code.set(() -> undeclared(new After(0), After.class, old -> new After(old.sum() + 1)));
+        Throwable refusal = catchThrowable(() -> clicks.send("ann", "/cart").send("ann", "/pay"));
+
+        KnownBug.expectFailure(
+                "K37", "not to be null", () -> assertThat(refusal).hasMessageContaining("refuses"));
+    }
+
+    private static <T> Job undeclared(T empty, Class<T> type, UnaryOperator<T> next) {
+        ValueSpec<T> visit = new ValueSpec<>("visit", Codecs.record(type));
+        return Job.reading("clicks", Codecs.STRING, Codecs.STRING)
+                .process((_, _, context) ->
+                        context.state(visit).set(next.apply(context.state(visit).orElse(empty))));
     }
 
     private static Optional<String> obstacle(Job reader, Job... writers) {
