@@ -118,7 +118,9 @@ final class Connection {
 
     private void giveUp(long silentMillis) {
         if (!connected) {
-            abandon("did not accept a connection within " + silentMillis + " ms");
+            // Unlike closing, this keeps the client's place among the addresses of the broker's name.
+            client.disconnect(node.idString());
+            failAll(Answers.unavailable(describe("did not accept a connection within " + silentMillis + " ms")));
             return;
         }
         pace.waited(silentMillis);

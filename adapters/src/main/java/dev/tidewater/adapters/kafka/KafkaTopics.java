@@ -6,11 +6,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -26,6 +28,7 @@ import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
@@ -40,13 +43,16 @@ public final class KafkaTopics implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(8);
     private static final Duration KAFKAS_TIMEOUT = Duration.ofSeconds(60);
 
-    /** How long a new topic may take to reach the broker that we ask. */
+    /** How long a topic that somebody else has just created may take to reach the broker that we ask. */
     private static final Duration SPREAD_TIME = Duration.ofSeconds(2);
 
     private final Admin admin;
     private final String bootstrap;
 
-    private KafkaTopics(Admin admin, String bootstrap) {
+    /** Kafka has listed or created these, so a broker that does not know one is only behind. */
+    private final Set<String> existing = new HashSet<>();
+
+    KafkaTopics(Admin admin, String bootstrap) {
         this.admin = admin;
         this.bootstrap = bootstrap;
     }
@@ -63,9 +69,15 @@ public final class KafkaTopics implements AutoCloseable {
 
     private static KafkaTopics connect(Map<String, String> clientConfig, Duration timeout) {
         Map<String, Object> config = new HashMap<>(clientConfig);
-        config.putIfAbsent(AdminClientConfig.DEFAULT_API_TIMEOUT_MS_CONFIG, (int) timeout.toMillis());
         config.putIfAbsent(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG, (int) timeout.toMillis() / 2);
         try {
+            // Kafka's client refuses to give a whole call less time than one request.
+            int requestMillis = (Integer) ConfigDef.parseType(
+                    AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG,
+                    config.get(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG),
+                    ConfigDef.Type.INT);
+            config.putIfAbsent(
+                    AdminClientConfig.DEFAULT_API_TIMEOUT_MS_CONFIG, Math.max((int) timeout.toMillis(), requestMillis));
             return new KafkaTopics(
                     Admin.create(config), clientConfig.getOrDefault(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG, ""));
         } catch (KafkaException e) {
@@ -89,12 +101,14 @@ public final class KafkaTopics implements AutoCloseable {
         missing.put(topics.journal(), FIRST_JOURNAL_PARTITIONS);
         jobTopics.forEach(name -> missing.put(name, partitions));
         // Asking only for what is missing needs no right to create topics when nothing is.
-        missing.keySet().removeAll(await("list its topics", admin.listTopics().names()));
+        existing.addAll(await("list its topics", admin.listTopics().names()));
+        missing.keySet().removeAll(existing);
         if (!missing.isEmpty()) {
             create(
                     topics,
                     missing,
                     askedReplicas.orElseGet(() -> isMeantToBeAlone() ? 1 : TopicSettings.SAFE_REPLICAS));
+            existing.addAll(missing.keySet());
         }
         requirePresent(topics, jobTopics);
     }
@@ -208,7 +222,7 @@ public final class KafkaTopics implements AutoCloseable {
     }
 
     private <T> T awaitTopic(String name, Supplier<KafkaFuture<T>> question) {
-        long deadline = System.nanoTime() + SPREAD_TIME.toNanos();
+        long deadline = System.nanoTime() + (existing.contains(name) ? KAFKAS_TIMEOUT : SPREAD_TIME).toNanos();
         while (true) {
             try {
                 return await("describe topic " + name, question.get());
@@ -217,6 +231,11 @@ public final class KafkaTopics implements AutoCloseable {
                     throw e;
                 }
                 if (System.nanoTime() - deadline > 0) {
+                    if (existing.contains(name)) {
+                        throw new KafkaSetupException(
+                                "Kafka at " + bootstrap + " has yet to tell all its brokers of topic " + name,
+                                new TimeoutException(e));
+                    }
                     throw new KafkaSetupException(
                             "Kafka at " + bootstrap + " has no topic " + name + "; create it first", e);
                 }

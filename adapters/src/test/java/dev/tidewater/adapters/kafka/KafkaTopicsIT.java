@@ -1,6 +1,7 @@
 package dev.tidewater.adapters.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.adapters.transport.FreePorts;
@@ -9,15 +10,24 @@ import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.TopicUse;
 import dev.tidewater.engine.protocol.Topics;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.DescribeTopicsResult;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.internals.KafkaFutureImpl;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -143,6 +153,32 @@ class KafkaTopicsIT {
                     .hasMessageStartingWith("Kafka at " + nowhere + " did not answer")
                     .hasMessageNotContaining("\n");
         }
+    }
+
+    @Test
+    void takesKafkasOwnDefaultRequestTimeout() {
+        Map<String, String> config = new HashMap<>(kafka.config);
+        config.put("request.timeout.ms", "30000");
+        try (KafkaTopics patient = KafkaTopics.connect(config)) {
+            assertThat(patient.clusterId()).isNotEmpty();
+        }
+    }
+
+    @Test
+    void waitsForASlowBrokerToShowATopicThatItHasJustCreated() {
+        Topics topics = new Topics("slow-to-show");
+        long shownNanos = System.nanoTime() + Duration.ofSeconds(4).toNanos();
+        InvocationHandler behind = (_, method, arguments) -> {
+            if (method.getName().equals("describeTopics") && System.nanoTime() - shownNanos < 0) {
+                KafkaFutureImpl<TopicDescription> unknown = new KafkaFutureImpl<>();
+                unknown.completeExceptionally(new UnknownTopicOrPartitionException());
+                return new DescribeTopicsResult(null, Map.of("wide", unknown)) {};
+            }
+            return method.invoke(kafka.admin, arguments);
+        };
+        Admin admin = (Admin) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Admin.class}, behind);
+
+        assertThatNoException().isThrownBy(() -> new KafkaTopics(admin, "").createMissing(topics, List.of("wide"), 1));
     }
 
     private static void set(String topic, String name, String value) {

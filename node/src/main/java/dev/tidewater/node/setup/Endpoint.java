@@ -3,9 +3,11 @@ package dev.tidewater.node.setup;
 import dev.tidewater.adapters.transport.FreePorts;
 import dev.tidewater.node.problem.ProblemException;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.UnknownHostException;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -57,9 +59,18 @@ public record Endpoint(String host, int port) {
         }
     }
 
+    /** At any of the name's addresses. */
     public boolean acceptsConnections() {
+        try {
+            return Stream.of(InetAddress.getAllByName(host)).anyMatch(this::acceptsConnectionsAt);
+        } catch (UnknownHostException e) {
+            return false;
+        }
+    }
+
+    private boolean acceptsConnectionsAt(InetAddress address) {
         try (Socket probe = new Socket()) {
-            probe.connect(new InetSocketAddress(host, port), PROBE_TIMEOUT_MILLIS);
+            probe.connect(new InetSocketAddress(address, port), PROBE_TIMEOUT_MILLIS);
             return true;
         } catch (IOException e) {
             return false;
