@@ -130,6 +130,11 @@ public final class KafkaLog implements Log, AutoCloseable {
     }
 
     @Override
+    public void findFirstSince(Partition partition, long millis, Consumer<Result<Long>> then) {
+        io.submit(() -> offsets.findFirstSince(partition, millis, io.onLoop(then)));
+    }
+
+    @Override
     public void trim(Partition partition, long offset, Consumer<Result<Result.Done>> then) {
         io.submit(() -> trims.add(partition, offset, io.onLoop(then)));
     }

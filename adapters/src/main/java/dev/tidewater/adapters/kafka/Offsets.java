@@ -42,6 +42,13 @@ final class Offsets {
         routes.find(partition, Answers.onOk(then, leader -> extentAt(leader, routes.watching(then))));
     }
 
+    void findFirstSince(Partition partition, long millis, Consumer<Result<Long>> then) {
+        Consumer<Result<Long>> answer =
+                routes.watching(found -> then.accept(found.map(offset -> offset < 0 ? Long.MAX_VALUE : offset)));
+        // Kafka gives negative times other meanings.
+        routes.find(partition, Answers.onOk(then, leader -> queries.add(leader, Math.max(0, millis), answer)));
+    }
+
     void estimateEnds(String topic, int partitions, Consumer<Result<List<Position>>> then) {
         Gathering<Position> ends = new Gathering<>(partitions, routes.watching(then));
         for (int index = 0; index < partitions; index++) {

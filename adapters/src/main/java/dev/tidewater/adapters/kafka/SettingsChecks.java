@@ -58,12 +58,13 @@ final class SettingsChecks {
 
     /** Too few replicas stop no node from starting, since a job that already has them is better off running. */
     private List<String> corrections(TopicUse use, Map<String, String> actual, int replicas, int possible) {
-        if (replicas >= possible || !TopicSettings.trustsOneDisk(actual, replicas)) {
-            return TopicSettings.corrections(use, actual, replicas);
-        }
         List<String> corrections = new ArrayList<>();
-        corrections.add(enoughReplicas + " replicas (by a reassignment; a controller's --replicas accepts fewer)");
-        corrections.addAll(TopicSettings.corrections(use, actual, enoughReplicas));
+        boolean tooFew = replicas < possible && TopicSettings.trustsOneDisk(actual, replicas);
+        if (tooFew) {
+            corrections.add(enoughReplicas + " replicas (by a reassignment; a controller's --replicas accepts fewer)");
+        }
+        corrections.addAll(TopicSettings.corrections(use, actual, tooFew ? enoughReplicas : replicas));
+        corrections.addAll(TopicSettings.advice(use, actual));
         return corrections;
     }
 

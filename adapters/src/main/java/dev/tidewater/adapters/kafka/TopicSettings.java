@@ -19,8 +19,8 @@ final class TopicSettings {
     /** Trimming frees only whole segments, and every journal partition has one open. */
     private static final int SEGMENT_BYTES = 32 << 20;
 
-    /** Well over the day for which a broker remembers a producer, since a publisher may have to find its last batch. */
-    private static final Duration BETWEEN_STAGES_RETENTION = Duration.ofDays(7);
+    /** Kafka's default, and what earlier versions gave the topics between stages. Any other limit is an operator's choice. */
+    private static final String A_WEEK = Long.toString(Duration.ofDays(7).toMillis());
 
     private static final String FOR_EVER = "-1";
 
@@ -31,8 +31,9 @@ final class TopicSettings {
         settings.put(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, minInSync(replicas));
         settings.put(TopicConfig.MAX_MESSAGE_BYTES_CONFIG, Integer.toString(Topics.MAX_JOB_BATCH_BYTES));
         if (use == TopicUse.BETWEEN_STAGES) {
-            // Running out is no silent loss: it blocks the reader. So an operator may choose other limits.
-            settings.put(TopicConfig.RETENTION_MS_CONFIG, Long.toString(BETWEEN_STAGES_RETENTION.toMillis()));
+            // The controller trims what has been read. A limit blocks the reader that it overtakes, so an operator may
+            // set one.
+            settings.put(TopicConfig.RETENTION_MS_CONFIG, FOR_EVER);
             settings.put(TopicConfig.RETENTION_BYTES_CONFIG, FOR_EVER);
         }
         settings.putAll(needed(use, replicas));
@@ -49,6 +50,13 @@ final class TopicSettings {
             }
         });
         return corrections;
+    }
+
+    /** The changes that a topic needs too, but whose lack does not keep a node from starting. */
+    static List<String> advice(TopicUse use, Map<String, String> actual) {
+        return use == TopicUse.BETWEEN_STAGES && A_WEEK.equals(actual.get(TopicConfig.RETENTION_MS_CONFIG))
+                ? List.of(TopicConfig.RETENTION_MS_CONFIG + "=" + FOR_EVER)
+                : List.of();
     }
 
     /** Whether a record may be acknowledged while only one disk has it. */

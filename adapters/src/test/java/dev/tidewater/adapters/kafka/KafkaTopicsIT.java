@@ -24,6 +24,8 @@ import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.DescribeTopicsResult;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
@@ -179,6 +181,41 @@ class KafkaTopicsIT {
         Admin admin = (Admin) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Admin.class}, behind);
 
         assertThatNoException().isThrownBy(() -> new KafkaTopics(admin, "").createMissing(topics, List.of("wide"), 1));
+    }
+
+    @Test
+    void recordsBetweenStagesNeverExpireAndTheWeekOfAnOlderJobIsReported() throws Exception {
+        Topics topics = new Topics("unread");
+        String between = "tidewater.unread.to.sums";
+        setup.createMissing(topics, List.of(between), 1);
+        ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, between);
+        assertThat(kafka.admin
+                        .describeConfigs(List.of(resource))
+                        .all()
+                        .get()
+                        .get(resource)
+                        .get("retention.ms")
+                        .value())
+                .isEqualTo("-1");
+
+        kafka.setConfig(between, "retention.ms", "604800000");
+        assertThat(corrections(between, TopicUse.BETWEEN_STAGES)).isEqualTo(Result.ok(List.of("retention.ms=-1")));
+        assertThatNoException().isThrownBy(() -> setup.requirePresent(topics, List.of(between)));
+    }
+
+    @Test
+    void findsWhereTheRecordsOfATimeBegin() throws Exception {
+        Partition partition = new Partition(kafka.createTopic(1), 0);
+        try (KafkaProducer<String, String> producer = kafka.producer(Map.of())) {
+            for (long millis : List.of(1_000L, 3_000L, 2_000L)) {
+                producer.send(new ProducerRecord<>(partition.topic(), 0, millis, "key", "value"))
+                        .get();
+            }
+        }
+
+        assertThat(Stream.of(-1L, 2_000L, 3_001L)
+                        .map(millis -> kafka.<Long>call(then -> kafka.log.findFirstSince(partition, millis, then))))
+                .containsExactly(Result.ok(0L), Result.ok(1L), Result.ok(Long.MAX_VALUE));
     }
 
     private static void set(String topic, String name, String value) {

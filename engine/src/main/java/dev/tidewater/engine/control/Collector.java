@@ -11,6 +11,7 @@ import dev.tidewater.engine.control.log.LoggedSavepoint;
 import dev.tidewater.engine.control.log.Member;
 import dev.tidewater.engine.control.log.Tenure;
 import dev.tidewater.engine.control.membership.Roster;
+import dev.tidewater.engine.control.storage.StageTrimmer;
 import dev.tidewater.engine.control.storage.StoreAudit;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.port.Partition;
@@ -52,6 +53,7 @@ final class Collector {
     private final ControlState state;
     private final Roster roster;
     private final StoreAudit audit;
+    private final StageTrimmer stages;
     private final Map<Partition, Long> trimmedTo = new HashMap<>();
     private int deleting;
     private boolean releasing;
@@ -62,12 +64,14 @@ final class Collector {
         this.ports = context.ports();
         this.state = context.state();
         this.roster = roster;
+        this.stages = new StageTrimmer(ports, context.topics(), context.decisions()::whenConfirmed);
     }
 
     void start() {
         everyInterval(then -> {
             roots().ifPresent(roots -> {
                 trimJournals(roots);
+                stages.trimIfDue(state.layout(), roots);
                 state.provenance().origin().ifPresent(origin -> letGoOf(origin, roots));
             });
             then.run();

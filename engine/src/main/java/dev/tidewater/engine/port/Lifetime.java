@@ -172,6 +172,11 @@ public final class Lifetime {
         }
 
         @Override
+        public void findFirstSince(Partition partition, long millis, Consumer<Result<Long>> then) {
+            outer.log().findFirstSince(partition, millis, whileAlive(then));
+        }
+
+        @Override
         public void trim(Partition partition, long offset, Consumer<Result<Result.Done>> then) {
             outer.log().trim(partition, offset, whileAlive(then));
         }

@@ -84,6 +84,14 @@ public interface Log {
         extent(partition, then);
     }
 
+    /**
+     * Finds the first record that is stamped at this time or later, or {@link Long#MAX_VALUE} if there is none yet. In a log that
+     * keeps no stamps, no record is ever older.
+     */
+    default void findFirstSince(Partition partition, long millis, Consumer<Result<Long>> then) {
+        then.accept(Result.ok(0L));
+    }
+
     /** Deletes the records before an offset. */
     void trim(Partition partition, long offset, Consumer<Result<Result.Done>> then);
 

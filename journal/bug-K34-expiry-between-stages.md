@@ -1,0 +1,20 @@
+# K34. Records between stages expired after a week, read or not
+
+**Fixed.** Rank 2, lost data.
+
+## How it showed
+It was found by reading. A stage that was blocked or stopped for a week lost records that the stage before it had committed, and could go on only by giving them up.
+
+## Cause
+Tidewater created the topics between stages with a `retention.ms` of a week, and nothing else trimmed them.
+
+## Fix
+They are created with no limit. Every five minutes the leader's `StageTrimmer` trims each partition up to the lowest offset of any checkpoint that a range may yet be read from, but keeps the last week,
+which a publisher may have to search. It leaves a partition alone while some of its keys have no checkpoint, or one from before a reset. So it never deletes a record that retention would have kept.
+
+An existing job's topics are not changed, since a job has no right to alter their settings. `status` reports a limit of exactly a week until the operator lifts it. Any other limit is taken as the operator's choice.
+
+**Cost.** A blocked stage's topic grows without bound, and nothing is trimmed while no controller leads. The `Log` port gains `findFirstSince`. The simulator's log keeps everything, so the simulator does not see these trims.
+
+## Test
+`KafkaTopicsIT.recordsBetweenStagesNeverExpireAndTheWeekOfAnOlderJobIsReported` finds a week without the fix. `StageTrimmerTest` covers what is trimmed, and `findsWhereTheRecordsOfATimeBegin` the question to Kafka.
