@@ -21,3 +21,4 @@ A node of an older build names no job and is treated as before, so the protectio
 
 ## Test
 `OtherJobsTest` runs two jobs on one network, with different names and with the same, and one job whose control log is replaced. All its cases fail without the fix.
+Run again on real processes, no worker was evicted, and the read, the status and the rescale were refused with both jobs' names.

@@ -16,3 +16,4 @@ A view that itself builds more than the heap can hold still ends its worker, as 
 
 ## Test
 `LargeReadsTest.aViewThatIsTooLargeIsDeclinedOnceAndASmallerOneIsAnswered` fails without the fix.
+Run again on real processes, the view of 35 MB got a 400, that of 20 MB was answered, and no node ended.

@@ -16,3 +16,4 @@ The whole answer's buffer refuses to grow past 32 MiB. It costs one more copy of
 
 ## Test
 `JsonValuesTest` has a cycle, shared parts and a `toString()` that throws, and each fails without the fix. `ApiServerTest.anErrorOnARequestsThreadFailsOnlyThatRequest` covers the thread.
+Run again on real processes, the order was shown and exported, and both controllers lived.

@@ -18,3 +18,4 @@ It costs availability: while some callers ask for large answers without pause, o
 
 ## Test
 `LargeReadsTest.manyLargeAnswersAreMadeAFewAtATime` fails without the fix. `ReadBatchTest` and `ApiServerTest.theRoomThatAnAnswerTookIsFreeOnceItHasBeenSent` cover the node that is asked.
+Run again on real processes, the request got a 400 and both workers lived. So did all nodes, with workers of 512 MiB, while 360 callers, a third of them slow, asked for a view of 20 MB for 35 s.

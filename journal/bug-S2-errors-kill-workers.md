@@ -26,3 +26,5 @@ A job can still end its process with `System.exit`, or by exhausting the heap.
 ## Test
 `JobErrorsTest` throws five kinds of `Error` from each place, and fails without the fix. `JobsTest.aThreadThatTheJobStartedIsToldFromOneOfOurs` covers the threads, and
 `LateEncodingTest` shows that no codec runs outside a call.
+The simulator stands for a call that hangs by an error that the engine does not catch, so that is now a kind of `OutOfMemoryError`.
+Run again on real processes, the job whose call ran ahead gave all 15,000 results, and the one bad record became one dead letter with all three workers alive.

@@ -14,3 +14,4 @@ A read that has not had its pages within 5 s is declined too. So a view of a ver
 
 ## Test
 `LargeReadsTest.aViewThatWalksAHugeKeyIsDeclinedAndColdKeysAreAllAnswered` fails without the fix.
+Run again on real processes, the read was refused with its reason, and the cache stayed within its budget.

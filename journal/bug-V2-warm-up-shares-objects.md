@@ -20,3 +20,4 @@ What is global to the process is still shared: system properties, ports, files, 
 
 ## Test
 `JobsTest.theCopyForAWarmUpSharesNeitherTheProviderNorItsStaticFields` has a provider that throws if it, or its class, builds a second job. It fails without the fix.
+Run again on real processes, no result of the first job was "unknown", and the second gave all 200 results.

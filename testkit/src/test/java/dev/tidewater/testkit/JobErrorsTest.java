@@ -3,6 +3,7 @@ package dev.tidewater.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.CopyingCodec;
@@ -109,6 +110,18 @@ class JobErrorsTest {
 
         assertThatThrownBy(() -> job.view("in", "bad")).hasMessageContaining("the job's view threw");
         assertThat(job.view("in", "good")).hasValue("good");
+    }
+
+    @Test
+    void aRangeThatIsBlockedQuotesOnlyTheStartOfAHugeReason() {
+        JobHarness job = JobHarness.start(() -> Job.reading("in", Codecs.STRING, Codecs.STRING)
+                .process((_, word, _) -> {
+                    throw new BadRecordException(word.repeat(1 << 20));
+                }));
+
+        assertThatThrownBy(() -> job.input("in", Codecs.STRING, Codecs.STRING).send("k", "x"))
+                .hasMessageContaining("blocked at offset 0")
+                .satisfies(stuck -> assertThat(stuck.getMessage().length()).isLessThan(20_000));
     }
 
     @Test

@@ -11,6 +11,7 @@ import org.slf4j.LoggerFactory;
 /** The record or timer that one range cannot get past, if there is one. It is looked at again after each failure timeout. */
 final class Blockage {
     private static final Logger LOG = LoggerFactory.getLogger(Blockage.class);
+    private static final int MOST_CAUSE_CHARS = 8000;
 
     private final Facilities facilities;
     private final String subject;
@@ -25,7 +26,9 @@ final class Blockage {
     }
 
     void block(CallSite at, long position, String why, @Nullable Throwable error) {
-        problem = "blocked at offset " + position + ": " + why + ". To go on without it: " + at.skipCommand();
+        // The job's code may quote a whole record, and this goes into every heartbeat.
+        String cause = why.length() > MOST_CAUSE_CHARS ? why.substring(0, MOST_CAUSE_CHARS) + "..." : why;
+        problem = "blocked at offset " + position + ": " + cause + ". To go on without it: " + at.skipCommand();
         // A call that hung may throw when it is retried, and that is news.
         if (!at.equals(site) || (error != null && !threw)) {
             LOG.error("{} is {}", subject, problem, error);

@@ -14,12 +14,16 @@ import java.util.Queue;
  * calls to a port: what it sends afterwards is dropped, or held until it wakes.
  */
 public final class SimLoop implements Loop {
-    /** Thrown by a job in place of never returning. The engine catches no such error, so it stays as it was inside the call. */
-    public static final class Hang extends Error {
+    /**
+     * Thrown by a job in place of never returning. This is the one kind of error that the engine passes on, so it stays as it
+     * was inside the call.
+     */
+    public static final class Hang extends OutOfMemoryError {
         private static final long serialVersionUID = 1L;
 
-        public Hang() {
-            super(null, null, false, false);
+        @Override
+        public synchronized Throwable fillInStackTrace() {
+            return this;
         }
     }
 
