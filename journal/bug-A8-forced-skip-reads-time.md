@@ -14,3 +14,4 @@ watermark, but for a range that had passed it before the order. That the record 
 
 ## Test
 `ForcedSkipTest` fails without the fix.
+Run again on real processes, both workers lived after the skip, and the next record was processed.

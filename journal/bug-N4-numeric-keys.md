@@ -14,3 +14,4 @@ job's kind of number get a 400 that names the parameter. Four digits are also fo
 
 ## Test
 `TypedKeysTest.aTypedNumberIsNotTakenForTheBytesOfAnother` and `ApiServerTest.aKeyThatSomebodyTypedIsMarkedAsSuch` use methods that came with the fix.
+Run again on real processes, keys 17 and 1234 each showed their own count.

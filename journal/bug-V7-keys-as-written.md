@@ -15,3 +15,4 @@ is `{"base64":"..."}` otherwise, which `from` and `until` now take. A caller who
 
 ## Test
 `TypedKeysTest.aProducersKeyIsLookedUpAsItWasWritten` and `whereAPageEndsCanBeGivenAsTheNextOnesStart` use methods that came with the fix.
+Run again on real processes, all three keys showed their own counts, and both maps could be paged.
