@@ -172,6 +172,11 @@ public final class Lifetime {
         }
 
         @Override
+        public void findFirstSince(Partition partition, long millis, Consumer<Result<Long>> then) {
+            outer.log().findFirstSince(partition, millis, whileAlive(then));
+        }
+
+        @Override
         public void trim(Partition partition, long offset, Consumer<Result<Result.Done>> then) {
             outer.log().trim(partition, offset, whileAlive(then));
         }
@@ -184,6 +189,11 @@ public final class Lifetime {
         @Override
         public void checkSettings(String topic, TopicUse use, Consumer<Result<List<String>>> then) {
             outer.log().checkSettings(topic, use, whileAlive(then));
+        }
+
+        @Override
+        public void guardOutput(String topic, boolean mayChange, Consumer<Result<Optional<String>>> then) {
+            outer.log().guardOutput(topic, mayChange, whileAlive(then));
         }
 
         @Override
@@ -209,8 +219,18 @@ public final class Lifetime {
                 int count,
                 byte[] records,
                 Compression compression,
+                long stampMillis,
                 Consumer<Result<Position>> then) {
-            outer.log().publish(partition, producerId, firstSequence, count, records, compression, whileAlive(then));
+            outer.log()
+                    .publish(
+                            partition,
+                            producerId,
+                            firstSequence,
+                            count,
+                            records,
+                            compression,
+                            stampMillis,
+                            whileAlive(then));
         }
 
         @Override

@@ -14,12 +14,16 @@ import java.util.Queue;
  * calls to a port: what it sends afterwards is dropped, or held until it wakes.
  */
 public final class SimLoop implements Loop {
-    /** Thrown by a job in place of never returning. The engine catches no such error, so it stays as it was inside the call. */
-    public static final class Hang extends Error {
+    /**
+     * Thrown by a job in place of never returning. This is the one kind of error that the engine passes on, so it stays as it
+     * was inside the call.
+     */
+    public static final class Hang extends OutOfMemoryError {
         private static final long serialVersionUID = 1L;
 
-        public Hang() {
-            super(null, null, false, false);
+        @Override
+        public synchronized Throwable fillInStackTrace() {
+            return this;
         }
     }
 
@@ -162,6 +166,16 @@ public final class SimLoop implements Loop {
             if (--suspensions == 0) {
                 suspendedForNanos += world.timeline().now() - suspendedAtNanos;
             }
+            wake.run();
+        };
+    }
+
+    /** A suspension in which the time of day stands still too, so that nothing in the process can tell. */
+    public Runnable freezeWithItsClocks() {
+        long frozenAtMillis = world.timeline().wallMillis();
+        Runnable wake = suspend();
+        return () -> {
+            wallSkewMillis -= world.timeline().wallMillis() - frozenAtMillis;
             wake.run();
         };
     }
