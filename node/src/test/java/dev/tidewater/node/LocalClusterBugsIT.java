@@ -6,11 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.tidewater.adapters.snapshots.OpenStore;
+import dev.tidewater.adapters.snapshots.Stores;
 import dev.tidewater.adapters.tls.Authority;
 import dev.tidewater.adapters.tls.Identity;
 import dev.tidewater.adapters.tls.Membership;
 import dev.tidewater.adapters.tls.Pem;
 import dev.tidewater.engine.KnownBug;
+import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.savepoint.Catalog;
+import dev.tidewater.engine.savepoint.SavepointId;
 import dev.tidewater.node.local.LocalCluster;
 import dev.tidewater.node.problem.ProblemException;
 import dev.tidewater.node.security.DevelopmentSecrets;
@@ -28,6 +33,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -188,6 +194,41 @@ class LocalClusterBugsIT {
     }
 
     @Test
+    @Order(1)
+    void aShardThatRunsLaterStartsWhereTheImportBegan() throws Exception {
+        Path store = directory.resolve("imports");
+        Path nothing = Files.createFile(directory.resolve("nothing.jsonl"));
+        long records = recordsIn("lines");
+        List<Integer> codes = new ArrayList<>();
+        for (int shard = 0; shard < 2; shard++) {
+            codes.add(Run.tidewater(
+                            "savepoint",
+                            "import",
+                            nothing,
+                            "--jar=" + jar,
+                            "--store=" + store,
+                            "--partitions=" + PARTITIONS,
+                            "--start=latest",
+                            "--id=late",
+                            "--shard=" + shard + "/2",
+                            "--bootstrap=" + bootstrap,
+                            "--kafka-config=" + cluster.directory().resolve("kafka.properties"))
+                    .exitCode());
+            labelsOfNewKeys("after-shard-" + shard);
+        }
+        codes.add(Run.tidewater("savepoint", "finish-import", "late", "--store=" + store)
+                .exitCode());
+
+        KnownBug.expectFailure("R4", "the records that the import passes over", () -> {
+            if (codes.equals(List.of(0, 0, 0))) {
+                assertThat(sumOfOffsets(store, "late"))
+                        .as("the records that the import passes over")
+                        .isEqualTo(records);
+            }
+        });
+    }
+
+    @Test
     @Order(2)
     void aRunningClusterDoesNotPretendThatItsBrokerHasBegunToFlush() throws IOException {
         int code = cluster.upCold("--unflushed=false").exitCode();
@@ -277,6 +318,26 @@ class LocalClusterBugsIT {
             });
         }
         return records;
+    }
+
+    private static long recordsIn(String topic) throws Exception {
+        try (var consumer = new KafkaConsumer<>(as(member), new StringDeserializer(), new StringDeserializer())) {
+            List<TopicPartition> partitions = IntStream.range(0, PARTITIONS)
+                    .mapToObj(index -> new TopicPartition(topic, index))
+                    .toList();
+            return consumer.endOffsets(partitions).values().stream()
+                    .mapToLong(Long::longValue)
+                    .sum();
+        }
+    }
+
+    private static long sumOfOffsets(Path location, String savepoint) throws IOException {
+        try (OpenStore store = Stores.open(location.toString())) {
+            return new Catalog(store)
+                    .find(new SavepointId(savepoint)).orElseThrow().manifest().orElseThrow().parts().stream()
+                            .mapToLong(Checkpoint::offset)
+                            .sum();
+        }
     }
 
     private static Set<String> topicsSeenBy(Identity identity) throws Exception {

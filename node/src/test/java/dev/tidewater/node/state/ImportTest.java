@@ -3,6 +3,7 @@ package dev.tidewater.node.state;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tidewater.adapters.disk.LocalDisk;
 import dev.tidewater.adapters.snapshots.OpenStore;
@@ -19,6 +20,7 @@ import dev.tidewater.api.StateGenerator;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.Ttl;
 import dev.tidewater.api.ValueSpec;
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.cell.CellNames;
 import dev.tidewater.engine.cell.CellWriter;
 import dev.tidewater.engine.checkpoint.Checkpoint;
@@ -269,6 +271,58 @@ class ImportTest {
         assertThat(store.list(id.instance())).hasSize(joined.runs().size() + 1);
         assertThat(cellsOf(joined)).isEqualTo(cellsOf(generate("whole", ImportTest::everyKind)));
         assertThatThrownBy(() -> generate("sharded", ImportTest::everyKind)).hasMessageContaining("already");
+    }
+
+    @Test
+    void shardsThatWereGivenDifferentKeysAreNotJoined() throws IOException {
+        SavepointId id = new SavepointId("halves");
+        for (int shard = 0; shard < 2; shard++) {
+            long first = shard * 100L;
+            StateGenerator half = (_, savepoint) -> {
+                for (long key = first; key < first + 100; key++) {
+                    savepoint.write("by-number", key, state -> state.set(TOTAL, 1L));
+                }
+            };
+            writeShard(id, shard, 2, new GeneratedState(half, Map.of()), OFFSETS);
+        }
+
+        KnownBug.expectFailure(
+                "R5",
+                "Expecting code to raise a throwable",
+                () -> assertThatThrownBy(() -> new StoredSavepoints(store).finishImport(id))
+                        .isInstanceOf(ProblemException.class));
+    }
+
+    @Test
+    void anExportThatLacksItsFirstFileIsRefused() throws IOException {
+        List<String> lines = export(generate("made", ImportTest::everyKind));
+        Path rest = file("b", lines.subList(5000, lines.size()));
+
+        KnownBug.expectFailure(
+                "R5",
+                "Expecting code to raise a throwable",
+                () -> assertThatThrownBy(() -> write("rest", new ExportFiles(List.of(rest)), OFFSETS))
+                        .isInstanceOf(ProblemException.class));
+    }
+
+    @Test
+    void aLateRequestOfADeletionDoesNotHarmTheNextImport() throws IOException {
+        StoredSavepoints stored = new StoredSavepoints(store);
+        SavepointId id = generate("twice", ImportTest::everyKind).id();
+        List<String> deleted = store.list(id.instance());
+        stored.delete(id, false);
+
+        Throwable refusal = catchThrowable(() -> generate("twice", ImportTest::everyKind));
+        store.delete(deleted.stream()
+                .filter(name -> name.endsWith("manifest"))
+                .findFirst()
+                .orElseThrow());
+
+        KnownBug.expectFailure("R6", "but was: \"incomplete\"", () -> {
+            if (!(refusal instanceof ProblemException)) {
+                assertThat(stored.find(id).orElseThrow().status()).isEqualTo("complete");
+            }
+        });
     }
 
     @Test

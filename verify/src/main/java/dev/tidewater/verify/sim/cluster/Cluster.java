@@ -288,6 +288,11 @@ public final class Cluster {
         site = new Site(site.kafkaCluster(), List.of(instance));
     }
 
+    /** Sets the id that Kafka has, for controllers that start from now on. */
+    public void nameKafka(String clusterId) {
+        site = new Site(clusterId, site.abandonedJobs());
+    }
+
     public Job job() {
         return job;
     }

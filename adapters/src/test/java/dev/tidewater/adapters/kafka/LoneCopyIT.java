@@ -1,0 +1,111 @@
+package dev.tidewater.adapters.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.tidewater.engine.KnownBug;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.port.Result;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An input with one replica. Both bugs depend on Kafka's timing, so a run may miss them. */
+@Timeout(240)
+class LoneCopyIT {
+    private static final String VERSION = "tidewater.kafka";
+
+    @TempDir
+    Path directory;
+
+    @AfterEach
+    void forgetTheVersion() {
+        System.clearProperty(VERSION);
+    }
+
+    @Test
+    void growthIsNotRuledOutWithoutTheOnlyBrokerThatMayHaveANewPartitionsRecords() throws Exception {
+        try (KafkaFixture kafka = new KafkaFixture(directory, 3)) {
+            NewTopic lone = new NewTopic("lone", Map.of(0, List.of(3))).configs(Map.of("min.insync.replicas", "1"));
+            kafka.admin.createTopics(List.of(lone)).all().get();
+            append(kafka, new Partition("lone", 0), 1);
+            Partition next = new Partition("lone", 1);
+            assertThat(LoneCopyIT.<Boolean>answerTo(kafka, then -> kafka.log.exists(next, then)))
+                    .isEqualTo(Result.ok(false));
+
+            kafka.brokers.getLast().signal("STOP");
+            Result<Boolean> answer = kafka.call(then -> kafka.log.exists(next, then));
+
+            KnownBug.allowFailure(
+                    "K28", "not to be equal to", () -> assertThat(answer).isNotEqualTo(Result.ok(false)));
+        }
+    }
+
+    @Test
+    void aLostTailIsSeenOnKafka39() throws IOException {
+        assumeTrue(
+                Files.exists(Path.of(System.getProperty("tidewater.home"), "broker/kafka-3.9/target/classpath.txt")),
+                "'./tidewater test' fetches Kafka 3.9");
+        System.setProperty(VERSION, "3.9");
+        try (KafkaFixture kafka = new KafkaFixture(directory, 1)) {
+            Partition partition = new Partition(kafka.createTopic(1), 0);
+            append(kafka, partition, 2);
+            Path segment = segmentOf(partition);
+            long keptBytes = Files.size(segment);
+            append(kafka, partition, 3);
+            Result<Records> read = answerTo(kafka, then -> kafka.log.read(partition, 0, 1 << 20, then));
+            int epoch = ((Result.Ok<Records>) read).value().leaderEpoch();
+
+            kafka.brokers.getFirst().kill();
+            try (FileChannel file = FileChannel.open(segment, StandardOpenOption.WRITE)) {
+                file.truncate(keptBytes);
+            }
+            kafka.brokers.getFirst().restart();
+            append(kafka, partition, 6);
+            Result<Records> readOn = answerTo(kafka, then -> kafka.log.readOn(partition, 5, epoch, 1 << 20, then));
+
+            KnownBug.allowFailure(
+                    "K51",
+                    "Ok[",
+                    () -> assertThat(readOn.map(Records::nextOffset)).asString().contains("TRUNCATED"));
+        }
+    }
+
+    private static void append(KafkaFixture kafka, Partition partition, int records) {
+        for (int i = 0; i < records; i++) {
+            await().atMost(Duration.ofMinutes(1))
+                    .until(() -> kafka.<Long>call(then -> kafka.log.append(partition, new byte[1], then))
+                            instanceof Result.Ok);
+        }
+    }
+
+    private static <T> Result<T> answerTo(KafkaFixture kafka, Consumer<Consumer<Result<T>>> call) {
+        return await().atMost(Duration.ofMinutes(1))
+                .until(
+                        () -> kafka.call(call),
+                        result -> !(result instanceof Result.Failed<T> failed
+                                && failed.fault() == Result.Fault.UNAVAILABLE));
+    }
+
+    private Path segmentOf(Partition partition) throws IOException {
+        try (Stream<Path> files = Files.walk(directory)) {
+            return files.filter(file -> file.endsWith(partition + "/00000000000000000000.log"))
+                    .findFirst()
+                    .orElseThrow();
+        }
+    }
+}

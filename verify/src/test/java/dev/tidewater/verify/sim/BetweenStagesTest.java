@@ -1,0 +1,110 @@
+package dev.tidewater.verify.sim;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.EventTime;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Output;
+import dev.tidewater.api.ValueSpec;
+import dev.tidewater.engine.KnownBug;
+import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.OutputRecords.Entry;
+import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.verify.sim.cluster.Cluster;
+import dev.tidewater.verify.sim.world.Timeline;
+import dev.tidewater.verify.sim.world.Trace;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** The first stage, which has event time, passes each record on to a second, which counts. */
+class BetweenStagesTest extends StagedCounts {
+    private static final Output<String, String> BETWEEN = Output.internal("between", Codecs.STRING, Codecs.STRING);
+    private static final ValueSpec<Long> COUNT = new ValueSpec<>("count", Codecs.LONG);
+
+    private LongSummaryStatistics commitBytes = new LongSummaryStatistics();
+
+    BetweenStagesTest() {
+        super(Job.reading(INPUT, Codecs.STRING, Codecs.STRING)
+                .eventTime(
+                        EventTime.<String>of(_ -> 1_000, Duration.ofSeconds(1)).lateTo("late"))
+                .writing(BETWEEN)
+                .process((key, value, context) -> context.emit(BETWEEN, key, value))
+                .then(Job.reading(BETWEEN).keeping(COUNT).writing(COUNTS).process((key, _, context) -> {
+                    long count = context.state(COUNT).orElse(0L) + 1;
+                    context.state(COUNT).set(count);
+                    context.emit(COUNTS, key, count);
+                })));
+    }
+
+    @Test
+    void aRecordThatAStrangerWritesAgainIsNotCounted() {
+        startAndCountTwo();
+        List<Entry> events = new ArrayList<>();
+        only(between()).showRecords((_, record) -> events.add(record));
+        events.removeIf(record -> record.key() == null || record.key().length == 0);
+
+        only(between()).writeStray(events.getFirst());
+        pass(60);
+
+        KnownBug.expectFailure("K30", "but was: [1L, 2L, 3L]", () -> assertRight(2));
+    }
+
+    @Test
+    void anIdleWorkerWithManyPartitionsWritesLittle() {
+        startWith(320);
+        pass(3);
+        commitBytes = new LongSummaryStatistics();
+        pass(3);
+
+        KnownBug.expectFailure(
+                "R2",
+                "to be less than",
+                () -> assertThat(commitBytes.getSum() / 3)
+                        .as("bytes a second to the journal, with no input")
+                        .isLessThan(1 << 20));
+    }
+
+    @Test
+    void aRoundOfMarksFitsInACommit() {
+        startWith(960);
+
+        // The simulated log objects to a record over Log.MAX_APPEND_BYTES.
+        KnownBug.expectFailure("R3", "limits: w1 appended", () -> assertThatCode(() -> pass(5)).doesNotThrowAnyException());
+    }
+
+    /** Every partition gets a record, and so a watermark. */
+    private void startWith(int partitions) {
+        cluster.kafka().grow(INPUT, partitions);
+        cluster.kafka().grow(between(), partitions);
+        cluster.kafka().observe((partition, _, record) -> {
+            if (partition.topic().equals(Cluster.TOPICS.journal())) {
+                commitBytes.accept(record.value().length);
+            }
+        });
+        Set<Integer> served = new HashSet<>();
+        for (int key = 0; served.size() < partitions; key++) {
+            if (served.add(scenario.partitionOf("k" + key, partitions))) {
+                send("k" + key, "count");
+            }
+        }
+        Trace.silence();
+        cluster.controllers().forEach(cluster::boot);
+        cluster.ensureWorkers(1);
+        pass(15);
+        operator.client().command(new Command.Rescale(1), _ -> {});
+    }
+
+    private String between() {
+        return Cluster.TOPICS.outputsOf(cluster.job()).stream()
+                .filter(topic -> topic.endsWith("between"))
+                .findFirst()
+                .orElseThrow();
+    }
+}

@@ -1,0 +1,140 @@
+package dev.tidewater.verify.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.engine.KnownBug;
+import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.verify.sim.cluster.Machine;
+import dev.tidewater.verify.sim.ports.SimPartition;
+import dev.tidewater.verify.sim.world.Timeline;
+import java.lang.reflect.Proxy;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** An output is out of reach for a while, or retention empties it. */
+class OutputOutagesTest extends StagedCounts {
+    private static final long FORGETTING_SECONDS = SimPartition.PRODUCER_EXPIRY_MILLIS / 1000 + 15;
+
+    private boolean publishingHangs;
+
+    @BeforeEach
+    void start() {
+        cluster.tap((_, ports) -> hanging(ports));
+        startAndCountTwo();
+    }
+
+    @Test
+    void aJobWhoseOutputDoesNotAnswerIsUnhealthyWithinHalfAMinute() {
+        publishingHangs = true;
+        count(35);
+        assertRight(2);
+
+        KnownBug.expectFailure(
+                "F7",
+                "Expecting actual not to be empty",
+                () -> assertThat(problems()).isNotEmpty());
+    }
+
+    @Test
+    void aWorkerThatJoinsProcessesWhileAnOutputThatItDoesNotNeedIsOffline() {
+        var _ = cluster.kafka().takeOffline(REJECTS);
+        count(1);
+        assertRight(3);
+
+        restart(cluster.workers());
+        count(1);
+        pass(60);
+
+        KnownBug.expectFailure("F9", "until Kafka describes output rejects", () -> assertRight(4));
+    }
+
+    @Test
+    void anOutputThatKeepsItsRecordsGetsThroughAnOutage() {
+        rejectOneInAnOutage(false);
+
+        assertThat(only(REJECTS).extent().end()).isEqualTo(2);
+    }
+
+    @Test
+    void anOutputThatRetentionHadEmptiedGetsThroughAnOutage() {
+        rejectOneInAnOutage(true);
+
+        KnownBug.expectFailure(
+                "L5",
+                "resume-output",
+                () -> assertThat(only(REJECTS).extent().end())
+                        .as("dead letters, with the problems %s", problems())
+                        .isEqualTo(2));
+    }
+
+    @Test
+    void aJobThatWasKilledUnderLoadGoesOnAfterALongStop() {
+        killUnderLoadAndStayDown(false);
+
+        assertRight(4);
+    }
+
+    @Test
+    void aJobThatWasKilledUnderLoadGoesOnAlthoughRetentionHasEmptiedItsOutput() {
+        killUnderLoadAndStayDown(true);
+
+        KnownBug.expectFailure("L11", "resume-output", () -> assertRight(4));
+    }
+
+    private void rejectOneInAnOutage(boolean emptied) {
+        send("key", "bad");
+        pass(FORGETTING_SECONDS);
+        if (emptied) {
+            only(REJECTS).trim(1);
+        }
+        pass(30);
+        Runnable mend = cluster.kafka().takeOffline(REJECTS);
+        send("key", "bad");
+        pass(14);
+        mend.run();
+        pass(60);
+    }
+
+    private void killUnderLoadAndStayDown(boolean emptied) {
+        send("key", "count");
+        SimPartition output = only(COUNTS.topic());
+        world.timeline().runUntil(() -> output.writtenEnd() == 3, Timeline.SECONDS);
+        cluster.machines().forEach(Machine::losePower);
+        pass(FORGETTING_SECONDS);
+        if (emptied) {
+            output.trim(3);
+        }
+        cluster.machines().forEach(cluster::boot);
+        count(1);
+        pass(60);
+    }
+
+    /** As with {@code request.timeout.ms=30000}, and a broker whose disk hangs. */
+    @SuppressWarnings("unchecked")
+    private Ports hanging(Ports ports) {
+        Log log = (Log) Proxy.newProxyInstance(
+                Log.class.getClassLoader(), new Class<?>[] {Log.class}, (_, method, arguments) -> {
+                    if (!publishingHangs || !method.getName().equals("publish")) {
+                        return method.invoke(ports.log(), arguments);
+                    }
+                    Consumer<Result<?>> then = (Consumer<Result<?>>) arguments[arguments.length - 1];
+                    ports.loop()
+                            .schedule(
+                                    30 * Timeline.SECONDS,
+                                    () -> then.accept(Result.failed(Result.Fault.UNAVAILABLE, "timed out")));
+                    return null;
+                });
+        return new Ports(
+                ports.loop(),
+                log,
+                ports.network(),
+                ports.tasks(),
+                ports.disk(),
+                ports.store(),
+                ports.random(),
+                ports.witness());
+    }
+}

@@ -1,0 +1,191 @@
+package dev.tidewater.verify.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.engine.KnownBug;
+import dev.tidewater.engine.control.savepoints.Origin;
+import dev.tidewater.engine.port.Store;
+import dev.tidewater.engine.savepoint.Catalog;
+import dev.tidewater.engine.savepoint.Savepoint;
+import dev.tidewater.engine.schema.JobSchema;
+import dev.tidewater.verify.sim.cluster.Cluster;
+import dev.tidewater.verify.sim.cluster.Machine;
+import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What the store holds is damaged, deleted, or no longer needed. */
+class StoredStateTest extends StagedCounts {
+    private static final int TEN_MINUTES = 600;
+    private static final int BLOBS = 400;
+
+    private final Catalog catalog = new Catalog(cluster.store().connect("operator"));
+    private final List<String> refusals = new ArrayList<>();
+
+    @BeforeEach
+    void startAndSnapshot() {
+        startAndCountTwo();
+        pass(3 * scenario.settings().snapshotAge().toSeconds());
+        assertThat(cluster.store().runs()).isNotEmpty();
+    }
+
+    @Test
+    void aWorkerThatRestartsKeepsItsGoodCopyOfARunThatIsDamagedInTheStore() {
+        assertThat(cluster.workers().getFirst().disk().list())
+                .containsAll(cluster.store().runs());
+        cluster.store().runs().forEach(this::damage);
+        pass(TEN_MINUTES);
+
+        restart(cluster.workers());
+        count(1);
+        pass(60);
+
+        KnownBug.expectFailure("K5", "no good copy", () -> assertRight(3));
+    }
+
+    @Test
+    void aDamagedSavepointIsNotCalledComplete() throws IOException {
+        Savepoint savepoint = save();
+        savepoint.runs().forEach(run -> damage(run.name()));
+        pass(TEN_MINUTES);
+        Catalog.Condition condition = catalog.find(savepoint.id()).orElseThrow().condition();
+
+        KnownBug.expectFailure("K5", "COMPLETE", () -> {
+            if (problems().isEmpty()) {
+                assertThat(condition).isNotEqualTo(Catalog.Condition.COMPLETE);
+            }
+        });
+    }
+
+    @Test
+    void aSavepointThatLosesARunIsReportedUnasked() throws IOException {
+        Savepoint savepoint = save();
+        assertThat(cluster.store().names().remove(savepoint.runs().getFirst().name()))
+                .isTrue();
+        pass(TEN_MINUTES);
+
+        KnownBug.expectFailure(
+                "K32",
+                "Expecting actual not to be empty",
+                () -> assertThat(problems()).isNotEmpty());
+    }
+
+    @Test
+    void aSavepointIsRefusedOnAnotherTopicOfTheSameName() throws IOException {
+        startOnAnotherTopicFrom(save());
+
+        assertThat(refusals).anyMatch(why -> why.contains("--fresh-input"));
+    }
+
+    @Test
+    void aSavepointWithNoTopicIdIsNotRestoredUnaskedOnAnotherTopic() throws IOException {
+        Savepoint taken = save();
+        List<Savepoint.Input> unknown = taken.inputs().stream()
+                .map(input -> new Savepoint.Input(input.stage(), input.topic(), input.isInternal(), input.partitions()))
+                .toList();
+        Savepoint old = new Savepoint(
+                taken.id(), taken.job(), taken.label(), taken.takenMillis(), unknown, taken.writers(), taken.parts());
+        catalog.publish(old);
+
+        startOnAnotherTopicFrom(old);
+
+        // The new topic has three records, of which the first two are passed over.
+        KnownBug.expectFailure(
+                "K31", "but was: [3L]", () -> assertThat(counts()).isEmpty());
+    }
+
+    @Test
+    void whatAControllerUploadedBeforeItDiedInARepartitioningIsCollected() throws IOException {
+        Savepoint savepoint = save();
+        endTheJob();
+        cluster.kafka().grow(INPUT, 2);
+        List<String> orphans = new ArrayList<>();
+        cluster.tap((machine, ports) -> cluster.controllers().contains(machine)
+                ? ports.withStore(dyingAfterARun(ports.store(), machine, orphans))
+                : ports);
+
+        startFrom(savepoint);
+        cluster.controllers().forEach(cluster::boot);
+        rescaleToOne();
+        count(1);
+        pass(TEN_MINUTES);
+        assertThat(orphans).hasSize(1);
+        assertThat(counts()).containsExactly(3L);
+
+        KnownBug.expectFailure(
+                "K49", "but found", () -> assertThat(cluster.store().names()).doesNotContainAnyElementsOf(orphans));
+    }
+
+    @Test
+    void deletedStateGivesItsSpaceBack() {
+        long snapshotSeconds = scenario.settings().snapshotAge().toSeconds();
+        for (String action : List.of("fill", "clear")) {
+            for (int key = 0; key < BLOBS; key++) {
+                send("blob" + key, action);
+            }
+            pass(2 * snapshotSeconds);
+        }
+        for (int snapshot = 0; snapshot < 40; snapshot++) {
+            count(1);
+            pass(snapshotSeconds);
+        }
+        assertRight(42);
+        long bytes = cluster.store().runs().stream()
+                .mapToLong(run -> cluster.store().bytesOf(run).orElseThrow().length)
+                .sum();
+
+        KnownBug.expectFailure("K20", "to be less than", () -> assertThat(bytes).isLessThan(BLOBS * BLOB_BYTES / 2));
+    }
+
+    private void damage(String name) {
+        cluster.store().bytesOf(name).orElseThrow()[20] ^= 1;
+    }
+
+    private Savepoint save() throws IOException {
+        operator.client().save("", _ -> {});
+        pass(20);
+        return catalog.list().getFirst().manifest().orElseThrow();
+    }
+
+    private void endTheJob() {
+        cluster.machines().forEach(Machine::losePower);
+        pass(20);
+        List.of(Cluster.TOPICS.control(), Cluster.TOPICS.journal(), COUNTS.topic(), REJECTS)
+                .forEach(cluster.kafka()::empty);
+        cluster.store().names().removeIf(name -> !name.startsWith("savepoint."));
+    }
+
+    private void startOnAnotherTopicFrom(Savepoint savepoint) {
+        endTheJob();
+        cluster.kafka().empty(INPUT);
+        count(3);
+        startFrom(savepoint);
+    }
+
+    private void startFrom(Savepoint savepoint) {
+        cluster.startFrom(new Origin(savepoint.id(), JobSchema.of(cluster.job(), List.of()), false, refusals::add));
+        rescaleToOne();
+    }
+
+    private static Store dyingAfterARun(Store real, Machine machine, List<String> uploaded) {
+        return (Store) Proxy.newProxyInstance(
+                Store.class.getClassLoader(), new Class<?>[] {Store.class}, (_, method, arguments) -> {
+                    try {
+                        Object answer = method.invoke(real, arguments);
+                        if (uploaded.isEmpty()
+                                && method.getName().equals("upload")
+                                && arguments[0].toString().endsWith(".run")) {
+                            uploaded.add(arguments[0].toString());
+                            machine.losePower();
+                        }
+                        return answer;
+                    } catch (InvocationTargetException e) {
+                        throw e.getCause();
+                    }
+                });
+    }
+}
