@@ -33,12 +33,14 @@ public final class KafkaLog implements Log, AutoCloseable {
     private final Routes routes;
     private final Offsets offsets;
     private final Trims trims;
+    private final Unpackers unpackers = new Unpackers(this::onIoThread, timers);
     private final Reads reads;
     private final Writes appends;
     private final Writes controlAppends;
     private final Writes publishes;
     private final ClusterRequests cluster;
     private final SettingsChecks settings;
+    private final OutputGuards guards;
     private final PartitionProbes probes;
     private final IoThread io;
 
@@ -50,12 +52,13 @@ public final class KafkaLog implements Log, AutoCloseable {
         routes = new Routes(brokers, connections, timers);
         offsets = new Offsets(routes, connections, timers);
         trims = new Trims(routes, offsets, connections);
-        reads = new Reads(routes, offsets, connections, timers);
+        reads = new Reads(routes, offsets, connections, timers, unpackers);
         appends = new Writes(Lane.APPEND, routes, connections, clock, timers);
         controlAppends = new Writes(Lane.CONTROL, routes, connections, clock, timers);
         publishes = new Writes(Lane.PUBLISH, routes, connections, clock, timers);
         cluster = new ClusterRequests(brokers, connections, timers);
         settings = new SettingsChecks(brokers, connections);
+        guards = new OutputGuards(brokers, connections);
         probes = new PartitionProbes(brokers, connections, timers);
         io = new IoThread(loop, timers, connections, this::dispatch);
     }
@@ -103,7 +106,7 @@ public final class KafkaLog implements Log, AutoCloseable {
         io.submit(() -> writes.add(
                 partition,
                 record.length,
-                now -> Batches.ofOne(record, now),
+                () -> Batches.ofOne(record, clock.earliestMillis()),
                 () -> false,
                 io.onLoop(result -> then.accept(result.map(Position::offset)))));
     }
@@ -150,6 +153,11 @@ public final class KafkaLog implements Log, AutoCloseable {
     }
 
     @Override
+    public void guardOutput(String topic, boolean mayChange, Consumer<Result<Optional<String>>> then) {
+        io.submit(() -> guards.guard(topic, mayChange, io.onLoop(then)));
+    }
+
+    @Override
     public void exists(Partition partition, Consumer<Result<Boolean>> then) {
         io.submit(() -> probes.ask(partition, routes.watching(io.onLoop(then))));
     }
@@ -177,12 +185,13 @@ public final class KafkaLog implements Log, AutoCloseable {
             int count,
             byte[] records,
             Compression compression,
+            long stampMillis,
             Consumer<Result<Position>> then) {
         Moment made = clock.moment();
         io.submitAfterStep(() -> publishes.add(
                 partition,
                 records.length,
-                now -> Batches.ofOutputs(producerId, firstSequence, count, records, compression, now),
+                () -> Batches.ofOutputs(producerId, firstSequence, count, records, compression, stampMillis),
                 () -> clock.moment().mayBeLaterThan(made, MAX_PUBLISH_WAIT_NANOS),
                 io.onLoop(result -> then.accept(result.map(first -> first.plus(count))))));
     }
@@ -210,6 +219,11 @@ public final class KafkaLog implements Log, AutoCloseable {
     @Override
     public void close() {
         io.close();
+        unpackers.close();
+    }
+
+    private void onIoThread(Runnable call) {
+        io.submit(call);
     }
 
     private void dispatch() {

@@ -75,15 +75,17 @@ public final class KafkaTopics implements AutoCloseable {
 
     /** With as many replicas as are safe. */
     public void createMissing(Topics topics, List<String> jobTopics, int partitions) {
-        createMissing(topics, jobTopics, partitions, OptionalInt.empty());
+        createMissing(topics, jobTopics, List.of(), partitions, OptionalInt.empty());
     }
 
     /**
      * Creates whichever topics do not exist, the job's with this many partitions, and then checks them all.
      *
+     * @param written those of the job's topics that are to refuse old timestamps. An input must take a backfill
      * @param askedReplicas the operator's choice, if there is one
      */
-    public void createMissing(Topics topics, List<String> jobTopics, int partitions, OptionalInt askedReplicas) {
+    public void createMissing(
+            Topics topics, List<String> jobTopics, List<String> written, int partitions, OptionalInt askedReplicas) {
         Map<String, Integer> missing = new LinkedHashMap<>();
         missing.put(topics.control(), 1);
         missing.put(topics.journal(), FIRST_JOURNAL_PARTITIONS);
@@ -94,15 +96,19 @@ public final class KafkaTopics implements AutoCloseable {
             create(
                     topics,
                     missing,
+                    written,
                     askedReplicas.orElseGet(() -> isMeantToBeAlone() ? 1 : TopicSettings.SAFE_REPLICAS));
         }
         requirePresent(topics, jobTopics);
     }
 
-    private void create(Topics topics, Map<String, Integer> partitions, int replicas) {
+    private void create(Topics topics, Map<String, Integer> partitions, List<String> written, int replicas) {
         List<NewTopic> wanted = new ArrayList<>();
-        partitions.forEach((name, count) -> wanted.add(new NewTopic(name, count, (short) replicas)
-                .configs(TopicSettings.forNewTopic(topics.useOf(name), replicas))));
+        partitions.forEach((name, count) -> {
+            Map<String, String> settings = new HashMap<>(TopicSettings.forNewTopic(topics.useOf(name), replicas));
+            settings.putAll(written.contains(name) ? OutputGuards.FOR_NEW_TOPIC : Map.of());
+            wanted.add(new NewTopic(name, count, (short) replicas).configs(settings));
+        });
         admin.createTopics(wanted).values().forEach((name, created) -> {
             try {
                 await("create topic " + name, created);
