@@ -14,3 +14,4 @@ The message did not say which, and **we do not know which it was in that run**.
 
 ## Test
 `ExpiryTest` has both cases, and `ShopVerdictTest.outputsThatDidNotExpireFailTheRunWhoseAnswersAreStillJudged` has the verdict. `Expiry` is new, so its tests could not be run without the fix.
+The first command was run again on the engine of `6bfbb9f`, on seven cores. It made `expired-output` twice, and passed.

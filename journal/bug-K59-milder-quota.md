@@ -13,3 +13,4 @@ The quota is 20 kB a second again, or the one that is sized by the load if that 
 
 ## Test
 The fault is itself the test. `chaos --operation=quota,slow-follower,small-batches --duration 20s --seed 9110001` passed on the engine of `6bfbb9f`, with two quotas of 20 kB a second.
+So did `chaos --job shop --operations --duration 4m --seed 8420001`.

@@ -153,3 +153,7 @@ This reader wrote none of those 26 commits. It read their net change: every chan
 | The planted bug `keep-calls-after-a-release` is hunted in `REQUESTS`, and `run-a-skipped-record-ahead` patches another line | **As strict.** Each must still be caught by the same checker. |
 | `BacklogTest` halved a bound, and `RunAheadMemoryTest` gained a case | **Stricter.** |
 | The tests of the `Log` port name a compression; `SlowFollowerIT` shares its brokers; `OperationsIT` expects new words; helpers moved in `LateOutputTest`, `UpkeepTest`, `BlockedOutputsIT` and `Sizes` | **As strict.** No requirement went. |
+
+## The fault check's own changes after `6bfbb9f`
+`62c43d4` changed four things in `tidewater chaos`: [the heir is left out if there is no savepoint](bug-F11-no-verdict-without-a-savepoint.md), [outputs that do not expire fail the run without ending it](bug-F12-no-verdict-after-expired-output.md),
+[the quota is tight again](bug-K59-milder-quota.md), and [the slow follower's drill requires 200 records](bug-K62-slow-follower-check-nearly-empty.md). Somebody who did not write them read all four, and found them as strict as before.

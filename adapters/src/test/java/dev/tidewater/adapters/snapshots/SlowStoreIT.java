@@ -24,8 +24,8 @@ class SlowStoreIT {
         HttpServer stub = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", SlowStoreIT::answer);
         stub.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
         stub.start();
-        try (OpenStore store = Stores.open(
-                "s3://state?region=eu-west-1&endpoint=http://127.0.0.1:" + stub.getAddress().getPort())) {
+        try (OpenStore store = Stores.open("s3://state?region=eu-west-1&endpoint=http://127.0.0.1:"
+                + stub.getAddress().getPort())) {
             store.read("quick", 0, 1);
 
             KnownBug.expectFailure(

@@ -1,7 +1,7 @@
 package dev.tidewater.verify.sim;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.EventTime;
@@ -9,11 +9,9 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.engine.KnownBug;
-import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.verify.sim.cluster.Cluster;
-import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.Trace;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -76,7 +74,8 @@ class BetweenStagesTest extends StagedCounts {
         startWith(960);
 
         // The simulated log objects to a record over Log.MAX_APPEND_BYTES.
-        KnownBug.expectFailure("R3", "limits: w1 appended", () -> assertThatCode(() -> pass(5)).doesNotThrowAnyException());
+        KnownBug.expectFailure(
+                "R3", "limits: w1 appended", () -> assertThatCode(() -> pass(5)).doesNotThrowAnyException());
     }
 
     /** Every partition gets a record, and so a watermark. */
