@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 
 /** A list whose elements each have a time to live. Its size is found by reading it. */
-record ExpiringList<T>(DueQueue<T> queue) implements ListState<T>, Expiry.Handle {
+record ExpiringList<T>(DueQueue<T> queue, ListWalks walks) implements ListState<T>, Expiry.Handle {
     @Override
     public void add(T value) {
         queue.add(queue.lease().renew(null), value);
@@ -27,8 +27,7 @@ record ExpiringList<T>(DueQueue<T> queue) implements ListState<T>, Expiry.Handle
 
     @Override
     public Scan<T> scan() {
-        return queue.items()
-                .scan()
+        return walks.over(queue.items(), item -> item)
                 .select(this::isAlive, item -> item.getValue().present());
     }
 
@@ -39,7 +38,10 @@ record ExpiringList<T>(DueQueue<T> queue) implements ListState<T>, Expiry.Handle
 
     @Override
     public void removeLast(long count) {
-        lastOf(living().descending().limit(count)).ifPresent(ticket -> queue.keepOnly(0, ticket));
+        lastOf(living().descending().limit(count)).ifPresent(ticket -> {
+            queue.keepOnly(0, ticket);
+            walks.onRewound(ticket);
+        });
     }
 
     @Override

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -65,7 +66,7 @@ final class Expiry {
     <T> void add(ListSpec<T> spec, Ttl ttl) {
         DueQueue.Spec<T> queue = new DueQueue.Spec<>(spec.name() + QUEUE, spec.codec());
         storage.addAll(List.of(queue.ends(), queue.items()));
-        add(spec, ttl, (state, lease) -> new ExpiringList<>(queue.open(state, lease)));
+        add(spec, ttl, (state, lease) -> new ExpiringList<>(queue.open(state, lease), new ListWalks()));
     }
 
     /** The states as they are really stored, so that an upgrade which adds or removes a time to live is refused. */
@@ -102,13 +103,23 @@ final class Expiry {
         if (rules.isEmpty()) {
             return function;
         }
-        return (key, timer, context) -> {
-            if (timer.tag().startsWith(TAG_START)) {
-                sweep(timer.tag().substring(TAG_START.length()), context);
-            } else if (function != null) {
-                function.onTimer(key, timer, new Call(this, context));
-            } else {
-                throw new IllegalStateException(timer + " is due, but its stage has no onTimer(...)");
+        return new TimerFunction<>() {
+            @Override
+            public void onTimer(K key, Timer timer, Context context) throws Exception {
+                if (timer.tag().startsWith(TAG_START)) {
+                    sweep(timer.tag().substring(TAG_START.length()), context);
+                } else if (function != null) {
+                    function.onTimer(key, timer, new Call(Expiry.this, context));
+                } else {
+                    throw new IllegalStateException(timer + " is due, but its stage has no onTimer(...)");
+                }
+            }
+
+            @Override
+            public Optional<Timer> successorOf(Timer skipped) {
+                return function == null || skipped.tag().startsWith(TAG_START)
+                        ? Optional.empty()
+                        : function.successorOf(skipped);
             }
         };
     }
@@ -133,6 +144,9 @@ final class Expiry {
         private final Expiry expiry;
         private final KeyState stored;
         private final @Nullable Context context;
+
+        /** A list's walks must hear of changes that are made through any of its handles. */
+        private final Map<String, Handle> opened = new HashMap<>();
 
         States(Expiry expiry, KeyState stored, @Nullable Context context) {
             this.expiry = expiry;
@@ -165,7 +179,8 @@ final class Expiry {
                 throw new IllegalArgumentException("state '" + name + "' is declared by both a " + kind.getSimpleName()
                         + " and a " + rule.kind().getSimpleName() + "; rename one");
             }
-            return (S) rule.open().apply(stored, new Lease(rule.ttl(), rule.tag(), context));
+            return (S) opened.computeIfAbsent(
+                    name, unused -> rule.open().apply(stored, new Lease(rule.ttl(), rule.tag(), context)));
         }
     }
 

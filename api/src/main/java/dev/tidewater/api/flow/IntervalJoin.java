@@ -5,16 +5,16 @@ import dev.tidewater.api.Context;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 
 /**
  * Joins records that a {@link TimeOrder} gives it. A pair is made when its later record comes, so it has that record's
  * timestamp in every run, and windows after the join are as repeatable as those before.
  */
-final class IntervalJoin<K, A, B, R> implements TimeOrder.Batched<K, Either<A, B>> {
+final class IntervalJoin<K, A, B, R> implements TimeOrder.Arranging<K, Either<A, B>> {
     /** How much later than the left record the right one may be, in milliseconds. */
     record Bounds(long lower, long upper) {
         static Bounds of(Duration lower, Duration upper) {
@@ -34,15 +34,15 @@ final class IntervalJoin<K, A, B, R> implements TimeOrder.Batched<K, Either<A, B
 
     IntervalJoin(Name name, Bounds bounds, Codec<A> left, Codec<B> right, BiFunction<A, B, R> joiner, Sink<K, R> next) {
         this.bounds = bounds;
-        this.lefts = new RecentRecords<>(name, "left", left, bounds.upper());
-        this.rights = new RecentRecords<>(name, "right", right, -bounds.lower());
+        this.lefts = new RecentRecords<>(name, "left", left, bounds.upper(), bounds.upper() >= 0);
+        this.rights = new RecentRecords<>(name, "right", right, -bounds.lower(), bounds.lower() < 0);
         this.joiner = joiner;
         this.next = next;
     }
 
     @Override
     public List<StateSpec> states() {
-        return List.of(lefts.state(), rights.state());
+        return Stream.concat(lefts.states(), rights.states()).toList();
     }
 
     @Override
@@ -50,41 +50,38 @@ final class IntervalJoin<K, A, B, R> implements TimeOrder.Batched<K, Either<A, B
         return Set.of(Needs.EVENT_TIME);
     }
 
+    /** An instant's left records go first, so its right ones find them among those that are kept. */
     @Override
-    public void accept(K key, Either<A, B> value, Context context) {
-        acceptAll(key, List.of(value), context);
+    public byte[] rankOf(Either<A, B> value) {
+        return new byte[] {(byte) (value instanceof Either.Left ? 0 : 1)};
     }
 
     @Override
-    public void acceptAll(K key, List<Either<A, B>> values, Context context) {
-        List<A> newLefts = new ArrayList<>();
-        List<B> newRights = new ArrayList<>();
-        values.forEach(value -> value.fold(newLefts::add, newRights::add));
+    public void accept(K key, Either<A, B> value, Context context) {
+        throw new IllegalStateException("an interval join takes records only in time order");
+    }
+
+    @Override
+    public boolean acceptSome(K key, Either<A, B> value, TimeOrder.Budget budget, Context context) {
         long now = context.timestampMillis();
-        if (!newLefts.isEmpty()) {
-            pair(key, newLefts, rights.between(now + bounds.lower(), now + bounds.upper(), context), context);
-        }
-        if (!newRights.isEmpty()) {
-            pair(key, lefts.between(now - bounds.upper(), now - bounds.lower(), context), newRights, context);
-        }
-        if (bounds.lower() <= 0 && 0 <= bounds.upper()) {
-            pair(key, newLefts, newRights, context);
-        }
-        lefts.add(newLefts, context);
-        rights.add(newRights, context);
+        return value.fold(
+                left -> lefts.pairAndKeep(
+                        left,
+                        rights.between(now + bounds.lower(), now + bounds.upper()),
+                        right -> next.accept(key, joiner.apply(left, right), context),
+                        budget,
+                        context),
+                right -> rights.pairAndKeep(
+                        right,
+                        lefts.between(now - bounds.upper(), now - bounds.lower()),
+                        left -> next.accept(key, joiner.apply(left, right), context),
+                        budget,
+                        context));
     }
 
     @Override
     public void onTimer(K key, Timer timer, Context context) {
         lefts.onTimer(timer, context);
         rights.onTimer(timer, context);
-    }
-
-    private void pair(K key, List<A> left, List<B> right, Context context) {
-        for (A one : left) {
-            for (B other : right) {
-                next.accept(key, joiner.apply(one, other), context);
-            }
-        }
     }
 }

@@ -4,6 +4,7 @@ import dev.tidewater.api.Context;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** A step with state. It has its results passed on by a sink that it was built with. */
@@ -20,6 +21,14 @@ interface Operator<K, V> extends Sink<K, V> {
     Set<Needs> needs();
 
     List<StateSpec> states();
+
+    /** Is told the names of all the states that operators keep in its stage. */
+    default void standBeside(Set<String> operatorsStates) {}
+
+    /** See {@link dev.tidewater.api.TimerFunction#successorOf}. */
+    default Optional<Timer> successorOf(Timer skipped) {
+        return Optional.empty();
+    }
 
     default void onTimer(K key, Timer timer, Context context) {
         throw new IllegalStateException("an operator that sets no timers was given " + timer);

@@ -8,6 +8,7 @@ import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 
@@ -81,6 +82,15 @@ final class PanedWindows<K, V, A> implements Operator<K, V> {
         if (result != null) {
             next.accept(key, new Windowed<>(key, start, end, result), context);
         }
+    }
+
+    /** The next window may have no pane, and then gives nothing. */
+    @Override
+    public Optional<Timer> successorOf(Timer skipped) {
+        return skipped.tag().equals(tag)
+                ? Optional.of(
+                        grid.closing(grid.startOfClosed(skipped) + grid.slide()).tagged(tag))
+                : Optional.empty();
     }
 
     private void awaitWindow(long start, Context context) {

@@ -1,14 +1,44 @@
 package dev.tidewater.api.flow;
 
 import dev.tidewater.api.Context;
+import dev.tidewater.api.ListSpec;
+import dev.tidewater.api.ListState;
+import dev.tidewater.api.MapSpec;
+import dev.tidewater.api.MapState;
+import dev.tidewater.api.Output;
+import dev.tidewater.api.Service;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
+import dev.tidewater.api.Timers;
+import dev.tidewater.api.ValueSpec;
+import dev.tidewater.api.ValueState;
 import java.util.List;
 import java.util.Set;
 
 /** Runs a {@link ProcessFunction}. */
-record Processing<K, V, R>(Name name, ProcessFunction<K, V, R> function, Sink<K, R> next) implements Operator<K, V> {
+final class Processing<K, V, R> implements Operator<K, V> {
     private static final Set<Needs> NEEDS = Set.of(Needs.WHOLE_CONTEXT);
+
+    private final Name name;
+    private final ProcessFunction<K, V, R> function;
+    private final Sink<K, R> next;
+    private Set<String> othersStates = Set.of();
+
+    Processing(Name name, ProcessFunction<K, V, R> function, Sink<K, R> next) {
+        this.name = name;
+        this.function = function;
+        this.next = next;
+    }
+
+    static IllegalArgumentException sharing(Name function, String state) {
+        return new IllegalArgumentException("function " + function + " would share the state '" + state
+                + "' with an operator in its stage; give the function's state another name");
+    }
+
+    @Override
+    public void standBeside(Set<String> operatorsStates) {
+        othersStates = operatorsStates;
+    }
 
     @Override
     public List<StateSpec> states() {
@@ -23,7 +53,7 @@ record Processing<K, V, R>(Name name, ProcessFunction<K, V, R> function, Sink<K,
     @Override
     public void accept(K key, V value, Context context) {
         try {
-            function.process(key, value, context, result -> next.accept(key, result, context));
+            function.process(key, value, own(context), result -> next.accept(key, result, context));
         } catch (Exception e) {
             throw unchecked(e);
         }
@@ -32,7 +62,7 @@ record Processing<K, V, R>(Name name, ProcessFunction<K, V, R> function, Sink<K,
     @Override
     public void onTimer(K key, Timer timer, Context context) {
         try {
-            function.onTimer(key, timer, context, result -> next.accept(key, result, context));
+            function.onTimer(key, timer, own(context), result -> next.accept(key, result, context));
         } catch (Exception e) {
             throw unchecked(e);
         }
@@ -40,5 +70,60 @@ record Processing<K, V, R>(Name name, ProcessFunction<K, V, R> function, Sink<K,
 
     private RuntimeException unchecked(Exception e) {
         return e instanceof RuntimeException same ? same : new IllegalStateException(name + " threw " + e, e);
+    }
+
+    private Context own(Context context) {
+        return othersStates.isEmpty() ? context : new OwnStateOnly(context);
+    }
+
+    /** A function need not declare its state, so only its calls can show that it uses an operator's. */
+    private final class OwnStateOnly implements Context {
+        private final Context plain;
+
+        OwnStateOnly(Context plain) {
+            this.plain = plain;
+        }
+
+        @Override
+        public <T> ValueState<T> state(ValueSpec<T> spec) {
+            return plain.state(own(spec));
+        }
+
+        @Override
+        public <MK, MV> MapState<MK, MV> state(MapSpec<MK, MV> spec) {
+            return plain.state(own(spec));
+        }
+
+        @Override
+        public <T> ListState<T> state(ListSpec<T> spec) {
+            return plain.state(own(spec));
+        }
+
+        @Override
+        public <OK, OV> void emit(Output<OK, OV> output, OK key, OV value) {
+            plain.emit(output, key, value);
+        }
+
+        @Override
+        public long timestampMillis() {
+            return plain.timestampMillis();
+        }
+
+        @Override
+        public Timers timers() {
+            return plain.timers();
+        }
+
+        @Override
+        public <Q, A> A call(Service<Q, A> service, Q request) {
+            return plain.call(service, request);
+        }
+
+        private <S extends StateSpec> S own(S spec) {
+            if (othersStates.contains(spec.name())) {
+                throw sharing(name, spec.name());
+            }
+            return spec;
+        }
     }
 }

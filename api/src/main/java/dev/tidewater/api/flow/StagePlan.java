@@ -4,10 +4,14 @@ import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.OnFailure;
 import dev.tidewater.api.Stage;
+import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
+import dev.tidewater.api.TimerFunction;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * One stage while it is being described. Its operators with state stand side by side and never feed each other, so the
@@ -20,6 +24,7 @@ final class StagePlan<K, V> {
     private final List<StagePlan<?, ?>> senders;
     private final Branches<K, V> input = new Branches<>();
     private final List<Placed<K>> operators = new ArrayList<>();
+    private final Set<String> operatorsStates = new HashSet<>();
 
     StagePlan(Stage.Builder<K, V> builder, List<StagePlan<?, ?>> senders) {
         this.builder = builder;
@@ -52,22 +57,47 @@ final class StagePlan<K, V> {
                         + "; make them one function, or give one a stage of its own with keyBy(...)");
             });
         }
-        operator.states().forEach(builder::keeping);
         operators.add(new Placed<>(name, name.tag(""), operator));
     }
 
     Stage<?, ?> build() {
+        operators.forEach(placed -> declareStatesOf(placed.operator()));
+        operators.forEach(placed -> placed.operator().standBeside(Set.copyOf(operatorsStates)));
         Optional<Placed<K>> timed = first(Operator.Needs.EVENT_TIME);
         timed.map(Placed::name).ifPresent(this::requireEventTime);
         timed.map(Placed::name).ifPresent(this::requireNoTimerIsDropped);
         if (timed.isPresent() || first(Operator.Needs.WHOLE_CONTEXT).isPresent()) {
-            builder.onTimer(this::onTimer);
+            builder.onTimer(new TimerFunction<>() {
+                @Override
+                public void onTimer(K key, Timer timer, Context context) {
+                    dispatch(key, timer, context);
+                }
+
+                @Override
+                public Optional<Timer> successorOf(Timer skipped) {
+                    return operators.stream()
+                            .flatMap(placed -> placed.operator().successorOf(skipped).stream())
+                            .findFirst();
+                }
+            });
         }
         return settings();
     }
 
+    /** This waits until the stage is whole, since until then what its author has declared cannot be told from the operators'. */
+    private void declareStatesOf(Operator<K, ?> operator) {
+        for (StateSpec state : operator.states()) {
+            if (operatorsStates.add(state.name()) && settings().states().contains(state)) {
+                first(Operator.Needs.WHOLE_CONTEXT).ifPresent(function -> {
+                    throw Processing.sharing(function.name(), state.name());
+                });
+            }
+            builder.keeping(state);
+        }
+    }
+
     /** A timer that matches no operator was left by one that an upgrade removed. */
-    private void onTimer(K key, Timer timer, Context context) {
+    private void dispatch(K key, Timer timer, Context context) {
         boolean isOperators = Name.isOperators(timer);
         for (Placed<K> placed : operators) {
             if (isOperators

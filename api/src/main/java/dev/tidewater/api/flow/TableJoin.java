@@ -8,7 +8,7 @@ import dev.tidewater.api.MapState;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;
-import java.util.ArrayList;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * <p>If a row's time is one of its fields, a tombstone's is by another clock, its Kafka record's. Comparing the two could put
  * a deletion after the insertion that followed it, so between a tombstone and its row's other changes the topic's order decides.
  */
-final class TableJoin<K, V, T, R> implements TimeOrder.Batched<K, Either<V, Optional<T>>> {
+final class TableJoin<K, V, T, R> implements TimeOrder.Arranging<K, Either<V, Optional<T>>> {
     private final ValueSpec<Optional<T>> row;
     private final boolean sortsChanges;
     private final @Nullable ToLongFunction<T> timeField;
@@ -66,6 +66,9 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Batched<K, Either<V, Opti
         if (either instanceof Either.Left<V, Optional<T>> record) {
             next.accept(key, joiner.apply(record.value(), state.orElse(Optional.empty())), context);
         } else if (either instanceof Either.Right<V, Optional<T>> change) {
+            if (timeField != null) {
+                context.state(heldChanges).removeRange(null, Position.firstOf(context.timestampMillis() + 1));
+            }
             if (change.value().isEmpty()) {
                 state.clear();
             } else if (!isOlderThanRow(change.value().get(), state)) {
@@ -101,20 +104,12 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Batched<K, Either<V, Opti
 
     /** Changes go first, in their topic's order unless they are sorted, so that the last of an instant is the one that its records see. */
     @Override
-    public void acceptAll(K key, List<Either<V, Optional<T>>> values, Context context) {
-        List<Optional<T>> changes = new ArrayList<>();
-        for (Either<V, Optional<T>> either : values) {
-            if (either instanceof Either.Right<V, Optional<T>> change) {
-                changes.add(change.value());
-            }
+    public byte[] rankOf(Either<V, Optional<T>> either) {
+        if (!(either instanceof Either.Right<V, Optional<T>> change)) {
+            return new byte[] {1};
         }
-        if (timeField != null && !changes.isEmpty()) {
-            context.state(heldChanges).removeRange(null, Position.firstOf(context.timestampMillis() + 1));
-        }
-        for (Optional<T> change : sortsChanges ? TimeOrder.sorted(changes, row.codec()) : changes) {
-            accept(key, new Either.Right<>(change), context);
-        }
-        values.stream().filter(Either.Left.class::isInstance).forEachOrdered(record -> accept(key, record, context));
+        byte[] bytes = sortsChanges ? row.codec().encode(change.value()) : new byte[0];
+        return ByteBuffer.allocate(1 + bytes.length).put((byte) 0).put(bytes).array();
     }
 
     /** Only a late change can be, since it was given a later time than its own. */

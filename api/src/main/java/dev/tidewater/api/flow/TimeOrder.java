@@ -5,31 +5,65 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.MapState;
+import dev.tidewater.api.Scan;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** Holds records back, and gives another operator all of a key's records of one instant when the watermark reaches it. */
+/**
+ * Holds records back, and gives another operator a key's records of one instant when the watermark reaches it.
+ *
+ * <p>An instant that is too large for one call takes several. They first move its records to a map that sorts them, and then pass
+ * them on from there.
+ */
 final class TimeOrder<K, V> implements Operator<K, V> {
-    /** An operator that settles the order within an instant for itself. */
-    interface Batched<K, V> extends Operator<K, V> {
-        /** @param values in the order in which they arrived */
-        void acceptAll(K key, List<V> values, Context context);
+    /** An operator that settles the order within an instant for itself. Any other gets records in the order of their bytes. */
+    interface Arranging<K, V> extends Operator<K, V> {
+        /** Records come in the order of these bytes, and then of their arrival. */
+        byte[] rankOf(V value);
 
         /** Has a record held back as it arrives, and may rearrange the others. */
         default void hold(V value, TimeOrder<K, V> order, Context context) {
             order.hold(value, context);
         }
+
+        /** Returns false if the budget ran out. The next call then gives it the same record, to go on with. */
+        default boolean acceptSome(K key, V value, Budget budget, Context context) {
+            accept(key, value, context);
+            return true;
+        }
     }
+
+    /** What one call may still handle, which is far less than it may write and emit. The first item always fits. */
+    static final class Budget {
+        private int items;
+        private long bytes;
+
+        boolean take(long itemBytes) {
+            bytes += itemBytes;
+            return ++items == 1 || (items <= MOST_ITEMS_PER_CALL && bytes <= MOST_BYTES_PER_CALL);
+        }
+    }
+
+    private record Portion<P, V>(List<Map.Entry<P, V>> entries, boolean isLast) {}
+
+    private static final int MOST_ITEMS_PER_CALL = 64;
+    private static final int MOST_BYTES_PER_CALL = 256 << 10;
+
+    /** Stands for the count of an instant that takes several calls. No more of its records can arrive. */
+    private static final long SORTING = -1;
 
     private final MapSpec<Long, Long> counts;
     private final MapSpec<Position, V> waiting;
+    private final MapSpec<byte[], V> sorted;
     private final String tag;
     private final Operator<K, V> operator;
     private final Set<Needs> needs = new HashSet<>();
@@ -37,27 +71,27 @@ final class TimeOrder<K, V> implements Operator<K, V> {
     TimeOrder(Name name, Codec<V> codec, Operator<K, V> operator) {
         this.counts = new MapSpec<>(name.state("waiting-counts"), Codecs.LONG, Codecs.LONG);
         this.waiting = new MapSpec<>(name.state("waiting"), Position.CODEC, codec);
+        this.sorted = new MapSpec<>(name.state("waiting-sorted"), Codecs.BYTES, codec);
         this.tag = name.tag("w");
         this.operator = operator;
         needs.add(Needs.EVENT_TIME);
         needs.addAll(operator.needs());
     }
 
-    /** The records in the order of their bytes, which is the same whoever sent first. */
-    static <V> List<V> sorted(List<V> values, Codec<V> codec) {
-        return values.size() < 2
-                ? values
-                : values.stream()
-                        .map(value -> Map.entry(codec.encode(value), value))
-                        .sorted(Map.Entry.comparingByKey(Arrays::compareUnsigned))
-                        .map(Map.Entry::getValue)
-                        .toList();
+    @Override
+    public List<StateSpec> states() {
+        return Stream.concat(Stream.of(counts, waiting, sorted), operator.states().stream())
+                .toList();
     }
 
     @Override
-    public List<StateSpec> states() {
-        return Stream.concat(Stream.of(counts, waiting), operator.states().stream())
-                .toList();
+    public void standBeside(Set<String> operatorsStates) {
+        operator.standBeside(operatorsStates);
+    }
+
+    @Override
+    public Optional<Timer> successorOf(Timer skipped) {
+        return operator.successorOf(skipped);
     }
 
     @Override
@@ -67,8 +101,8 @@ final class TimeOrder<K, V> implements Operator<K, V> {
 
     @Override
     public void accept(K key, V value, Context context) {
-        if (operator instanceof Batched<K, V> batched) {
-            batched.hold(value, this, context);
+        if (operator instanceof Arranging<K, V> arranging) {
+            arranging.hold(value, this, context);
         } else {
             hold(value, context);
         }
@@ -106,18 +140,83 @@ final class TimeOrder<K, V> implements Operator<K, V> {
         }
     }
 
+    /** Does one call's worth of an instant, and has the timer fire again if that is not all. */
     private void release(K key, long millis, Context context) {
-        MapState<Position, V> held = context.state(waiting);
-        List<V> values = new ArrayList<>();
-        for (Map.Entry<Position, V> entry : held.entries(Position.firstOf(millis), Position.firstOf(millis + 1))) {
-            values.add(entry.getValue());
-            held.remove(entry.getKey());
+        MapState<Position, V> arrived = context.state(waiting);
+        MapState<byte[], V> ordered = context.state(sorted);
+        Portion<Position, V> portion = portionOf(arrived.scan(Position.firstOf(millis), Position.firstOf(millis + 1)));
+        List<Map.Entry<byte[], V>> records = new ArrayList<>();
+        for (Map.Entry<Position, V> entry : portion.entries()) {
+            arrived.remove(entry.getKey());
+            records.add(Map.entry(sortKeyOf(entry), entry.getValue()));
         }
-        context.state(counts).remove(millis);
-        if (operator instanceof Batched<K, V> batched) {
-            batched.acceptAll(key, values, context);
+        records.sort(Map.Entry.comparingByKey(Arrays::compareUnsigned));
+        boolean isWhole = portion.isLast() && context.state(counts).getOrDefault(millis, 0L) != SORTING;
+        boolean isDone;
+        if (isWhole || !records.isEmpty()) {
+            List<Map.Entry<byte[], V>> rest =
+                    records.subList(isWhole ? passOn(key, records, context) : 0, records.size());
+            rest.forEach(entry -> ordered.put(entry.getKey(), entry.getValue()));
+            isDone = rest.isEmpty();
         } else {
-            sorted(values, waiting.valueCodec()).forEach(value -> operator.accept(key, value, context));
+            Portion<byte[], V> next =
+                    portionOf(ordered.scan(Codecs.LONG.encode(millis), Codecs.LONG.encode(millis + 1)));
+            int passed = passOn(key, next.entries(), context);
+            next.entries().subList(0, passed).forEach(entry -> ordered.remove(entry.getKey()));
+            isDone = next.isLast() && passed == next.entries().size();
         }
+        if (isDone) {
+            context.state(counts).remove(millis);
+        } else {
+            context.state(counts).put(millis, SORTING);
+            context.timers().set(Timer.inEventTime(millis).tagged(tag));
+        }
+    }
+
+    /** Returns how many of the records the operator is done with. */
+    private int passOn(K key, List<Map.Entry<byte[], V>> records, Context context) {
+        Budget budget = new Budget();
+        for (int i = 0; i < records.size(); i++) {
+            V value = records.get(i).getValue();
+            if (!(operator instanceof Arranging<K, V> arranging)) {
+                operator.accept(key, value, context);
+            } else if (!arranging.acceptSome(key, value, budget, context)) {
+                return i;
+            }
+        }
+        return records.size();
+    }
+
+    private <P> Portion<P, V> portionOf(Scan<Map.Entry<P, V>> scan) {
+        List<Map.Entry<P, V>> entries = new ArrayList<>();
+        Budget budget = new Budget();
+        for (Map.Entry<P, V> entry : scan) {
+            if (!budget.take(waiting.valueCodec().encode(entry.getValue()).length)) {
+                return new Portion<>(entries, false);
+            }
+            entries.add(entry);
+        }
+        return new Portion<>(entries, true);
+    }
+
+    private byte[] rankOf(V value) {
+        return operator instanceof Arranging<K, V> arranging
+                ? arranging.rankOf(value)
+                : waiting.valueCodec().encode(value);
+    }
+
+    /** Sorts by time, rank and arrival. A rank ends with two zeros, and a zero within it is followed by a one. */
+    private byte[] sortKeyOf(Map.Entry<Position, V> entry) {
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        out.writeBytes(Codecs.LONG.encode(entry.getKey().millis()));
+        for (byte next : rankOf(entry.getValue())) {
+            out.write(next);
+            if (next == 0) {
+                out.write(1);
+            }
+        }
+        out.writeBytes(new byte[2]);
+        out.writeBytes(Codecs.LONG.encode(entry.getKey().number()));
+        return out.toByteArray();
     }
 }

@@ -6,6 +6,7 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.KeyState;
 import dev.tidewater.api.ListSpec;
 import dev.tidewater.api.ListState;
+import dev.tidewater.api.ListWalks;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.MapState;
 import dev.tidewater.api.ValueSpec;
@@ -65,6 +66,7 @@ public final class StateAccess implements KeyState {
     private final WriteSet writes = new WriteSet();
     private final CellReader reader = new CellReader();
     private final List<byte[]> prefetches = new ArrayList<>(0);
+    private final Map<String, ListWalks> listWalks = new HashMap<>(0);
     private CachedKey key = NO_KEY;
     private LoadedPages loaded = LoadedPages.NONE;
     private @Nullable PinnedPages pins;
@@ -88,6 +90,9 @@ public final class StateAccess implements KeyState {
         walkedBytes = 0;
         dropLoaded();
         prefetches.clear();
+        if (!listWalks.isEmpty()) {
+            listWalks.clear();
+        }
         writes.clear();
     }
 
@@ -134,7 +139,8 @@ public final class StateAccess implements KeyState {
         byte[] start = startOf(spec.name(), ListSpec.class);
         return new StoredList<>(
                 new StoredValue<>(this, start, StoredList.Bounds.CODEC),
-                new StoredMap<>(this, start, Codecs.LONG, spec.codec()));
+                new StoredMap<>(this, start, Codecs.LONG, spec.codec()),
+                listWalks.computeIfAbsent(spec.name(), _ -> new ListWalks()));
     }
 
     /** @param inMap whether the cell is one of many, so that a miss should also load those that follow */

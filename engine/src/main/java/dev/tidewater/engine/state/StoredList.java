@@ -3,6 +3,7 @@ package dev.tidewater.engine.state;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.ListState;
+import dev.tidewater.api.ListWalks;
 import dev.tidewater.api.Scan;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.engine.wire.ByteWriter;
@@ -10,7 +11,8 @@ import java.util.List;
 import java.util.Map;
 
 /** A list is its bounds as a value, and its elements as a map by position under the same name. */
-record StoredList<T>(ValueState<StoredList.Bounds> bounds, StoredMap<Long, T> elements) implements ListState<T> {
+record StoredList<T>(ValueState<StoredList.Bounds> bounds, StoredMap<Long, T> elements, ListWalks walks)
+        implements ListState<T> {
     /** The positions of its first element and of the next to be added. */
     record Bounds(long first, long end) {
         static final Bounds EMPTY = new Bounds(0, 0);
@@ -52,7 +54,7 @@ record StoredList<T>(ValueState<StoredList.Bounds> bounds, StoredMap<Long, T> el
 
     @Override
     public Scan<T> scan() {
-        return Scan.of(descending -> elements.iterator(0L, null, descending, Map.Entry::getValue));
+        return walks.over(elements, Map.Entry::getValue);
     }
 
     @Override
@@ -92,8 +94,12 @@ record StoredList<T>(ValueState<StoredList.Bounds> bounds, StoredMap<Long, T> el
         elements.removeRange(after.end(), before.end());
         if (after.first() == after.end()) {
             bounds.clear();
+            walks.onRewound(0);
         } else {
             bounds.set(after);
+            if (after.end() < before.end()) {
+                walks.onRewound(after.end());
+            }
         }
     }
 

@@ -36,6 +36,7 @@ import dev.tidewater.engine.state.WriteSet;
 import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.time.TimeOfDay;
+import dev.tidewater.engine.time.WatermarkRule;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -238,7 +239,7 @@ public final class JobCall<K, V> implements Context {
     @Override
     public <OK, OV> void emit(Output<OK, OV> output, OK key, OV value) {
         // Unencoded values are counted at their most, so only the first few are left so.
-        emissions.add(output, key, value, timestampMillis, keyIsHot && emissions.bytes() < Settings.MOST_EVENT_BYTES);
+        emissions.add(output, key, value, emittedMillis(), keyIsHot && emissions.bytes() < Settings.MOST_EVENT_BYTES);
         // The exact limit is checked at the end. This only stops a call before it fills the heap.
         if (emissions.bytes() > 4L * Settings.MOST_EVENT_BYTES) {
             throw tooLarge();
@@ -283,6 +284,11 @@ public final class JobCall<K, V> implements Context {
     @Override
     public <T> ListState<T> state(ListSpec<T> spec) {
         return keyState().state(spec);
+    }
+
+    /** Before there is a watermark no time is late, and the one just after it would fit no window. */
+    private long emittedMillis() {
+        return timer != null && watermark == WatermarkRule.NONE ? timer.atMillis() : timestampMillis;
     }
 
     private LoadedPages await(PageQuery query) {

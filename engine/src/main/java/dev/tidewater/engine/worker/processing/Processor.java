@@ -356,7 +356,12 @@ public final class Processor {
             return block(site, "no dead-letter topic can take " + due.timer(), null);
         }
         window.skip(due);
-        Objects.requireNonNull(timers).onFired(key, due);
+        RangeTimers own = Objects.requireNonNull(timers);
+        own.onFired(key, due);
+        Optional.ofNullable(
+                        workshop.stages().of(sealed.range().partition()).stage().onTimer())
+                .flatMap(function -> function.successorOf(due.timer()))
+                .ifPresent(next -> own.write(key, next, true));
         workshop.skips().onTimerSkipped(site, workshop.committer());
         return true;
     }

@@ -121,7 +121,7 @@ final class RangeTimers {
         holder.mark(draft.number(), changes.add(holder, writes), holder.upsertPosition(draft.number()));
     }
 
-    private void write(CachedKey key, Timer timer, boolean set) {
+    void write(CachedKey key, Timer timer, boolean set) {
         byte[] name = new KeyedTimer(key.bytes(), timer).name();
         int grain = Grains.of(key.hash());
         if (lastFired != null && CellNames.compare(name, lastFired.name()) <= 0) {
