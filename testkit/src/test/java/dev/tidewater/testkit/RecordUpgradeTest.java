@@ -2,12 +2,15 @@ package dev.tidewater.testkit;
 
 import static java.util.Map.entry;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.Ttl;
 import dev.tidewater.api.ValueSpec;
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.schema.Compatibility;
 import dev.tidewater.engine.schema.JobSchema;
 import java.time.Duration;
@@ -16,6 +19,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,6 +28,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Versions of a job whose state is a record. It has a time to live, so the record's format is inside another. */
 class RecordUpgradeTest {
     private static final Output<String, String> OUT = Output.appends("out", Codecs.STRING, Codecs.STRING);
+
+    private static final String LAST_PAGE = "visit.ttl.lastPage";
 
     record First(int clicks, String lastPage) {}
 
@@ -40,9 +46,22 @@ class RecordUpgradeTest {
         clicks.send("ann", "/").send("ann", "/cart");
         assertThat(harness.take(OUT)).last().isEqualTo(entry("ann", "First[clicks=2, lastPage=/cart]"));
 
+        harness.abandonState(LAST_PAGE);
         code.set(RecordUpgradeTest::second);
         clicks.send("ann", "/pay");
         assertThat(harness.take(OUT)).containsExactly(entry("ann", "Second[pages=[/pay], clicks=3]"));
+    }
+
+    @Test
+    void aNewWorkerThatWouldEraseAFieldIsRefused() {
+        AtomicReference<Supplier<Job>> code = new AtomicReference<>(RecordUpgradeTest::first);
+        JobHarness harness = JobHarness.start(() -> code.get().get(), Disruption.MOVE);
+        Input<String, String> clicks = harness.input("clicks", Codecs.STRING, Codecs.STRING);
+        clicks.send("ann", "/");
+
+        code.set(RecordUpgradeTest::second);
+
+        assertThatThrownBy(() -> clicks.send("ann", "/pay")).hasMessageContaining("--abandon-state " + LAST_PAGE);
     }
 
     @Test
@@ -55,9 +74,33 @@ class RecordUpgradeTest {
                 .contains("'visit.ttl': value.lastPage is declared as long, but stored as String");
     }
 
+    @Test
+    void aFieldOfUndeclaredStateIsNotErasedByAnUpgrade() {
+        record Before(long total) {}
+        record After(long sum) {}
+        AtomicReference<Supplier<Job>> code = new AtomicReference<>(
+                () -> undeclared(new Before(0), Before.class, old -> new Before(old.total() + 1)));
+        JobHarness harness = JobHarness.start(() -> code.get().get(), Disruption.MOVE);
+        Input<String, String> clicks = harness.input("clicks", Codecs.STRING, Codecs.STRING);
+        clicks.send("ann", "/");
+
+        code.set(() -> undeclared(new After(0), After.class, old -> new After(old.sum() + 1)));
+        Throwable refusal = catchThrowable(() -> clicks.send("ann", "/cart").send("ann", "/pay"));
+
+        KnownBug.expectFailure(
+                "K37", "not to be null", () -> assertThat(refusal).hasMessageContaining("refuses"));
+    }
+
+    private static <T> Job undeclared(T empty, Class<T> type, UnaryOperator<T> next) {
+        ValueSpec<T> visit = new ValueSpec<>("visit", Codecs.record(type));
+        return Job.reading("clicks", Codecs.STRING, Codecs.STRING)
+                .process((_, _, context) ->
+                        context.state(visit).set(next.apply(context.state(visit).orElse(empty))));
+    }
+
     private static Optional<String> obstacle(Job reader, Job... writers) {
         return Compatibility.ofState(
-                JobSchema.of(reader, List.of()),
+                JobSchema.of(reader, List.of(LAST_PAGE, "visit.ttl.pages")),
                 Stream.of(writers).map(job -> JobSchema.of(job, List.of())).toList());
     }
 

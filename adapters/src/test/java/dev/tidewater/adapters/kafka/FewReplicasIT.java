@@ -59,7 +59,7 @@ class FewReplicasIT {
     @Test
     void withTooFewBrokersNothingIsCreatedAndTheWayOutIsNamed() throws Exception {
         Topics topics = new Topics("too-many");
-        assertThatThrownBy(() -> setup.createMissing(topics, List.of(), 1, OptionalInt.of(4)))
+        assertThatThrownBy(() -> setup.createMissing(topics, List.of(), List.of(), 1, OptionalInt.of(4)))
                 .hasMessageContaining("--replicas");
         assertThat(kafka.admin.listTopics().names().get()).doesNotContain(topics.control(), topics.journal());
     }
@@ -69,7 +69,7 @@ class FewReplicasIT {
         Topics topics = new Topics("existing");
         await().atMost(PATIENCE)
                 .ignoreExceptions()
-                .untilAsserted(() -> setup.createMissing(topics, List.of(), 1, OptionalInt.of(2)));
+                .untilAsserted(() -> setup.createMissing(topics, List.of(), List.of(), 1, OptionalInt.of(2)));
         setup.createMissing(topics, List.of(), 1);
 
         await().atMost(PATIENCE)

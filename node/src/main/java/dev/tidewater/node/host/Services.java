@@ -137,7 +137,12 @@ public final class Services {
             OptionalInt replicas) {
         try (KafkaTopics kafka = connect.apply(access.clientConfig())) {
             if (partitions.isPresent()) {
-                kafka.createMissing(new Topics(jobName), new Topics(jobName).usedBy(job), partitions.get(), replicas);
+                kafka.createMissing(
+                        new Topics(jobName),
+                        new Topics(jobName).usedBy(job),
+                        new Topics(jobName).outputsOf(job),
+                        partitions.get(),
+                        replicas);
             } else {
                 kafka.requirePresent(new Topics(jobName), new Topics(jobName).usedBy(job));
             }
