@@ -11,7 +11,7 @@ The watermark's rule judged only the value's codec and the timestamp function.
 
 ## Fix
 `RecordTimes` gives no time to a record whose key is missing, undecodable or in the wrong partition, or whose value cannot be decoded. The log alone decides each of
-these, so all ranges of a partition still agree. A record that an operator skips gives none either, to the ranges that read it after the order.
+these, so all ranges of a partition still agree. A record that an operator skips with `--force` gives none either, to the ranges that read it after the order.
 The one exception is a record with neither key nor value under `ofRecords` with `allowingFutureTimes()`, by which the warm-up moves its clock.
 
 A function's verdict depends on its key's state, so other ranges cannot know it. [K10](bug-K10-event-from-the-future.md) covers that case: a time that is far ahead moves

@@ -2,6 +2,7 @@ package dev.tidewater.engine.worker;
 
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.worker.committing.Committer;
@@ -18,6 +19,8 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 
 /**
  * Gives the controller the checkpoints that a savepoint is made of. Each is given only once it counts and the outputs up
@@ -35,6 +38,8 @@ final class Cuts {
     private final Map<Epoch, HeldRange> ranges;
     private final List<Waiting> waiting = new ArrayList<>();
 
+    private Optional<Address> leader = Optional.empty();
+
     /** The epochs that each attempt keeps paused. */
     private final Map<Long, Set<Epoch>> pauses = new HashMap<>();
 
@@ -47,10 +52,22 @@ final class Cuts {
     }
 
     void serve(Request.Cut request, Consumer<Response> reply) {
+        if (!ended.contains(request.attempt())) {
+            // A leader makes one attempt at a time, so any other has been abandoned.
+            endAttempts(attempt -> attempt != request.attempt());
+        }
         Waiting cut = new Waiting(request, reply);
         waiting.add(cut);
         afterTimeout(request, () -> waiting.remove(cut));
         workshop.wake().run();
+    }
+
+    /** A leader that has been replaced resumes nothing, and its timeouts may be long. */
+    void onLeader(Address controller) {
+        if (leader.filter(before -> !before.equals(controller)).isPresent()) {
+            endAttempts(_ -> true);
+        }
+        leader = Optional.of(controller);
     }
 
     Response resume(Request.Resume request) {
@@ -106,6 +123,16 @@ final class Cuts {
 
     private Optional<Checkpoint> checkpointOf(Request.Reach reach) {
         return Optional.ofNullable(ranges.get(reach.epoch())).flatMap(HeldRange::restate);
+    }
+
+    /** This is always safe, since an attempt counts only if its pauses are found to have held. */
+    private void endAttempts(LongPredicate which) {
+        Stream.concat(
+                        pauses.keySet().stream(),
+                        waiting.stream().map(cut -> cut.request().attempt()))
+                .filter(which::test)
+                .toList()
+                .forEach(this::end);
     }
 
     /** Returns whether the attempt's pause had held until now. */

@@ -279,6 +279,7 @@ final class WorkerTerm implements Exchange.Handler {
             newestEpoch = Optional.of(ranges.lastKey());
             onGranted.run();
         }
+        cuts.onLeader(assignment.controller());
         link.reportSoon();
         wake();
     }
