@@ -32,6 +32,11 @@ final class Expiry {
         Class<?> kind() {
             return declared.getClass();
         }
+
+        Lease leaseOf(KeyState stored, @Nullable Context context) {
+            return new Lease(
+                    ttl, tag, context, stored instanceof StateAt at ? at.millisIn(ttl.domain()) : Long.MIN_VALUE);
+        }
     }
 
     /** A class of its own, so that {@link StoredExpiry} can find a stage's rules. */
@@ -90,7 +95,7 @@ final class Expiry {
         return stored;
     }
 
-    /** For reading only, and with no clock. */
+    /** For reading only. It has a clock only over a {@link StateAt}. */
     KeyState over(KeyState stored) {
         return new States(this, stored, null);
     }
@@ -134,9 +139,7 @@ final class Expiry {
     private void sweep(String name, Context context) {
         Rule rule = rules.get(name);
         if (rule != null) {
-            rule.open()
-                    .apply(context, new Lease(rule.ttl(), rule.tag(), context))
-                    .sweep();
+            rule.open().apply(context, rule.leaseOf(context, context)).sweep();
         }
     }
 
@@ -179,8 +182,7 @@ final class Expiry {
                 throw new IllegalArgumentException("state '" + name + "' is declared by both a " + kind.getSimpleName()
                         + " and a " + rule.kind().getSimpleName() + "; rename one");
             }
-            return (S) opened.computeIfAbsent(
-                    name, unused -> rule.open().apply(stored, new Lease(rule.ttl(), rule.tag(), context)));
+            return (S) opened.computeIfAbsent(name, unused -> rule.open().apply(stored, rule.leaseOf(stored, context)));
         }
     }
 

@@ -5,12 +5,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * One call's dealings with the clock and the timer of one expiring state.
  *
- * @param context null in a {@link View}, which has no clock and changes nothing
+ * @param context null in a {@link View}, which changes nothing
+ * @param readMillis the time if there is no context
  */
-record Lease(Ttl ttl, String tag, @Nullable Context context) {
+record Lease(Ttl ttl, String tag, @Nullable Context context, long readMillis) {
     long nowMillis() {
         if (context == null) {
-            return Long.MIN_VALUE;
+            return readMillis;
         }
         return ttl.domain() == Timer.Domain.EVENT_TIME
                 ? context.timestampMillis()

@@ -25,6 +25,11 @@ public record StoredExpiry(StateSpec declared, Timer.Domain domain) {
                 : Map.of();
     }
 
+    /** Whether the cells of this name are its values, entries or elements. */
+    public boolean isStoredAs(String name) {
+        return name.equals(declared.name() + (declared instanceof ListSpec<?> ? Expiry.QUEUE : Expiry.STAMPED));
+    }
+
     /** Takes a stored cell apart, leaving its value encoded. */
     public static Stamped<byte[]> unstamp(byte[] bytes, int offset, int length) {
         return STAMPED.decode(bytes, offset, length);

@@ -7,8 +7,8 @@ import java.util.function.Consumer;
 
 /** For tools, not for jobs: finds state by the name that its author gave it, though a {@link Ttl} stores it under others. */
 public final class StoredState {
-    /** A reader has no clock, so the lifetime is never looked at. */
-    private static final Ttl ANY_TTL = Ttl.inProcessingTime(Duration.ofDays(1));
+    /** A reader writes nothing, so the lifetime is never looked at. */
+    private static final Duration ANY_LIFETIME = Duration.ofDays(1);
 
     private StoredState() {}
 
@@ -34,20 +34,26 @@ public final class StoredState {
     /** A key's state as the stage's own {@link View} would be shown it. */
     public static KeyState asDeclared(Stage<?, ?> stage, KeyState stored) {
         Map<String, StateSpec> places = of(stage);
+        Map<String, StoredExpiry> expiring = StoredExpiry.of(stage);
         return new KeyState() {
             @Override
             public <T> ValueState<T> state(ValueSpec<T> spec) {
-                return holderOf(spec, expiry -> expiry.add(spec, ANY_TTL)).state(spec);
+                return holderOf(spec, expiry -> expiry.add(spec, ttlOf(spec))).state(spec);
             }
 
             @Override
             public <K, V> MapState<K, V> state(MapSpec<K, V> spec) {
-                return holderOf(spec, expiry -> expiry.add(spec, ANY_TTL)).state(spec);
+                return holderOf(spec, expiry -> expiry.add(spec, ttlOf(spec))).state(spec);
             }
 
             @Override
             public <T> ListState<T> state(ListSpec<T> spec) {
-                return holderOf(spec, expiry -> expiry.add(spec, ANY_TTL)).state(spec);
+                return holderOf(spec, expiry -> expiry.add(spec, ttlOf(spec))).state(spec);
+            }
+
+            private Ttl ttlOf(StateSpec spec) {
+                StoredExpiry expiry = expiring.get(spec.name());
+                return new Ttl(expiry == null ? Timer.Domain.PROCESSING_TIME : expiry.domain(), ANY_LIFETIME);
             }
 
             private KeyState holderOf(StateSpec spec, Consumer<Expiry> declare) {

@@ -4,8 +4,8 @@ import java.time.Duration;
 
 /**
  * How long state lives after it was last written: a value, or each entry of a map, or each element of a list. From that
- * moment on no function sees it. It is deleted then or, in a map or a list, up to about one more lifetime later, and a
- * {@link View} sees it until it is.
+ * moment on no function sees it, and no read by key, which in event time goes by the watermark. It is deleted then or, in a map
+ * or a list, up to about one more lifetime later.
  *
  * @see Stage.Builder#expiring
  */

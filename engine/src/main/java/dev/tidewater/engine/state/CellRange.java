@@ -10,14 +10,22 @@ import java.util.function.Consumer;
 
 /** Copies a key's first cells between two names out of memory. Unlike a job's scan, it needs no page beyond its limit. */
 public final class CellRange {
+    /** Judges a cell by its value. One that is left out still counts towards the limit, which bounds what a read loads. */
+    public interface Filter {
+        boolean keeps(byte[] bytes, int start, int length);
+    }
+
     private static final int MOST_BYTES = 1 << 20;
     private static final int LOAD_BYTES_PER_CELL = 64;
 
     private final CellWriter out = new CellWriter();
     private final int limit;
+    private final Filter filter;
     private int count;
+    private long leftOutBytes;
 
-    private CellRange(int limit) {
+    private CellRange(int limit, Filter filter) {
+        this.filter = filter;
         this.limit = limit;
     }
 
@@ -26,8 +34,14 @@ public final class CellRange {
      * deletion.
      */
     public static Optional<PageQuery> read(
-            CachedKey key, byte[] from, byte[] until, int limit, PinnedPages pins, Consumer<byte[]> then) {
-        CellRange range = new CellRange(limit);
+            CachedKey key,
+            byte[] from,
+            byte[] until,
+            int limit,
+            Filter filter,
+            PinnedPages pins,
+            Consumer<byte[]> then) {
+        CellRange range = new CellRange(limit, filter);
         Optional<PageQuery> missed = range.collect(key, from, until, pins);
         if (missed.isEmpty()) {
             then.accept(range.out.toArray());
@@ -40,7 +54,9 @@ public final class CellRange {
         // Only a value can be held, and its name is the first of its state.
         if (key.held != null && Arrays.equals(key.held.name(), from)) {
             byte[] value = key.held.encode();
-            out.add(from, from.length, value, 0, value.length);
+            if (filter.keeps(value, 0, value.length)) {
+                out.add(from, from.length, value, 0, value.length);
+            }
             count++;
             next = CellNames.after(from);
         }
@@ -56,11 +72,15 @@ public final class CellRange {
             for (boolean more = cell.reset(page.cells).seek(next);
                     more && cell.compareTo(until) < 0;
                     more = cell.next()) {
-                if (count++ == limit || out.size() >= MOST_BYTES) {
+                if (count++ == limit || out.size() + leftOutBytes >= MOST_BYTES) {
                     out.add(cell.name(), cell.nameLength(), cell.array(), 0, -1);
                     return Optional.empty();
                 }
-                out.add(cell);
+                if (filter.keeps(cell.array(), cell.valueStart(), cell.valueLength())) {
+                    out.add(cell);
+                } else {
+                    leftOutBytes += cell.valueLength();
+                }
             }
             next = page.until;
         }

@@ -1,6 +1,8 @@
 package dev.tidewater.engine.worker;
 
 import dev.tidewater.api.Stage;
+import dev.tidewater.api.StoredExpiry;
+import dev.tidewater.api.Timer;
 import dev.tidewater.engine.cell.PageQuery;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.Loop;
@@ -120,6 +122,8 @@ final class Reads {
         Request.Read read = reading.request;
         RangeCache cache = owner.state().cache();
         CachedKey key = cache.key(read.key());
+        long nowMillis = workshop.stages().clock().nowMillis();
+        long watermark = owner.committedWatermarkOf(key.hash());
         if (read.cells().isPresent()) {
             Selection cells = read.cells().get();
             if (isUnreadable(call.stage(), cells)) {
@@ -131,16 +135,28 @@ final class Reads {
                             cells.from(),
                             cells.until(),
                             cells.limit(),
+                            livingIn(call.stage(), cells, nowMillis, watermark),
                             reading.pins,
                             found -> answer(owner, key, Optional.of(found), reading))
                     .ifPresent(query -> onMiss(reading, cache, key, query));
             return;
         }
-        switch (call.view(key, reading.pins, view -> answer(owner, key, view, reading))) {
+        switch (call.view(key, nowMillis, watermark, reading.pins, view -> answer(owner, key, view, reading))) {
             case Outcome.Missed(PageQuery query) -> onMiss(reading, cache, key, query);
             case Outcome.Failed(Throwable error) -> decline(reading, "the job's view threw " + error);
             case Outcome.Done _, Outcome.Rejected _, Outcome.Late _, Outcome.Asks _ -> {}
         }
+    }
+
+    private static CellRange.Filter livingIn(Stage<?, ?> stage, Selection cells, long nowMillis, long watermark) {
+        for (StoredExpiry expiry : StoredExpiry.of(stage).values()) {
+            if (expiry.isStoredAs(cells.state())) {
+                long millis = expiry.domain() == Timer.Domain.EVENT_TIME ? watermark : nowMillis;
+                return (bytes, start, length) ->
+                        StoredExpiry.unstamp(bytes, start, length).endMillis() > millis;
+            }
+        }
+        return (_, _, _) -> true;
     }
 
     private static boolean isUnreadable(Stage<?, ?> stage, Selection cells) {

@@ -15,6 +15,7 @@ import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Service;
 import dev.tidewater.api.ServiceException;
 import dev.tidewater.api.Stage;
+import dev.tidewater.api.StateAt;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.TimerFunction;
 import dev.tidewater.api.ValueSpec;
@@ -200,7 +201,8 @@ public final class JobCall<K, V> implements Context {
     }
 
     /** Runs the job's view, which never parks. If it is done, {@code then} has had the answer. */
-    public Outcome view(CachedKey ofKey, PinnedPages readPins, Consumer<Optional<byte[]>> then) {
+    public Outcome view(
+            CachedKey ofKey, long nowMillis, long atWatermark, PinnedPages readPins, Consumer<Optional<byte[]>> then) {
         View<K> view = stage.view();
         if (view == null) {
             return new Outcome.Failed(
@@ -210,7 +212,8 @@ public final class JobCall<K, V> implements Context {
         Outcome outcome = parking.start(() -> {
             access.begin(ofKey, readPins, false);
             try {
-                answer[0] = view.read(stage.keyCodec().decode(ofKey.bytes(), 0, ofKey.bytes().length), access);
+                KeyState state = new StateAt(access, nowMillis, atWatermark);
+                answer[0] = view.read(stage.keyCodec().decode(ofKey.bytes(), 0, ofKey.bytes().length), state);
             } catch (BadRecordException e) {
                 return Outcome.DONE;
             } catch (Throwable e) {

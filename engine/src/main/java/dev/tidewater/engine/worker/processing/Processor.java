@@ -175,6 +175,11 @@ public final class Processor {
         return timers == null ? watermark() : timers.firedThrough(stopped ? stopWatermark : window.watermark());
     }
 
+    /** No crash can take this back, so even a stale read may go by it. */
+    public long committedWatermarkOf(int hash) {
+        return counted.watermarkOf(hash);
+    }
+
     /** Labels what a key's state gives now with the input that it reflects, or with the part of that which counts. */
     public ReadAnswer answer(Optional<byte[]> view, int hash, boolean countedOnly) {
         return new ReadAnswer(
