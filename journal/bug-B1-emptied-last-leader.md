@@ -32,3 +32,6 @@ the best one needs no help from Kafka. The other brokers call the waiting one, o
 `StaleDiskIT.anEmptiedLastLeaderCopiesTheBestLogBeforeItLeads` forces the order. Without the fix all ten acknowledged records are gone.
 `aClusterThatIsRebootedFindsTheOldDiskOfItsLastLeader` does the same with an old disk, and loses records without the fix. `theOthersGoOnWithAllThatTheyHaveOnceTheLastLeaderIsGivenUp` covers the option, and `LogEndTest` the comparison.
 The first reproduction, run again, kept all 6,000 records and needed no second restart.
+
+A storm of brokers alone was run by hand, with three of them, and with a fourth that has no vote. In each of 22 rounds one broker fell behind, the others crashed, and one came back with an empty or an old disk,
+often while every other disk was a copy too. No acknowledged record was missing, and all replicas were in sync within 11 s of the last start.

@@ -18,3 +18,5 @@ An existing job's topics are not changed, since a job has no right to alter thei
 
 ## Test
 `KafkaTopicsIT.recordsBetweenStagesNeverExpireAndTheWeekOfAnOlderJobIsReported` finds a week without the fix. `StageTrimmerTest` covers what is trimmed, and `findsWhereTheRecordsOfATimeBegin` the question to Kafka.
+As an experiment, the simulator was changed to refuse any read below a trim, with no week's grace and a trim at every collection. 200 seeds of `ALARMS` and 200 of `SAVED_ALARMS` passed.
+When the records were really deleted, 4 of 300 seeds failed P9 or P10. The likely cause is that the checkers read those topics too, but that was not traced.
