@@ -15,6 +15,8 @@ import dev.tidewater.engine.state.CachedKey;
 import dev.tidewater.engine.state.Unencoded;
 import dev.tidewater.engine.worker.call.Emitted;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +44,11 @@ public final class CommitDraft {
     private final List<OutputTopic> written;
     private final List<OutputBuffer> used = new ArrayList<>();
     private final List<@Nullable Held> held = new ArrayList<>();
+    private final BitSet upsertTopics = new BitSet();
+
+    /** Those of them to which an event of this commit has written under another key than its own. */
+    private final BitSet sharedKeyTopics = new BitSet();
+
     private long number = 1;
     private long reservedBytes;
     private long bytes;
@@ -59,6 +66,11 @@ public final class CommitDraft {
         this.topicOfOutput = outputs.stream()
                 .map(output -> topic(nameOf(output, job, layout)))
                 .toList();
+        for (int output = 0; output < outputs.size(); output++) {
+            if (outputs.get(output).upserts()) {
+                upsertTopics.set(topicOfOutput.get(output).id());
+            }
+        }
         this.written = Stream.concat(job.outputTopics().stream().map(this::topic), topicOfOutput.stream())
                 .map(Topic::known)
                 .distinct()
@@ -98,17 +110,23 @@ public final class CommitDraft {
 
     /**
      * Adds one call's outputs. An upsert replaces the last record that its event's key emitted to an upsert output in
-     * this commit, if that has the same key and either the same size or none yet.
+     * this commit, if that has the same key and either the same size or none yet. That moves it ahead of other keys' records,
+     * so it ends for a topic, until the next commit, once any event writes there under a key that is not its own.
      *
      * @param lastUpsert what the previous call for the same key in this commit returned, or -1
      */
-    public long addOutputs(List<Emitted> emitted, long lastUpsert) {
+    public long addOutputs(byte[] eventKey, List<Emitted> emitted, long lastUpsert) {
         long upsert = lastUpsert;
         for (int i = 0; i < emitted.size(); i++) {
             upsert = switch (emitted.get(i)) {
-                case Emitted.LateUpsert record -> hold(record, upsert);
-                case Emitted.Encoded(int output, byte[] key, byte[] value) ->
-                    add(output, key, value, mayOvertake(output, upsert) ? upsert : settle(upsert));
+                case Emitted.LateUpsert record
+                when keysAreOwn(record.output(), record.value().name(), eventKey) -> hold(record, upsert);
+                case Emitted.LateUpsert(int output, Unencoded<?> value) ->
+                    add(output, value.name(), value.encode(), settle(upsert));
+                case Emitted.Encoded(int output, byte[] key, byte[] value) -> {
+                    boolean overtakes = keysAreOwn(output, key, eventKey) && mayOvertake(output, upsert);
+                    yield add(output, key, value, overtakes ? upsert : settle(upsert));
+                }
             };
         }
         return upsert;
@@ -145,6 +163,7 @@ public final class CommitDraft {
             settle(FIRST_HELD - index);
         }
         held.clear();
+        sharedKeyTopics.clear();
         reservedBytes = 0;
         List<OutputBatch> batches = new ArrayList<>();
         used.forEach(buffer -> batches.add(buffer.drain()));
@@ -154,10 +173,25 @@ public final class CommitDraft {
         return batches;
     }
 
+    /** Whether no upsert in the output's topic can pass a record of the same key, this one included. */
+    private boolean keysAreOwn(int output, byte[] key, byte[] eventKey) {
+        int topic = topicOfOutput.get(output).id();
+        if (upsertTopics.get(topic) && !sharedKeyTopics.get(topic) && !Arrays.equals(key, eventKey)) {
+            for (int index = 0; index < held.size(); index++) {
+                Held late = held.get(index);
+                if (late != null && topicOfOutput.get(late.output()).id() == topic) {
+                    settle(FIRST_HELD - index);
+                }
+            }
+            sharedKeyTopics.set(topic);
+        }
+        return !sharedKeyTopics.get(topic);
+    }
+
     private long add(int output, byte[] key, byte[] value, long upsert) {
         Topic topic = topicOfOutput.get(output);
         boolean upserts = outputs.get(output).upserts();
-        if (upserts && upsert >= 0 && replace(topic, upsert, key, value)) {
+        if (upserts && upsert >= 0 && !sharedKeyTopics.get(topic.id()) && replace(topic, upsert, key, value)) {
             return upsert;
         }
         int partition = Keys.partition(Partitioner.MURMUR2, key, 0, key.length, topic.buffers().length);

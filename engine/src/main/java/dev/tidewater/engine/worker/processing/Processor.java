@@ -362,7 +362,7 @@ public final class Processor {
         long commit = draft.number();
         JobCall<?, ?> done = window.headCall();
         int group = changes.add(key, done.writes());
-        key.mark(commit, group, draft.addOutputs(done.emitted(), key.upsertPosition(commit)));
+        key.mark(commit, group, draft.addOutputs(key.bytes(), done.emitted(), key.upsertPosition(commit)));
         if (timers != null) {
             timers.write(key, done.timers());
         }

@@ -23,6 +23,8 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A hot key's values are stored when the commit is sealed, and nothing but the cost may show it. */
 class LateEncodingTest {
@@ -121,6 +123,20 @@ class LateEncodingTest {
         event(context -> context.emit(upserts, "b", text("4")));
 
         assertThat(published()).containsExactly("a=1", "b=2", "b=3", "b=4");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"site, false", "site, true", "a, false", "a, true"})
+    void anUpsertNeverPassesARecordThatAnotherKeyWroteUnderTheSameKey(String shared, boolean hot) {
+        CachedKey one = commit.newKey("a");
+        if (hot) {
+            commit.accept(one, context -> context.state(first).set(text("0")));
+        }
+        commit.accept(one, context -> context.emit(upserts, shared, text("1")));
+        commit.accept(commit.newKey("b"), context -> context.emit(upserts, shared, text("2")));
+        commit.accept(one, context -> context.emit(upserts, shared, text("3")));
+
+        assertThat(published()).containsExactly(shared + "=1", shared + "=2", shared + "=3");
     }
 
     @Test

@@ -64,7 +64,10 @@ final class OneCommit {
     void accept(CachedKey key, Consumer<Context> action) {
         assertThat(run(key, draft.mayPutOffEncoding(key), action)).isEqualTo(Outcome.DONE);
         int group = changes.add(key, call.writes());
-        key.mark(draft.number(), group, draft.addOutputs(call.emitted(), key.upsertPosition(draft.number())));
+        key.mark(
+                draft.number(),
+                group,
+                draft.addOutputs(key.bytes(), call.emitted(), key.upsertPosition(draft.number())));
     }
 
     /** Runs an event and takes nothing from it. */
