@@ -82,6 +82,8 @@ final class OutputQueue {
     private boolean awaitingLateBatches;
     private boolean everAcknowledged;
     private boolean begun;
+    private boolean refused;
+    private long progressNanos;
     private boolean busy;
 
     /** @param unfenced when the term was last known to have no other publisher, if this is its own */
@@ -119,6 +121,7 @@ final class OutputQueue {
             floor = expectedEnd > 0 && begun ? floor : batch.floor();
             othersQuietNanos = expectedEnd > 0 ? othersQuietNanos : quietNanosFromNow();
             begun = true;
+            progressNanos = ports.loop().nanos();
             evidence.ifPresent(lifetime::onUsed);
             proceed();
         }
@@ -158,6 +161,16 @@ final class OutputQueue {
                 .map(why -> "cannot publish to " + partition + ": " + why)
                 .or(() -> doubt().map(OutputDoubt::describe))
                 .or(() -> awaitingLateBatches ? Optional.of(describeWait()) : Optional.empty());
+    }
+
+    /** How long it has had records to publish with none being acknowledged. */
+    long stuckNanos(long nowNanos) {
+        return busy ? nowNanos - progressNanos : 0;
+    }
+
+    /** Whether Kafka's last word was one that it would give to any other publisher too. */
+    boolean isRefused() {
+        return busy && refused;
     }
 
     private String describeWait() {
@@ -222,6 +235,7 @@ final class OutputQueue {
     }
 
     private void onAnswer(Request request, Result<Position> result, long tookNanos) {
+        refused = result instanceof Result.Failed<Position> failed && failed.fault() != Result.Fault.UNAVAILABLE;
         switch (result) {
             case Result.Ok<Position>(Position end) -> onAcknowledged(request, end, tookNanos);
             case Result.Failed<Position> failed
@@ -253,6 +267,7 @@ final class OutputQueue {
     private void onAcknowledged(Request request, Position end, long tookNanos) {
         backoff.succeeded();
         everAcknowledged = true;
+        progressNanos = ports.loop().nanos();
         lifetime.onUsed(request.evidence());
         sizer.onAcknowledged(tookNanos);
         doubt = Optional.empty();
@@ -305,7 +320,10 @@ final class OutputQueue {
         ports.log().traceProducer(partition, producerId, floor, result -> {
             switch (result) {
                 case Result.Ok<ProducerTrace>(ProducerTrace trace) -> onTrace(trace, began);
-                case Result.Failed<ProducerTrace> failed -> backoff.retry(failed.detail(), this::search);
+                case Result.Failed<ProducerTrace> failed -> {
+                    refused = failed.fault() != Result.Fault.UNAVAILABLE;
+                    backoff.retry(failed.detail(), this::search);
+                }
             }
         });
     }
@@ -384,6 +402,7 @@ final class OutputQueue {
 
     private void block(Kind kind, long records, Position end, String detail) {
         ports.witness().saw(Rare.OUTPUT_IN_DOUBT);
+        refused = true;
         doubt = Optional.of(new OutputDoubt(partition, kind, producerId, backlog.nextSequence(), records, end, detail));
         backoff.succeeded();
         if (!blocked) {

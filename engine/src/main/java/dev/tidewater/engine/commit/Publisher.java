@@ -6,6 +6,7 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.protocol.OutputDoubt;
 import dev.tidewater.engine.protocol.Resumption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,6 +20,8 @@ import java.util.TreeMap;
  * finisher: they send the same records under the same sequence numbers, and the broker takes each number once.
  */
 public final class Publisher {
+    private static final int MOST_STUCK_OUTPUTS = 16;
+
     /** A commit with batches left, and the commits after it that wait only for those. */
     private static final class Unpublished {
         final List<Runnable> waiters = new ArrayList<>();
@@ -156,6 +159,20 @@ public final class Publisher {
 
     public List<OutputDoubt> doubts() {
         return queues.values().stream().flatMap(queue -> queue.doubt().stream()).toList();
+    }
+
+    /** The partitions that have taken nothing for this long, or a few of them. */
+    public List<Partition> stuckOutputs(Duration atLeast) {
+        long now = ports.loop().nanos();
+        return queues.values().stream()
+                .filter(queue -> queue.stuckNanos(now) > atLeast.toNanos())
+                .limit(MOST_STUCK_OUTPUTS)
+                .map(OutputQueue::partition)
+                .toList();
+    }
+
+    public boolean isAnyOutputRefused() {
+        return queues.values().stream().anyMatch(OutputQueue::isRefused);
     }
 
     /** For a commit of the term itself. */

@@ -3,6 +3,7 @@ package dev.tidewater.engine.protocol;
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.checkpoint.RecoveryPoint;
 import dev.tidewater.engine.checkpoint.Restatement;
+import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.wire.Field;
 import java.util.List;
 import java.util.Optional;
@@ -17,6 +18,8 @@ import java.util.Optional;
  * @param skippedTimers the nonces of the standing remedies whose timers it has skipped, in commits that count
  * @param throttled whether a client quota of Kafka's explains a wait
  * @param commitTimeoutMillis long enough to make a commit and publish its outputs, going by the last few
+ * @param stuckOutputs some partitions that have taken nothing from it for a while, though its commits count
+ * @param outputRefused whether Kafka answers for such a partition, and would hold up any other publisher too
  */
 public record Report(
         @Field(1) Stance stance,
@@ -32,4 +35,6 @@ public record Report(
         @Field(15) StoreCheck store,
         @Field(20) boolean throttled,
         @Field(21) long commitTimeoutMillis,
-        @Field(12) List<OutputDoubt> outputDoubts) {}
+        @Field(12) List<OutputDoubt> outputDoubts,
+        @Field(22) List<Partition> stuckOutputs,
+        @Field(value = 23, optional = true) boolean outputRefused) {}

@@ -86,7 +86,9 @@ final class Reports {
                 guard.check(),
                 committer.isThrottled(),
                 committer.timeoutMillis(),
-                committer.doubts());
+                committer.doubts(),
+                committer.stuckOutputs(),
+                committer.isAnyOutputRefused());
     }
 
     /** What keeps a range from its turn in the term's step says more than what it would do next. */

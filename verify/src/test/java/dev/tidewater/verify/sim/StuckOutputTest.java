@@ -1,20 +1,63 @@
 package dev.tidewater.verify.sim;
 
 import static dev.tidewater.verify.sim.world.Timeline.MILLIS;
+import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.cluster.Scenario;
 import dev.tidewater.verify.sim.jobs.Ledger;
 import dev.tidewater.verify.sim.ports.SimPartition;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A few dead letters wait for their topic, while the job's other outputs flow on. */
 class StuckOutputTest extends StagedJob {
     StuckOutputTest() {
         super(Scenario.ofFleet(3, Sizes.settings(20_000, Settings.DEFAULTS.cacheBytes(), 20_000)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aReleaseThatWaitsForAnOutputGetsNobodyFenced(boolean offline) {
+        startAndServeEveryKey();
+        List<Term> terms = terms();
+        Runnable mend = offline ? cluster.kafka().takeOffline(Ledger.DEAD_LETTERS) : refuseDeadLetters();
+        for (int i = 0; i < 30; i++) {
+            senders.sendLargeRubbish();
+        }
+        world.timeline().runFor(5 * SECONDS);
+        operator.client().command(new Command.Rescale(scenario.workers() + 1), _ -> {});
+        world.timeline().runFor(60 * SECONDS);
+
+        assertThat(operator.status().orElseThrow().plan().finished()).isFalse();
+        assertThat(terms()).isEqualTo(terms);
+
+        mend.run();
+        serveEveryKey();
+        progress.await("the move to end", progress::unrest);
+        assertThat(terms()).isEqualTo(terms);
+    }
+
+    private Runnable refuseDeadLetters() {
+        // Workers learn of it only from the first refusal.
+        cluster.kafka().setMaxMessageBytes(Ledger.DEAD_LETTERS, 1_000);
+        exactlyOnce.onSizeLimit(Ledger.DEAD_LETTERS, 1_000);
+        return () -> cluster.kafka().setMaxMessageBytes(Ledger.DEAD_LETTERS, SimPartition.DEFAULT_MAX_MESSAGE_BYTES);
+    }
+
+    private List<Term> terms() {
+        return operator.status().orElseThrow().workers().stream()
+                .map(JobStatus.Worker::term)
+                .sorted()
+                .toList();
     }
 
     @Test

@@ -4,11 +4,15 @@ import dev.tidewater.engine.commit.JournalRecord;
 import dev.tidewater.engine.control.log.LeaderContext;
 import dev.tidewater.engine.control.log.Member;
 import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.port.Gathering;
+import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Report;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** Decides when to fence a term. A wrong guess costs a failover, never an answer. */
 public final class FailureDetector {
@@ -106,16 +110,19 @@ public final class FailureDetector {
         }
     }
 
-    /** A quota that holds a worker back would hold back its successor too, and a failover only adds to the traffic. */
+    /** A quota or a refusal that holds a worker back would hold back its finisher too, and a failover only adds to the trouble. */
     private boolean isStuck(Report report) {
-        return report.stalledMillis() >= context.settings().failureTimeout().toMillis() && !report.throttled();
+        return report.stalledMillis() >= context.settings().failureTimeout().toMillis()
+                && !report.throttled()
+                && (report.stuckOutputs().isEmpty() || !report.outputRefused());
     }
 
-    /** Fencing a worker whose broker is sick gains nothing, so a stuck commit counts against it only while a probe gets through. */
+    /** Fencing a worker whose broker is sick gains nothing, so being stuck counts against it only while this controller gets through to its journal, and to the outputs that it waits for. */
     private void probe(Member member, Roster.Presence presence, long startNanos) {
         presence.probing = true;
         byte[] probe = JournalRecord.FORMAT.encode(new JournalRecord.Probe());
-        context.ports().log().append(context.journal(member.admission().journal()), probe, result -> {
+        List<Partition> outputs = presence.report().map(Report::stuckOutputs).orElse(List.of());
+        Gathering<Long> answers = new Gathering<>(1 + outputs.size(), result -> {
             if (result instanceof Result.Ok && context.nanos() - startNanos < context.failureTimeoutNanos()) {
                 presence.probeNanos = context.nanos() - startNanos;
                 presence.wellSinceNanos = Math.min(presence.wellSinceNanos, context.nanos());
@@ -125,5 +132,11 @@ public final class FailureDetector {
             }
             context.ports().loop().schedule(context.settings().heartbeatInterval(), () -> presence.probing = false);
         });
+        Log log = context.ports().log();
+        log.append(context.journal(member.admission().journal()), probe, answers.part(outputs.size()));
+        for (int index = 0; index < outputs.size(); index++) {
+            Consumer<Result<Long>> answer = answers.part(index);
+            log.extent(outputs.get(index), extent -> answer.accept(extent.map(Log.Extent::end)));
+        }
     }
 }

@@ -152,12 +152,13 @@ final class Autopilot {
         return scaling.schedule().map(schedule -> schedule.latest(wallMillis()));
     }
 
-    /** More workers would not help a sick broker, and a release that is stuck behind it gets a healthy worker fenced. */
+    /** More workers would not help a sick broker, and a range whose release is stuck behind it stands still. */
     private boolean isAnyCommitStuck() {
         long limitMillis = context.settings().failureTimeout().toMillis() / 2;
         return candidates.active().stream()
                 .flatMap(term -> roster.reportOf(term).stream())
-                .anyMatch(report -> report.stalledMillis() > limitMillis);
+                .anyMatch(report -> report.stalledMillis() > limitMillis
+                        || !report.stuckOutputs().isEmpty());
     }
 
     private boolean isSettled() {

@@ -258,6 +258,16 @@ public final class Committer {
                 releasedNanos.isEmpty() ? 0 : loop.nanos() - Math.max(releasedNanos.getFirst(), publishedNanos));
     }
 
+    /** None while the journal is stuck too, since then that is the worker's trouble. */
+    public List<Partition> stuckOutputs() {
+        Duration limit = settings.failureTimeout().dividedBy(2);
+        return journal.stalledNanos() > limit.toNanos() ? List.of() : publisher.stuckOutputs(limit);
+    }
+
+    public boolean isAnyOutputRefused() {
+        return publisher.isAnyOutputRefused();
+    }
+
     /** A quota delays appends and never fails them, so it does not explain those that fail. */
     public boolean isThrottled() {
         return facilities.ports().log().throttling().isPresent()
