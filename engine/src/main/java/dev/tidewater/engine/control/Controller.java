@@ -17,7 +17,9 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.protocol.Exchange;
+import dev.tidewater.engine.protocol.JobId;
 import dev.tidewater.engine.protocol.Observation;
+import dev.tidewater.engine.protocol.OwnJob;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.Settings;
@@ -44,6 +46,8 @@ public final class Controller {
     private final Exchange exchange;
     private final Client client;
     private final Obstacle obstacle;
+    private final OwnCode ownCode;
+    private Consumer<Boolean> onVetted = _ -> {};
     private @Nullable Leader leader;
 
     /** Why it does not serve the job, as a predicate of a sentence. */
@@ -64,6 +68,7 @@ public final class Controller {
         this.settings = settings;
         this.topics = new Topics(jobName);
         this.job = job.requireWhole();
+        this.ownCode = new OwnCode(job, topics);
         this.scaling = scaling;
         this.exchange = new Exchange(ports.loop(), ports.network(), ports.random());
         this.obstacle = new Obstacle(ports.loop());
@@ -85,12 +90,18 @@ public final class Controller {
             Scaling scaling,
             Site site) {
         Controller controller = new Controller(ports, settings, jobName, job, controllers, origin, scaling, site);
+        OwnJob.watch(ports, settings, controller.topics, controller.exchange, () -> {});
         controller.standBy();
         return controller;
     }
 
     public Client client() {
         return client;
+    }
+
+    /** Sets who is told, again and again while this is a standby, whether its code could lead the job. */
+    public void whenVetted(Consumer<Boolean> listener) {
+        onVetted = listener;
     }
 
     /** Empty unless this controller leads. */
@@ -102,6 +113,12 @@ public final class Controller {
         leader = null;
         waiting = Client.NOT_LEADING;
         exchange.handleWith(new Exchange.Handler() {
+            /** It only ever says what it waits for, which a node that cannot reach Kafka either may hear too. */
+            @Override
+            public Optional<String> objectionTo(JobId sender) {
+                return exchange.job().filter(sender::contradicts).map(own -> own.objectionTo(sender));
+            }
+
             @Override
             public void onRequest(Request request, Consumer<Response> reply) {
                 String why = obstacle.current()
@@ -116,7 +133,19 @@ public final class Controller {
                 settings,
                 new Partition(topics.control(), 0),
                 obstacle,
-                this::lead,
+                new Standby.Heir() {
+                    @Override
+                    public void lead(Partition log, ControlState state, long generation) {
+                        Controller.this.lead(log, state, generation);
+                    }
+
+                    @Override
+                    public Optional<String> obstacleIn(ControlState state) {
+                        Optional<String> unfitness = ownCode.obstacleIn(state);
+                        onVetted.accept(unfitness.isEmpty());
+                        return unfitness;
+                    }
+                },
                 trouble -> trouble.ifPresentOrElse(this::waitBecause, () -> waiting = Client.NOT_LEADING));
     }
 
@@ -133,6 +162,8 @@ public final class Controller {
             ports.witness().saw(Rare.CONTROLLER_TOOK_OVER);
         }
         obstacle.clear();
+        JobId id = new JobId(topics.job(), log.topicId());
+        exchange.speakFor(id);
         Lifetime lifetime = new Lifetime(ports);
         Decisions decisions = new Decisions(lifetime.ports(), settings, log, state, generation, () -> {
             LOG.warn("Another controller has claimed the job; standing by");
@@ -153,7 +184,7 @@ public final class Controller {
                             context,
                             origin,
                             generation,
-                            () -> leader = Leader.start(context, scaling, site, generation)));
+                            () -> leader = Leader.start(context, id, scaling, site, generation)));
         });
     }
 }

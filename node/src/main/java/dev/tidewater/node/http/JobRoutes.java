@@ -66,7 +66,8 @@ final class JobRoutes {
             return Response.error(HTTP_BAD_REQUEST, "name a key after " + KeyPath.PREFIX);
         }
         boolean allowStale = request.isSet("stale");
-        return unlessFailed(job.read(key, allowStale, request.room()), JobRoutes::view);
+        return unlessFailed(
+                job.read(job.keyOf(key, request.isSet("typed")), allowStale, request.room()), JobRoutes::view);
     }
 
     private static Response view(ReadAnswer answer) {
@@ -88,7 +89,8 @@ final class JobRoutes {
         return job.isWarm()
                 ? new Response(HTTP_OK, Map.of(), "{}".getBytes(UTF_8))
                 : Response.error(
-                        HTTP_UNAVAILABLE, "this worker is warming up or has not joined the job; its log says which");
+                        HTTP_UNAVAILABLE,
+                        "this worker is warming up or has not joined the job, or this controller has other code than the job; its log says which");
     }
 
     private Response rescale(Request request) {

@@ -17,6 +17,7 @@ import dev.tidewater.engine.protocol.Selection;
 import dev.tidewater.engine.schema.JobSchema;
 import dev.tidewater.engine.wire.ByteWriter;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -45,9 +46,7 @@ record NamedState(String name, @Nullable StateSpec spec) {
     /** Bounds are a map's keys or a list's positions, as typed. */
     Selection select(Optional<byte[]> from, Optional<byte[]> until, int limit) {
         byte[] start = CellNames.startOf(storedName());
-        JobSchema.Formats formats = spec == null
-                ? JobSchema.Formats.of(Codecs.BYTES)
-                : JobSchema.describe(spec).values();
+        JobSchema.Formats formats = spec == null ? JobSchema.Formats.of(Codecs.BYTES) : JobSchema.formatsOf(spec);
         if (spec instanceof ValueSpec<?>) {
             if (from.isPresent() || until.isPresent()) {
                 throw new IllegalArgumentException("the state '" + name + "' is one value, so it takes no bounds");
@@ -76,6 +75,12 @@ record NamedState(String name, @Nullable StateSpec spec) {
     void writeSubKey(JsonGenerator out, CellReader cell) throws IOException {
         int start = CellNames.stateLength(cell.name(), cell.nameLength());
         JsonValues.write(out, subKeyCodec(), cell.name(), start, cell.nameLength() - start);
+    }
+
+    /** The same, in a form that can be given as a bound. */
+    void writeBound(JsonGenerator out, CellReader cell) throws IOException {
+        int start = CellNames.stateLength(cell.name(), cell.nameLength());
+        KeyText.writeBound(out, subKeyCodec(), Arrays.copyOfRange(cell.name(), start, cell.nameLength()));
     }
 
     /** State with a time to live is followed by a field that says when it ends. */
@@ -125,7 +130,7 @@ record NamedState(String name, @Nullable StateSpec spec) {
     private byte[] cellName(byte[] typed) {
         return new ByteWriter(32)
                 .write(CellNames.startOf(storedName()))
-                .write(KeyText.toBytes(subKeyCodec(), typed))
+                .write(KeyText.toBound(subKeyCodec(), typed))
                 .toArray();
     }
 }

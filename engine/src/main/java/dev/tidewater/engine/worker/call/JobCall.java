@@ -35,13 +35,13 @@ import dev.tidewater.engine.state.StateAccess;
 import dev.tidewater.engine.state.WriteSet;
 import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.KeyedTimer;
+import dev.tidewater.engine.time.TimeOfDay;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +54,10 @@ public final class JobCall<K, V> implements Context {
     private final int firstPartition;
     private final int partitions;
     private final boolean hasEventTime;
+
+    /** An event whose time is wrong would find its key's state expired. */
+    private final boolean rejectsDoubtfulTimes;
+
     private final StateAccess access;
     private final Parking parking;
     private final Supplier<Outcome> code = this::runCode;
@@ -79,7 +83,7 @@ public final class JobCall<K, V> implements Context {
             Job job,
             Stage<K, V> stage,
             Layout layout,
-            LongSupplier wallMillis,
+            TimeOfDay clock,
             IntUnaryOperator maxRecordBytes,
             StateAccess.Shared shared,
             Function<Runnable, Coroutine> coroutines) {
@@ -95,7 +99,8 @@ public final class JobCall<K, V> implements Context {
         this.firstPartition = layout.firstPartitionOf(number);
         this.partitions = layout.inputs().get(number).partitions();
         this.hasEventTime = job.hasEventTime(stage);
-        this.timers = new TimerChanges(stage, hasEventTime, wallMillis);
+        this.rejectsDoubtfulTimes = job.expiresInEventTime();
+        this.timers = new TimerChanges(stage, hasEventTime, clock);
     }
 
     public Stage<K, V> stage() {
@@ -183,7 +188,7 @@ public final class JobCall<K, V> implements Context {
     }
 
     /** Lets go of everything, so that it can be used for another call. */
-    void clear() {
+    public void clear() {
         abandon();
         pins.release();
         pinning = false;
@@ -294,13 +299,14 @@ public final class JobCall<K, V> implements Context {
         emissions.clear();
         replies.rewind();
         try {
+            Outcome outcome = Outcome.DONE;
             if (timer != null) {
                 callTimerFunction(ofKey, timer);
             } else if (!callFunction(Objects.requireNonNull(records))) {
-                return new Outcome.Late();
+                outcome = new Outcome.Late();
             }
             if (parking.isAbandoned() || !isTooLarge(ofKey)) {
-                return Outcome.DONE;
+                return outcome;
             }
             if (!keyIsHot) {
                 throw tooLarge();
@@ -322,6 +328,10 @@ public final class JobCall<K, V> implements Context {
         K decodedKey = decodeKey(batch, index);
         V value = stage.isInternal() ? unwrap(batch, index) : decodeValue(batch, index);
         if (timestampMillis <= watermark && stage.lateTopic() != null) {
+            if (stage.onLate() != null) {
+                timestampMillis = watermark + 1;
+                stage.onLate().process(decodedKey, value, this);
+            }
             return false;
         }
         stage.function().process(decodedKey, value, this);
@@ -351,9 +361,13 @@ public final class JobCall<K, V> implements Context {
             throw new BadRecordException("no value");
         }
         V value = length < 0 ? null : stage.valueCodec().decode(records.data(), records.valueStarts()[index], length);
-        EventTime<V> time = stage.eventTime();
         long recordMillis = records.timestamps()[index];
+        EventTime<V> time = stage.eventTime();
         timestampMillis = time == null || length < 0 ? recordMillis : time.millisOf(value, recordMillis);
+        if (rejectsDoubtfulTimes && time != null && time.isDoubtful(timestampMillis, recordMillis)) {
+            throw new BadRecordException("its time, " + timestampMillis + ", is far ahead of its record's, "
+                    + recordMillis + ", and would expire state; see aheadAtMost(...) and allowingFutureTimes()");
+        }
         return value;
     }
 
