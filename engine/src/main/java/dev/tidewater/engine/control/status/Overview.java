@@ -51,6 +51,7 @@ public final class Overview {
     private final PlanProgress progress;
     private final Trends trends;
     private final SettingsWatch topicSettings;
+    private final OutputSizes outputSizes;
     private final List<Supplier<List<String>>> causes = new ArrayList<>();
 
     public Overview(
@@ -68,6 +69,7 @@ public final class Overview {
         this.stuck = stuck;
         this.planning = planning;
         this.topicSettings = new SettingsWatch(context.ports(), context.topics());
+        this.outputSizes = new OutputSizes(context);
         this.progress = new PlanProgress(context, roster);
         this.ranges = new RangeProgress(context, roster, stuck);
         this.trends = new Trends(context, roster, ranges);
@@ -82,6 +84,7 @@ public final class Overview {
 
         progress.start();
         trends.start();
+        outputSizes.start();
         topicSettings.start(context.topics().usedBy(context.job()));
     }
 
@@ -234,6 +237,7 @@ public final class Overview {
         }
         problems.addAll(admissions.problems());
         problems.addAll(topicSettings.problems());
+        problems.addAll(outputSizes.problems());
         Stalls stalls = new Stalls();
         for (JobStatus.Worker worker : workers) {
             addProblemsOf(worker, problems);
