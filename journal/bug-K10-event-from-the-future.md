@@ -12,8 +12,8 @@ The watermark believed any timestamp unless the job said `aheadAtMost`, and noth
 There are two guards, and `EventTime.allowingFutureTimes()` turns both off.
 
 **The log exposes most wrong times.** An event that is more than a minute ahead of its Kafka record's timestamp moves no watermark. It is still processed. Making
-`aheadAtMost` the default would have sent every event of a job that goes by deadlines to the dead letters. As it is, that job loses nothing: its timers wait, and after a
-hundred such events in a row `status` says why. Only a job with state that expires in event time rejects the event, since that call would find its key's state gone.
+`aheadAtMost` the default would have sent every event of a job that goes by deadlines to the dead letters. As it is, that job loses nothing: its timers wait, and after
+ten such events in a row `status` says why. Only a job with state that expires in event time rejects the event, since that call would find its key's state gone.
 
 **If the Kafka timestamp is wrong too, only a clock can tell.** That is always so with `EventTime.ofRecords`. Ranges read at different times, so a clock must not decide
 the watermark. `FutureRecords` therefore stops the partition before a record that is over two minutes ahead of both the worker's clock and the brokers', and `status` gives

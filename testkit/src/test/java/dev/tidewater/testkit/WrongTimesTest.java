@@ -91,7 +91,7 @@ class WrongTimesTest {
         JobHarness job = counting(BY_FIELD, _ -> true, Disruption.NONE);
 
         assertThatThrownBy(() ->
-                        job.atOnce(() -> IntStream.range(0, 100).forEach(i -> in(job).send("ann", NOW + DAY + i))))
+                        job.atOnce(() -> IntStream.range(0, 10).forEach(i -> in(job).send("ann", NOW + DAY + i))))
                 .hasMessageContaining("event time waits")
                 .hasMessageContaining("allowingFutureTimes()");
     }

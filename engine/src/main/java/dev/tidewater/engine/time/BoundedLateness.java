@@ -20,7 +20,7 @@ public final class BoundedLateness implements WatermarkRule {
     private static final long RECONNECT_NANOS = Duration.ofSeconds(20).toNanos();
 
     /** So many in a row are more likely the job's usual input than a slip of one clock. */
-    private static final int MANY_DOUBTFUL = 100;
+    private static final int MANY_DOUBTFUL = 10;
 
     private final EventTime<?> time;
     private final long latenessMillis;
