@@ -45,8 +45,9 @@ final class JsonFields extends JsonFormatVisitorWrapper.Base {
         JsonFields fields = new JsonFields();
         try {
             mapper.acceptJsonFormatVisitor(type, fields);
-        } catch (JsonMappingException e) {
-            // Jackson cannot write it either, and says why when it is asked to.
+        } catch (JsonMappingException | RuntimeException e) {
+            // A serializer that cannot describe itself may still write, and one that cannot write says so when it is
+            // asked to.
             return Shape.any();
         }
         subtypes.forEach(fields.members::putIfAbsent);

@@ -7,7 +7,14 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.JsonSerializer;
+import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.jsonFormatVisitors.JsonFormatVisitorWrapper;
+import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.google.protobuf.DescriptorProtos.DescriptorProto;
 import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
@@ -22,6 +29,7 @@ import com.google.protobuf.Timestamp;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.RecordFormat;
+import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.HexFormat;
@@ -100,6 +108,26 @@ class DescribedFieldsTest {
         assertThat(lost(JsonCodec.of(Reader.class), JsonCodec.of(Stored.class))).containsExactly(".routes.element.to");
         assertThat(obstacle(JsonCodec.of(Rounding.class), JsonCodec.of(Stored.class)))
                 .contains("value.cents");
+    }
+
+    @Test
+    void aSerializerThatCannotDescribeItselfIsNotChecked() {
+        JsonSerializer<Route> silent = new JsonSerializer<>() {
+            @Override
+            public void serialize(Route route, JsonGenerator out, SerializerProvider provider) throws IOException {
+                out.writeString(route.from());
+            }
+
+            @Override
+            public void acceptJsonFormatVisitor(JsonFormatVisitorWrapper visitor, JavaType type) {
+                throw new UnsupportedOperationException();
+            }
+        };
+        JsonMapper mapper = JsonCodec.mapper()
+                .addModule(new SimpleModule().addSerializer(Route.class, silent))
+                .build();
+
+        assertThat(JsonCodec.of(Route.class, mapper).describeFields()).isEqualTo("record/1[any()]");
     }
 
     @Test
