@@ -25,12 +25,16 @@ public sealed interface Result<T> {
         TRUNCATED,
         /** The record at this offset of one of the job's own topics has been removed, though earlier ones may be left. */
         COMPACTED,
+        /** The batch that holds this offset fails its checksum, or is in no format that can be read. */
+        DAMAGED,
         /** The broker expects another sequence number from this producer. */
         OUT_OF_SEQUENCE,
         /** The topic of this name has another id than the call named. A broker that is behind may say so wrongly. */
         RECREATED,
         /** The topic does not take this batch, for its size or for one of its records. Nothing was written. */
         BATCH_REFUSED,
+        /** The batch's stamp is too far from the broker's time, either way. Nothing was written. */
+        STAMP_REFUSED,
         /** Trying again will not help until somebody acts: a missing topic, no permission, an offset past the end. */
         REFUSED
     }
