@@ -29,6 +29,9 @@ final class FetchedRecords {
     /** Starting a decompressor takes about as long as unpacking this much. */
     private static final int TOLL_PER_BATCH = 16 << 10;
 
+    /** A read can stop early, as where a leader epoch ends. That says nothing about how much the next can use. */
+    private static final int LEAST_FETCH_BYTES = 32 << 10;
+
     /** A batch's offset and length. */
     private static final int PREFIX_BYTES = Long.BYTES + Integer.BYTES;
 
@@ -131,7 +134,8 @@ final class FetchedRecords {
         long endOffset = Math.max(share.highWatermark(), nextOffset);
         Records records =
                 columns.finish(nextOffset, endOffset, hasAdvanced() ? leaderEpoch : Records.NO_EPOCH, nextRecordBytes);
-        long likely = Math.min(wanted.maxBytes(), cut ? usedBytes + usedBytes / 4L : 2L * usedBytes);
+        long likely = Math.min(
+                wanted.maxBytes(), Math.max(LEAST_FETCH_BYTES, cut ? usedBytes + usedBytes / 4L : 2L * usedBytes));
         long fetchBytes = Math.min(Integer.MAX_VALUE, Math.max(likely, largestBatchBytes + largestBatchBytes / 4L));
         return new Decoded(Result.ok(records), (int) fetchBytes, open != null && stoppedInBatch);
     }
