@@ -2,10 +2,13 @@ package dev.tidewater.verify.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.verify.sim.cluster.Scenario;
+import dev.tidewater.verify.sim.world.Timeline;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
@@ -23,9 +26,15 @@ class SharedFailoverTest {
             startAndServeEveryKey();
             List<String> survivors = killOne();
 
-            assertThat(active()).isEqualTo(survivors);
-            assertThat(status().problems()).noneMatch(problem -> problem.matches(".*(start more|warming up).*"));
-            await("a spare to join", () -> active().size() == scenario.workers());
+            assertThat(activeIn(atFailover.orElseThrow())).isEqualTo(survivors);
+            assertThat(atFailover.orElseThrow().problems())
+                    .noneMatch(problem -> problem.matches(".*(start more|warming up).*"));
+            await(
+                    "a spare to join",
+                    () -> active().size() == scenario.workers()
+                            && active().containsAll(survivors)
+                            && status().plan().number()
+                                    > atFailover.orElseThrow().plan().number());
             serveEveryKey();
         }
 
@@ -54,11 +63,15 @@ class SharedFailoverTest {
             startAndServeEveryKey();
             List<String> survivors = killOne();
 
-            assertThat(active()).containsAll(survivors).hasSize(scenario.workers());
+            assertThat(activeIn(atFailover.orElseThrow()))
+                    .containsAll(survivors)
+                    .hasSize(scenario.workers());
         }
     }
 
     private abstract static class Failing extends StagedJob {
+        Optional<JobStatus> atFailover = Optional.empty();
+
         Failing(long journalBytes) {
             super(Scenario.ofFleet(8, withSnapshotsEvery(journalBytes)));
         }
@@ -73,12 +86,29 @@ class SharedFailoverTest {
             cluster.workers().stream()
                     .filter(worker -> worker.workerId().equals(before.getFirst()))
                     .forEach(worker -> worker.kill());
-            await("the failover", () -> status().plan().reason().equals("failover"));
+            lookForTheFailover();
+            await("the failover", () -> atFailover.isPresent());
             return before.subList(1, before.size());
         }
 
+        /** So little state can land, and the next plan be made, between two of the operator's usual looks. */
+        private void lookForTheFailover() {
+            operator.client().status(answer -> {
+                if (answer instanceof Result.Ok<JobStatus>(JobStatus job)
+                        && job.plan().reason().equals("failover")) {
+                    atFailover = Optional.of(job);
+                } else {
+                    world.timeline().after(Timeline.MILLIS, this::lookForTheFailover);
+                }
+            });
+        }
+
         List<String> active() {
-            return status().workers().stream()
+            return activeIn(status());
+        }
+
+        static List<String> activeIn(JobStatus job) {
+            return job.workers().stream()
                     .filter(worker -> worker.role() == JobStatus.Role.ACTIVE)
                     .map(worker -> worker.info().id())
                     .toList();
