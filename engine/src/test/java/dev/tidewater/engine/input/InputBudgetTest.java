@@ -144,6 +144,40 @@ class InputBudgetTest {
                 .contains("checksum", "reset-input --stage in --to 0=OFFSET");
     }
 
+    @Test
+    void anOversizedRecordIsQueuedForItsRejectionAndMovesNoWatermark() {
+        InputQueue queue = inputs.open(Range.whole(0), 0);
+        queue.start(
+                Checkpoint.empty(new Epoch(1), Range.whole(0), 0),
+                Optional.of((records, index) -> records.timestamps()[index]));
+        int[] zeros = new int[2];
+        List<Records.Oversized> second = List.of(new Records.Oversized(1, 0, 70 << 20));
+
+        queue.offer(InputBatch.of(
+                1,
+                0,
+                loop,
+                0,
+                new Records(
+                        2,
+                        new byte[0],
+                        new long[] {0, 1},
+                        new long[] {10, 9999},
+                        zeros,
+                        zeros,
+                        zeros,
+                        zeros,
+                        2,
+                        2,
+                        Records.NO_EPOCH,
+                        second,
+                        0)));
+        queue.removeHead();
+
+        assertThat(queue.position()).isEqualTo(1);
+        assertThat(queue.readWatermark()).isEqualTo(10);
+    }
+
     private void open(int from, int until) {
         IntStream.range(from, until).mapToObj(Range::whole).forEach(range -> {
             InputQueue queue = inputs.open(range, 0);
