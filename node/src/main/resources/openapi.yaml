@@ -64,7 +64,7 @@ paths:
   /v1/savepoints:
     post:
       operationId: takeSavepoint
-      summary: Begins a savepoint of the running job.
+      summary: Begins a savepoint of the running job, and with stop ends all its processing there.
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/SavepointInfoOrder"}}}
       responses:

@@ -137,8 +137,11 @@ class ChangingInputIT {
         send("ticks", 2, 14, 14);
         awaitAllBlocked("has 4 partitions but had 2");
         assertThat(counts()).hasSize(10);
-        String savepoint =
-                cluster.run("savepoint", "take").succeeds().lines().toList().getLast();
+        String savepoint = cluster.run("savepoint", "take", "--stop")
+                .succeeds()
+                .lines()
+                .toList()
+                .getLast();
         Path store = cluster.directory().resolve("store");
         List<Object> restore = List.of(
                 "--jar",
@@ -181,8 +184,11 @@ class ChangingInputIT {
                     .succeeds();
             awaitCountsThrough(15);
             awaitCaughtUp(second, "more-ticks", 6);
-            lastSavepoint =
-                    second.run("savepoint", "take").succeeds().lines().toList().getLast();
+            lastSavepoint = second.run("savepoint", "take", "--stop")
+                    .succeeds()
+                    .lines()
+                    .toList()
+                    .getLast();
         }
     }
 

@@ -141,7 +141,7 @@ class ExternalServicesIT {
     @Test
     @Order(6)
     void aSavepointInS3IsListedExportedStartedFromAndDeleted() throws Exception {
-        String id = cluster.run("savepoint", "take", "--label=kept")
+        String id = cluster.run("savepoint", "take", "--stop", "--label=kept")
                 .succeeds()
                 .lines()
                 .toList()

@@ -131,9 +131,14 @@ public final class Client {
 
     /** Begins a savepoint. If this fails, it may or may not have been begun. */
     public void save(String label, Consumer<Result<Response.Saves>> then) {
+        save(label, false, then);
+    }
+
+    /** @param stop whether the job is to process nothing after the savepoint, unless that fails */
+    public void save(String label, boolean stop, Consumer<Result<Response.Saves>> then) {
         long nonce = random.nextLong();
         saves(
-                new Request.Save(nonce, label),
+                new Request.Save(nonce, label, stop),
                 result -> then.accept(result.map(all -> all.only(SavepointId.of(all.job(), nonce)))));
     }
 

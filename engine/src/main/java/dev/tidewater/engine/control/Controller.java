@@ -148,9 +148,11 @@ public final class Controller {
                             : ", or for the store " + ports.store().location() + " to give the savepoint"));
             Creation.ensure(
                     context,
+                    site,
                     origin,
                     () -> Restoration.claim(
                             context,
+                            site,
                             origin,
                             generation,
                             () -> leader = Leader.start(context, scaling, site, generation)));

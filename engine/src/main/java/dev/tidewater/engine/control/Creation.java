@@ -5,6 +5,7 @@ import dev.tidewater.engine.control.log.ControlEvent;
 import dev.tidewater.engine.control.log.LeaderContext;
 import dev.tidewater.engine.control.savepoints.Origin;
 import dev.tidewater.engine.control.savepoints.Restoration;
+import dev.tidewater.engine.control.storage.Site;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Result;
@@ -28,7 +29,7 @@ final class Creation {
 
     private Creation() {}
 
-    static void ensure(LeaderContext context, Optional<Origin> origin, Runnable then) {
+    static void ensure(LeaderContext context, Site site, Optional<Origin> origin, Runnable then) {
         if (context.state().isCreated()) {
             then.run();
             return;
@@ -47,7 +48,7 @@ final class Creation {
                                     create(context, layout, extents);
                                     then.run();
                                 } else {
-                                    Restoration.create(context, origin.get(), layout, extents, then);
+                                    Restoration.create(context, site, origin.get(), layout, extents, then);
                                 }
                             });
                 });

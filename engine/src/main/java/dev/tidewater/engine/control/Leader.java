@@ -99,6 +99,7 @@ final class Leader implements Exchange.Handler {
                 journalReplacer);
         this.overview = new Overview(context, roster, admissions, closingTerms, stuck, planning);
         this.replies = new DurableReplies(context, overview);
+        overview.alsoReport(savepoints::problems);
         overview.alsoReport(journalReplacer::problems);
         overview.alsoReport(audit::problems);
         overview.alsoReport(hungCalls::problems);

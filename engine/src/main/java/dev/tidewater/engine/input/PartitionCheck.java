@@ -173,6 +173,6 @@ public final class PartitionCheck {
     private String growth(String count) {
         return "topic " + input.topic() + " has " + count + " partitions but had " + input.partitions()
                 + " when the job began, so keys now go elsewhere. The stage is blocked. To keep its state, run"
-                + " 'tidewater savepoint take' and start a new job with --from-savepoint";
+                + " 'tidewater savepoint take --stop' and start a new job with --from-savepoint";
     }
 }

@@ -134,7 +134,8 @@ public sealed interface Message {
             @Field(6) boolean dismissed,
             @Field(7) List<AppliedRemedy> remedies,
             @Field(8) List<Resumption> resumptions,
-            @Field(9) List<HungCall> hungCalls)
+            @Field(9) List<HungCall> hungCalls,
+            @Field(70) Optional<Stop> stop)
             implements Notice {}
 
     /** Controller to worker: its assignment is up to date. */

@@ -78,13 +78,16 @@ public sealed interface Request {
      *
      * @param pause whether the ranges are to process nothing more until they are resumed
      * @param timeoutMillis when the request, and the pause, lapse
+     * @param stop what the worker must have been told before it answers
      */
     @Case(8)
     record Cut(
             @Field(1) long attempt,
             @Field(2) List<Reach> ranges,
             @Field(3) boolean pause,
-            @Field(4) long timeoutMillis) implements Request {}
+            @Field(4) long timeoutMillis,
+            @Field(70) Optional<Stop> stop)
+            implements Request {}
 
     /** An epoch, and an input offset that it must have come to before it is cut. */
     record Reach(@Field(1) Epoch epoch, @Field(2) long offset) {}
@@ -135,9 +138,12 @@ public sealed interface Request {
     /** Answered with {@link Response.Saves}. */
     sealed interface OfSavepoints extends OfController {}
 
-    /** Begins a savepoint, whose id follows from the nonce. */
+    /** Begins a savepoint, whose id follows from the nonce, and may stop the job at it. */
     @Case(16)
-    record Save(@Field(1) long nonce, @Field(2) String label) implements OfSavepoints {}
+    record Save(
+            @Field(1) long nonce,
+            @Field(2) String label,
+            @Field(value = 70, optional = true) boolean stop) implements OfSavepoints {}
 
     /** Gives up on a savepoint if it is under way. */
     @Case(17)

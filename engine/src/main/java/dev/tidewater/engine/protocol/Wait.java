@@ -31,7 +31,9 @@ public enum Wait {
     @Case(13)
     TURN("its turn on a busy worker; rebalance or rescale the job"),
     @Case(14)
-    SERVICE("a service that the job calls to answer; check that system, and the service's timeout and limit");
+    SERVICE("a service that the job calls to answer; check that system, and the service's timeout and limit"),
+    @Case(70)
+    STOP("a new job to take over, since this one is being stopped, or has stopped, at a savepoint");
 
     private final String words;
 

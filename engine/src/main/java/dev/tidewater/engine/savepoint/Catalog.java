@@ -45,6 +45,7 @@ public final class Catalog {
     private static final String DELETING = "deleting";
     private static final String DETACH = "detach";
     private static final String CLAIM = ".claim";
+    private static final String HEIR = ".heir";
     private static final int MOST_MANIFEST_BYTES = 256 << 20;
 
     private final Store store;
@@ -119,6 +120,24 @@ public final class Catalog {
         return Optional.of(entry.problem());
     }
 
+    /**
+     * Notes, for as long as the savepoint exists, that a job publishes what follows it to an output.
+     *
+     * @param output stands for the topic, and has no dots
+     */
+    public void addHeir(SavepointId id, String instance, String output) throws IOException {
+        put(id.prefix() + instance + "." + output + HEIR, new byte[1]);
+    }
+
+    /** The instances of the jobs that {@link #addHeir} has noted for any of these outputs. */
+    public List<String> heirsOf(SavepointId id, Collection<String> outputs) throws IOException {
+        return store.list(id.prefix()).stream()
+                .filter(name -> outputs.stream().anyMatch(output -> name.endsWith("." + output + HEIR)))
+                .map(name -> name.substring(id.prefix().length()).split("\\.", 2)[0])
+                .distinct()
+                .toList();
+    }
+
     /** Asks every job that reads a savepoint's runs, now or later, to rewrite them as its own without waiting for compaction. */
     public void detach(SavepointId id) throws IOException {
         put(id.prefix() + DETACH, new byte[1]);
@@ -191,9 +210,9 @@ public final class Catalog {
         Set<String> names = objects.keySet();
         List<String> usedBy = claimsAmong(id, names);
         String subject = "savepoint " + id;
-        // A request to detach may land after the deletion that it was meant to allow.
-        if (names.contains(id.prefix() + DELETING)
-                || (asksToDetach(id, names) && !names.contains(id.prefix() + MANIFEST))) {
+        // A request to detach, or an heir's note whose upload timed out, may land after the deletion.
+        boolean hasLateMark = asksToDetach(id, names) || names.stream().anyMatch(name -> name.endsWith(HEIR));
+        if (names.contains(id.prefix() + DELETING) || (hasLateMark && !names.contains(id.prefix() + MANIFEST))) {
             return new Entry(id, Condition.DELETING, Optional.empty(), subject + " is being deleted", usedBy);
         }
         if (!names.contains(id.prefix() + MANIFEST)) {

@@ -20,6 +20,7 @@ import java.util.Optional;
  * @param inputs one for each stage; their partitions are numbered one after another in the parts' ranges
  * @param writers all code that may have written its state
  * @param parts together they cover every key once; none has spans, and no two of a part's runs of one family overlap
+ * @param publisher empty if it was imported, or taken by a build that did not keep this
  */
 public record Savepoint(
         @Field(1) SavepointId id,
@@ -28,9 +29,30 @@ public record Savepoint(
         @Field(4) long takenMillis,
         @Field(5) List<Input> inputs,
         @Field(6) List<JobSchema> writers,
-        @Field(7) List<Checkpoint> parts) {
+        @Field(7) List<Checkpoint> parts,
+        @Field(70) Optional<Publisher> publisher) {
     public static final WireFormat<Savepoint> FORMAT =
             new WireFormat<>(Savepoint.class, 2, Map.of(ManifestV1.VERSION, ManifestV1::upgrade));
+
+    /** Of a job about whose results nothing is known. */
+    public Savepoint(
+            SavepointId id,
+            String job,
+            String label,
+            long takenMillis,
+            List<Input> inputs,
+            List<JobSchema> writers,
+            List<Checkpoint> parts) {
+        this(id, job, label, takenMillis, inputs, writers, parts, Optional.empty());
+    }
+
+    /**
+     * Where the saved job published.
+     *
+     * @param stopped whether it stopped at this savepoint, and so publishes nothing that comes after it
+     */
+    public record Publisher(
+            @Field(1) List<String> outputs, @Field(2) boolean stopped) {}
 
     /**
      * What one stage read.

@@ -2,8 +2,11 @@ package dev.tidewater.engine.worker;
 
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
+import dev.tidewater.engine.protocol.Stop;
+import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.worker.committing.Committer;
 import dev.tidewater.engine.worker.processing.HeldRange;
 import dev.tidewater.engine.worker.processing.Workshop;
@@ -25,6 +28,7 @@ import java.util.function.Consumer;
  *
  * <p>Ranges that feed a later stage are paused from their cut until the controller has cut that stage too. A pause ends by
  * itself after its timeout, and the controller, which asks afterwards whether it held, then tries again.
+ * A {@link Stop} pauses whole stages instead, for as long as the assignment has it.
  */
 final class Cuts {
     private static final int REMEMBERED_ATTEMPTS = 64;
@@ -41,9 +45,20 @@ final class Cuts {
     /** A request that comes late must not renew a pause that has lapsed, or it would seem to have held. */
     private final SequencedSet<Long> ended = new LinkedHashSet<>();
 
+    private Optional<Stop> stop = Optional.empty();
+
+    /** The partitions below this one are those of the stages that have been stopped. */
+    private int firstRunningPartition;
+
     Cuts(Workshop workshop, Map<Epoch, HeldRange> ranges) {
         this.workshop = workshop;
         this.ranges = ranges;
+    }
+
+    void update(Message.Assignment assignment) {
+        stop = assignment.stop();
+        firstRunningPartition =
+                assignment.layout().firstPartitionOf(stop.map(Stop::stages).orElse(0));
     }
 
     void serve(Request.Cut request, Consumer<Response> reply) {
@@ -58,7 +73,12 @@ final class Cuts {
     }
 
     boolean isPaused(HeldRange range) {
-        return !pauses.isEmpty() && pauses.values().stream().anyMatch(epochs -> epochs.contains(range.epoch()));
+        return isStopped(range)
+                || (!pauses.isEmpty() && pauses.values().stream().anyMatch(epochs -> epochs.contains(range.epoch())));
+    }
+
+    Optional<Wait> waitOf(HeldRange range) {
+        return isPaused(range) ? Optional.of(isStopped(range) ? Wait.STOP : Wait.SAVEPOINT) : Optional.empty();
     }
 
     /** Makes the cuts whose ranges have come far enough. */
@@ -67,11 +87,20 @@ final class Cuts {
             return;
         }
         for (Waiting cut : List.copyOf(waiting)) {
-            if (cut.request().ranges().stream().allMatch(this::isReached)) {
+            if (cut.request().stop().map(this::isToldOf).orElse(true)
+                    && cut.request().ranges().stream().allMatch(this::isReached)) {
                 waiting.remove(cut);
                 take(cut.request(), cut.reply());
             }
         }
+    }
+
+    private boolean isStopped(HeldRange range) {
+        return range.range().partition() < firstRunningPartition;
+    }
+
+    private boolean isToldOf(Stop wanted) {
+        return stop.filter(it -> it.includes(wanted)).isPresent();
     }
 
     private boolean isReached(Request.Reach reach) {

@@ -6,7 +6,6 @@ import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.Stance;
 import dev.tidewater.engine.protocol.TermFigures;
 import dev.tidewater.engine.protocol.Vitals;
-import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.store.StoreGuard;
 import dev.tidewater.engine.worker.committing.Committer;
 import dev.tidewater.engine.worker.processing.HeldRange;
@@ -95,6 +94,6 @@ final class Reports {
                 .map(own -> workshop.committer()
                         .waitsFor()
                         .or(() -> snapshots.waitOf(range))
-                        .orElse(cuts.isPaused(range) ? Wait.SAVEPOINT : own)));
+                        .orElse(cuts.waitOf(range).orElse(own))));
     }
 }

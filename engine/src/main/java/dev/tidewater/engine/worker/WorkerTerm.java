@@ -261,6 +261,7 @@ final class WorkerTerm implements Exchange.Handler {
         }
         workshop.skips().update(assignment.remedies(), assignment.hungCalls());
         waiver.update(assignment);
+        cuts.update(assignment);
         workshop.inputs().update(assignment.layout());
         Set<Epoch> granted = assignment.grants().stream().map(Grant::epoch).collect(Collectors.toSet());
         for (Epoch epoch : List.copyOf(ranges.keySet())) {

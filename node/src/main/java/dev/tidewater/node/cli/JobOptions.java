@@ -39,6 +39,11 @@ final class JobOptions {
             description = "With --from-savepoint: goes on without the unread records that the input no longer has.")
     private boolean skipLostInput;
 
+    @Option(
+            names = "--allow-repeats",
+            description = "With --from-savepoint: accepts that results which were published after it appear again.")
+    private boolean allowRepeats;
+
     @Option(names = "--abandon-state", paramLabel = "NAME", description = ABANDON_STATE)
     private List<String> abandoned = List.of();
 
@@ -57,17 +62,23 @@ final class JobOptions {
     }
 
     JobChoice toChoice() {
-        if ((freshInput || skipLostInput) && savepoint == null) {
-            throw new ProblemException((freshInput ? "--fresh-input" : "--skip-lost-input")
-                    + " is only for a job that starts --from-savepoint");
-        }
+        requireSavepointIf(freshInput, "--fresh-input");
+        requireSavepointIf(skipLostInput, "--skip-lost-input");
+        requireSavepointIf(allowRepeats, "--allow-repeats");
         return code.toChoice(
                 Optional.ofNullable(name),
                 new Inheritance(
                         Optional.ofNullable(savepoint).map(id -> savepointId(id).text()),
                         freshInput,
                         skipLostInput,
+                        Optional.of(allowRepeats),
                         abandoned,
                         abandonedJobs));
+    }
+
+    private void requireSavepointIf(boolean given, String option) {
+        if (given && savepoint == null) {
+            throw new ProblemException(option + " is only for a job that starts --from-savepoint");
+        }
     }
 }

@@ -64,10 +64,15 @@ final class SavepointCommand {
     void take(
             @ArgGroup(multiplicity = "1") Target target,
             @Option(names = "--label", paramLabel = "TEXT", description = "To remember it by.") Optional<String> label,
+            @Option(
+                            names = "--stop",
+                            description =
+                                    "Stops the job there for good, so that a job which starts from it repeats nothing.")
+                    boolean stop,
             @Option(names = "--no-wait", description = "Prints its id as soon as it is begun.") boolean noWait,
             @Mixin Output output) {
         RemoteSavepoints savepoints = new RemoteSavepoints(target.job());
-        SavepointInfo info = savepoints.take(label);
+        SavepointInfo info = savepoints.take(label, stop);
         String id = info.id();
         Poll untilReport = new Poll(REPORT_INTERVAL);
         while (!noWait && info.isUnderWay()) {

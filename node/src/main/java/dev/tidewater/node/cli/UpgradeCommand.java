@@ -34,8 +34,9 @@ final class UpgradeCommand implements Runnable {
     @Override
     public void run() {
         long startNanos = System.nanoTime();
-        JobChoice choice =
-                code.toChoice(Optional.empty(), new Inheritance(Optional.empty(), false, false, abandoned, List.of()));
+        JobChoice choice = code.toChoice(
+                Optional.empty(),
+                new Inheritance(Optional.empty(), false, false, Optional.empty(), abandoned, List.of()));
         new LocalCluster(directory).upgrade(choice, output.remarks()::println);
         long millis = (System.nanoTime() - startNanos) / 1_000_000;
         output.print(

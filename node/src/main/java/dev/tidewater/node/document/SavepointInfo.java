@@ -23,8 +23,12 @@ public record SavepointInfo(
     public static final String PATH = "/v1/savepoints";
     public static final String DETACH_PATH = "/v1/detachments";
 
-    /** The body of {@code POST /v1/savepoints}. */
-    public record Order(Optional<String> label) {}
+    /**
+     * The body of {@code POST /v1/savepoints}.
+     *
+     * @param stop whether the job is to process nothing after the savepoint
+     */
+    public record Order(Optional<String> label, Optional<Boolean> stop) {}
 
     /** Oldest first. */
     public record All(List<SavepointInfo> savepoints) {}

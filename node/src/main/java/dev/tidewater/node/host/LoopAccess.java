@@ -90,8 +90,8 @@ final class LoopAccess implements JobAccess, EngineAccess {
     }
 
     @Override
-    public Result<Response.Saves> save(String label) {
-        return ask(then -> client.save(label, then));
+    public Result<Response.Saves> save(String label, boolean stop) {
+        return ask(then -> client.save(label, stop, then));
     }
 
     @Override

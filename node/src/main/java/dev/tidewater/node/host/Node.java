@@ -188,6 +188,7 @@ public final class Node {
                         config.loaded().code().schema(),
                         inheritance.freshInput(),
                         inheritance.skipLostInput(),
+                        inheritance.allowRepeats().orElse(false),
                         this::refuse));
     }
 

@@ -23,8 +23,12 @@ public final class RemoteSavepoints {
         this.job = job;
     }
 
-    public SavepointInfo take(Optional<String> label) {
-        return job.send("POST", SavepointInfo.PATH, Json.write(new SavepointInfo.Order(label)), SavepointInfo.class);
+    public SavepointInfo take(Optional<String> label, boolean stop) {
+        return job.send(
+                "POST",
+                SavepointInfo.PATH,
+                Json.write(new SavepointInfo.Order(label, Optional.of(stop))),
+                SavepointInfo.class);
     }
 
     public SavepointInfo find(String id) {

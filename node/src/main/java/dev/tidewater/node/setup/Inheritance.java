@@ -11,6 +11,7 @@ import java.util.stream.Stream;
  * @param savepoint for a new job to start from
  * @param freshInput whether that job reads its input from the start, and not from the savepoint's offsets
  * @param skipLostInput whether that job goes on although its input no longer has some of those offsets
+ * @param allowRepeats whether that job may publish results again; a file of an earlier build does not say
  * @param abandoned the names of state that earlier code declared and this does not
  * @param abandonedJobs the instances of earlier jobs of this name whose control log is gone
  */
@@ -18,9 +19,11 @@ public record Inheritance(
         Optional<String> savepoint,
         boolean freshInput,
         boolean skipLostInput,
+        Optional<Boolean> allowRepeats,
         List<String> abandoned,
         List<String> abandonedJobs) {
-    public static final Inheritance NONE = new Inheritance(Optional.empty(), false, false, List.of(), List.of());
+    public static final Inheritance NONE =
+            new Inheritance(Optional.empty(), false, false, Optional.empty(), List.of(), List.of());
 
     Inheritance over(Inheritance before) {
         Inheritance origin = savepoint.isPresent() ? this : before;
@@ -28,6 +31,7 @@ public record Inheritance(
                 origin.savepoint,
                 origin.freshInput,
                 origin.skipLostInput,
+                origin.allowRepeats,
                 Stream.concat(before.abandoned.stream(), abandoned.stream())
                         .distinct()
                         .toList(),
@@ -44,6 +48,9 @@ public record Inheritance(
         }
         if (skipLostInput) {
             arguments.add("--skip-lost-input");
+        }
+        if (allowRepeats.orElse(false)) {
+            arguments.add("--allow-repeats");
         }
         abandoned.forEach(name -> arguments.add("--abandon-state=" + name));
         abandonedJobs.forEach(instance -> arguments.add("--abandon-job=" + instance));

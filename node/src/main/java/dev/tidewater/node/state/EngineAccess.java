@@ -11,7 +11,7 @@ public interface EngineAccess {
     /** The reads go out together, so that they share a commit. Fails if any does. */
     Result<List<ReadAnswer>> readAll(List<Request.Read> reads);
 
-    Result<Response.Saves> save(String label);
+    Result<Response.Saves> save(String label, boolean stop);
 
     Result<Response.Saves> saves(Request.OfSavepoints request);
 }

@@ -58,14 +58,15 @@ public final class SavepointRoutes {
     }
 
     private Response take(Request request) {
-        String label = request.body().length == 0
-                ? ""
-                : request.bodyAs(SavepointInfo.Order.class).label().orElse("");
+        SavepointInfo.Order order = request.body().length == 0
+                ? new SavepointInfo.Order(Optional.empty(), Optional.empty())
+                : request.bodyAs(SavepointInfo.Order.class);
+        String label = order.label().orElse("");
         if (label.length() > LONGEST_LABEL) {
             throw new IllegalArgumentException("a label may have " + LONGEST_LABEL + " characters at most");
         }
         return Response.unlessFailed(
-                engine.save(label),
+                engine.save(label, order.stop().orElse(false)),
                 saves -> saves.refusal()
                         .map(why -> Response.error(HTTP_CONFLICT, why))
                         .orElseGet(

@@ -75,7 +75,7 @@ record Doubling(Operator operator) {
         if (!operator.awaitUnhealthy("the input's new partitions", input, "partitions", "savepoint")) {
             return false;
         }
-        Cluster.Reply taken = operator.cluster().command(List.of("savepoint", "take"));
+        Cluster.Reply taken = operator.cluster().command(List.of("savepoint", "take", "--stop"));
         Matcher id = Pattern.compile("[a-z]+-[0-9a-f]{12}").matcher(taken.text());
         if (!operator.require("the blocked job takes a savepoint", taken.code() == 0 && id.find(), taken)) {
             return false;

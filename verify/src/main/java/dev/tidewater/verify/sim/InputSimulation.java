@@ -243,7 +243,8 @@ final class InputSimulation extends Simulation {
             refusal = Optional.empty();
             life = new Life("operator-" + timeline().now());
             cluster.startFrom(
-                    new Origin(id, JobSchema.of(cluster.job(), List.of()), copied, why -> refusal = Optional.of(why)));
+                    new Origin(id, JobSchema.of(cluster.job(), List.of()), copied, why -> refusal = Optional.of(why))
+                            .allowingRepeats());
             patience.await("the new job to start", () -> unless(life.created || refusal.isPresent(), "it has not"));
             if (life.created) {
                 break;

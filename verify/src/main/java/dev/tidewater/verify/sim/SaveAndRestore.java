@@ -42,6 +42,7 @@ final class SaveAndRestore {
     private final Patience patience;
     private final Saver saver;
     private final List<Consumer<ControlEvent>> listeners = new ArrayList<>();
+    private final boolean stops;
     private Life life;
     private int damagedReadsSpent;
 
@@ -72,12 +73,14 @@ final class SaveAndRestore {
         }
     }
 
-    SaveAndRestore(World world, Scenario scenario, Cluster cluster, SaveObserver observer) {
+    /** @param stops whether the first job is stopped at the savepoint that the second starts from */
+    SaveAndRestore(World world, Scenario scenario, Cluster cluster, SaveObserver observer, boolean stops) {
+        this.stops = stops;
         this.world = world;
         this.scenario = scenario;
         this.cluster = cluster;
         this.patience = Patience.forSavepoints(world, cluster);
-        this.saver = new Saver(world, scenario, cluster, observer);
+        this.saver = new Saver(world, scenario, cluster, observer, stops);
         this.life = new Life("operator");
         listeners.add(saver::onDecision);
         life.fences.listen(event -> listeners.forEach(listener -> listener.accept(event)));
@@ -112,6 +115,14 @@ final class SaveAndRestore {
         saver.stop();
     }
 
+    /** Whether the first job is stopped once the savepoint that is under way has ended. */
+    boolean hasStopped() {
+        if (stops) {
+            saver.awaitEnd(patience);
+        }
+        return saver.isJobStopped();
+    }
+
     /** Oldest first. The last was taken after the storm. */
     List<Savepoint> savepoints() {
         List<Savepoint> complete = saver.finish(patience);
@@ -124,7 +135,13 @@ final class SaveAndRestore {
     /** Ends the first job, and keeps only one of its savepoints. */
     Savepoint destroyAllButOneOf(List<Savepoint> complete) {
         List<Savepoint> usable = complete.stream().filter(this::hasItsInput).toList();
-        Savepoint kept = usable.get(world.dice().below(Math.max(1, usable.size() - 1)));
+        // A stop stands even if its savepoint fails at the very end, and the way on is then one more.
+        Savepoint kept = stops
+                ? usable.stream()
+                        .filter(SaveAndRestore::stoppedItsJob)
+                        .findFirst()
+                        .orElse(usable.getLast())
+                : usable.get(world.dice().below(Math.max(1, usable.size() - 1)));
         if (!kept.equals(complete.getLast())) {
             world.coverage().reached(SaveSituation.RESTORED_FROM_THE_STORM);
         }
@@ -162,8 +179,9 @@ final class SaveAndRestore {
             }
         });
         damagedReadsSpent = damagedReadsOfManifest(savepoint.id());
-        cluster.startFrom(
-                new Origin(savepoint.id(), JobSchema.of(job, List.of()), false, why -> onRefused(savepoint.id(), why)));
+        Origin origin =
+                new Origin(savepoint.id(), JobSchema.of(job, List.of()), false, why -> onRefused(savepoint.id(), why));
+        cluster.startFrom(stoppedItsJob(savepoint) ? origin : origin.allowingRepeats());
         cluster.ensureWorkers(world.dice().between(1, 6));
         life.storm();
     }
@@ -189,6 +207,10 @@ final class SaveAndRestore {
                             controller.kill();
                             cluster.boot(controller);
                         }));
+    }
+
+    private static boolean stoppedItsJob(Savepoint savepoint) {
+        return savepoint.publisher().orElseThrow().stopped();
     }
 
     private int damagedReadsOfManifest(SavepointId id) {

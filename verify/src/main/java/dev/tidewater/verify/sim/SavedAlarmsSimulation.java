@@ -43,6 +43,7 @@ final class SavedAlarmsSimulation extends Simulation implements SaveObserver {
     }
 
     private final Alarms.Timing timing;
+    private final boolean stops;
     private final Cluster cluster;
     private final AlarmSenders senders;
     private final SaveAndRestore saveAndRestore;
@@ -50,14 +51,15 @@ final class SavedAlarmsSimulation extends Simulation implements SaveObserver {
     private final Map<SavepointId, Integer> resultsAtRequest = new HashMap<>();
     private final Map<SavepointId, Integer> resultsAtCut = new HashMap<>();
 
-    SavedAlarmsSimulation(long seed) {
+    SavedAlarmsSimulation(long seed, boolean stops) {
         super(seed);
+        this.stops = stops;
         Dice dice = world.dice();
         // No partition goes idle, since then what is late would depend on when each job happened to run.
         timing = new Alarms.Timing(dice.chance(0.1) ? 0 : dice.spread(10, 1000), 0, dice.spread(50, 3000));
         cluster = new Cluster(world, scenario, broken -> Alarms.job(timing, scenario.partitioner(), broken));
         senders = new AlarmSenders(world, scenario, timing, cluster.kafka());
-        saveAndRestore = new SaveAndRestore(world, scenario, cluster, this);
+        saveAndRestore = new SaveAndRestore(world, scenario, cluster, this, stops);
     }
 
     /** A cut takes a few commits, and is hard to get wrong unless records are on their way all the while. */
@@ -102,6 +104,11 @@ final class SavedAlarmsSimulation extends Simulation implements SaveObserver {
     }
 
     private void restore(Savepoint savepoint) {
+        if (stops) {
+            // All that the first job ever published counts, so any repeat is a duplicate.
+            resultsAtRequest.put(savepoint.id(), results.size());
+            resultsAtCut.put(savepoint.id(), results.size());
+        }
         List<Result> first = List.copyOf(results.subList(0, Objects.requireNonNull(resultsAtCut.get(savepoint.id()))));
         results.clear();
         senders.endTime();

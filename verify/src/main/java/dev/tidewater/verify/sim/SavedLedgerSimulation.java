@@ -32,16 +32,18 @@ final class SavedLedgerSimulation extends Simulation {
     private final SaveAndRestore saveAndRestore;
     private final Upgrader upgrader;
     private ExactlyOnceChecker exactlyOnce = new ExactlyOnceChecker(oracle);
+    private final boolean stops;
     private boolean restored;
 
-    SavedLedgerSimulation(long seed) {
+    SavedLedgerSimulation(long seed, boolean stops) {
         super(seed);
+        this.stops = stops;
         cluster = new Cluster(world, scenario);
         patience = Patience.forSavepoints(world, cluster);
         senders = new LedgerSenders(world, scenario, cluster.kafka(), oracle);
         savepoints = new SavepointChecker(
                 oracle, reads, cluster.job().stages().getFirst().states());
-        saveAndRestore = new SaveAndRestore(world, scenario, cluster, savepoints);
+        saveAndRestore = new SaveAndRestore(world, scenario, cluster, savepoints, stops);
         upgrader = new Upgrader(world, cluster, cluster.job());
     }
 
@@ -70,20 +72,28 @@ final class SavedLedgerSimulation extends Simulation {
             upgrader.finish(patience);
         }
         senders.touchEveryKey();
-        patience.await("the job to catch up", exactlyOnce::missing);
+        if (!saveAndRestore.hasStopped()) {
+            patience.await("the job to catch up", exactlyOnce::missing);
+        }
         readers.stop();
         List<Savepoint> complete = saveAndRestore.savepoints();
         complete.forEach(savepoint -> savepoints.check(savepoint, saveAndRestore.store()));
-        upgrader.tryBrokenCode(patience);
+        if (stops) {
+            senders.touchEveryKey();
+            timeline().runFor(2 * scenario.settings().failureTimeout().toNanos());
+        } else {
+            upgrader.tryBrokenCode(patience);
+        }
         upgrader.useOnlyNewCode();
         return complete;
     }
 
     private void restore(Savepoint savepoint) {
         restored = true;
-
-        exactlyOnce = new ExactlyOnceChecker(oracle);
-        savepoints.resultsBefore(savepoint).forEach(exactlyOnce::check);
+        if (!stops) {
+            exactlyOnce = new ExactlyOnceChecker(oracle);
+            savepoints.resultsBefore(savepoint).forEach(exactlyOnce::check);
+        }
         saveAndRestore.secondStorm(savepoint, upgrader.newJob());
         saveAndRestore.awaitIndependence(savepoint);
         senders.touchEveryKey();

@@ -18,9 +18,13 @@ enum SimulatedJob {
     /** Calls are slow or never return, and a worker that gives up on one is started again. */
     HANGS(HangSimulation::new),
     /** The ledger is saved, upgraded and read by name, and a second job starts from a savepoint. */
-    SAVED_LEDGER(SavedLedgerSimulation::new),
+    SAVED_LEDGER(seed -> new SavedLedgerSimulation(seed, false)),
     /** The four stages are saved, and a second job starts from a savepoint. */
-    SAVED_ALARMS(SavedAlarmsSimulation::new),
+    SAVED_ALARMS(seed -> new SavedAlarmsSimulation(seed, false)),
+    /** As {@link #SAVED_LEDGER}, but the job is stopped at its savepoint, and the second job may repeat nothing. */
+    STOPPED_LEDGER(seed -> new SavedLedgerSimulation(seed, true)),
+    /** The same for {@link #SAVED_ALARMS}. */
+    STOPPED_ALARMS(seed -> new SavedAlarmsSimulation(seed, true)),
     /** A counting job whose input expires, loses its tail, is created again or gains partitions. */
     INPUTS(InputSimulation::new);
 

@@ -119,7 +119,8 @@ class HonestStatusTest extends StagedJob {
                 world, cluster.kafka().partitions(Ledger.INPUT).getFirst());
         transaction.send(new OutputRecords.Entry(new byte[1], new byte[1], List.of()));
 
-        cluster.startFrom(new Origin(saved.id(), JobSchema.of(cluster.job(), List.of()), false, _ -> {}));
+        cluster.startFrom(
+                new Origin(saved.id(), JobSchema.of(cluster.job(), List.of()), false, _ -> {}).allowingRepeats());
         cluster.machines().forEach(cluster::boot);
         world.timeline().runFor(10 * SECONDS);
         List<Result<JobStatus>> answers = new ArrayList<>();

@@ -107,6 +107,22 @@ class SimulationTest {
         }
     }
 
+    @Test
+    void aJobThatIsStoppedAtASavepointLeavesItsHeirNothingToRepeat() {
+        for (SimulatedJob job : List.of(SimulatedJob.STOPPED_LEDGER, SimulatedJob.STOPPED_ALARMS)) {
+            Campaign campaign = Campaign.run(job, 1, 24, CORES, _ -> {});
+
+            assertThat(campaign.failures())
+                    .extracting(failed -> job + " seed " + failed.seed() + ": " + failed.failure())
+                    .isEmpty();
+            assertThat(List.of(
+                            SaveSituation.STOP_UNDONE,
+                            SaveSituation.STOPPED_IN_THE_STORM,
+                            SaveSituation.MOVE_WHILE_STOPPED))
+                    .allMatch(situation -> campaign.coverage().count(situation) > 0);
+        }
+    }
+
     /** So that a trap cannot lose its counter unnoticed. */
     private static List<String> countersOfTheTraps() throws IOException {
         List<String> counters = Files.readAllLines(Path.of("../docs/guarantees.md")).stream()

@@ -14,6 +14,7 @@ import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.PastPlan;
 import dev.tidewater.engine.protocol.Resumption;
+import dev.tidewater.engine.protocol.Stop;
 import dev.tidewater.engine.protocol.StoreMarker;
 import dev.tidewater.engine.savepoint.SavepointId;
 import dev.tidewater.engine.schema.Code;
@@ -126,6 +127,10 @@ public sealed interface ControlEvent {
     @Case(15)
     record SaveEnded(@Field(1) Optional<String> failure) implements OfSavepoint {}
 
+    /** The job is to stop at a savepoint, or has come a step further in that. The savepoint's failure undoes it, unless it is final. */
+    @Case(70)
+    record StopChanged(@Field(1) Stop stop) implements ControlEvent {}
+
     /** Everything, so that the log before it can be trimmed. */
     @Case(16)
     record Restated(
@@ -143,7 +148,8 @@ public sealed interface ControlEvent {
             @Field(12) LoggedRemedies remedies,
             @Field(15) Optional<StoreMarker> storeMarker,
             @Field(16) TopicId journalId,
-            @Field(17) List<HungCall> hungCalls)
+            @Field(17) List<HungCall> hungCalls,
+            @Field(70) Optional<Stop> stop)
             implements ControlEvent {}
 
     /**

@@ -14,6 +14,7 @@ import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.JobStatus.Role;
 import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.PastPlan;
+import dev.tidewater.engine.protocol.Stop;
 import dev.tidewater.engine.protocol.StoreMarker;
 import dev.tidewater.engine.savepoint.SavepointId;
 import dev.tidewater.engine.schema.Code;
@@ -52,6 +53,7 @@ public final class ControlState {
     private Optional<Layout> layout = Optional.empty();
     private ControlEvent.Plan plan = new ControlEvent.Plan(0, "no plan yet", 0, 0, 0, 0);
     private Optional<StoreMarker> storeMarker = Optional.empty();
+    private Optional<Stop> stop = Optional.empty();
     private TopicId journalId = TopicId.UNKNOWN;
     private long nextTerm = 1;
     private long nextEpoch = 1;
@@ -73,7 +75,11 @@ public final class ControlState {
             }
             case ControlEvent.InputChanged(int stage, InputState input) ->
                 layout = Optional.of(layout().with(stage, input));
-            case ControlEvent.OfSavepoint step -> LoggedSavepoint.apply(step, savings);
+            case ControlEvent.OfSavepoint step -> {
+                LoggedSavepoint.apply(step, savings);
+                stop = stop.filter(it -> !savings.getLast().undoes(it));
+            }
+            case ControlEvent.StopChanged(Stop next) -> stop = Optional.of(next);
             case ControlEvent.Admitted(Admission admission, Code code) -> {
                 add(new Member(admission, code, Role.SPARE, new RecoveryPoint(1, admission.startOffset())));
                 nextTerm = admission.term().number() + 1;
@@ -131,7 +137,8 @@ public final class ControlState {
                 remedies,
                 storeMarker,
                 journalId,
-                List.copyOf(hungCalls));
+                List.copyOf(hungCalls),
+                stop);
     }
 
     /** Counts events, across all leaders. */
@@ -200,6 +207,14 @@ public final class ControlState {
 
     public Optional<LoggedSavepoint> savingUnderWay(SavepointId id) {
         return savingUnderWay().filter(saving -> saving.id().equals(id));
+    }
+
+    public Optional<Stop> stop() {
+        return stop;
+    }
+
+    public Optional<Stop> stopAt(SavepointId id) {
+        return stop.filter(it -> it.savepoint().equals(id));
     }
 
     public Term nextTerm() {
@@ -375,6 +390,7 @@ public final class ControlState {
         journalEnds.addAll(restated.journalEnds());
         setProvenance(restated.provenance());
         remedies = restated.remedies();
+        stop = restated.stop();
         savings.clear();
         savings.addAll(restated.savings());
         hungCalls.clear();

@@ -3,6 +3,7 @@ package dev.tidewater.engine.control.log;
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.protocol.SaveStatus;
+import dev.tidewater.engine.protocol.Stop;
 import dev.tidewater.engine.savepoint.SavepointId;
 import dev.tidewater.engine.wire.Field;
 import java.util.List;
@@ -38,6 +39,11 @@ public record LoggedSavepoint(
 
     public List<Checkpoint> partsLeft() {
         return parts.stream().filter(part -> !id.holdsAllOf(part)).toList();
+    }
+
+    /** Whether it has failed in time for its job to go on. */
+    boolean undoes(Stop stop) {
+        return phase == SaveStatus.Phase.FAILED && stop.savepoint().equals(id) && !stop.isFinal();
     }
 
     /** Applies an event to the latest savepoints, oldest first. Only the last can be under way. */

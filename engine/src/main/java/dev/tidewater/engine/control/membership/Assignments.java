@@ -62,11 +62,9 @@ public final class Assignments {
             case ControlEvent.RemedyApplied _,
                     ControlEvent.RemedySpent _,
                     ControlEvent.CallHung _,
-                    ControlEvent.HangCleared _ ->
-                state.members().stream()
-                        .map(Member::term)
-                        .filter(roster::isAlive)
-                        .forEach(this::changed);
+                    ControlEvent.StopChanged _,
+                    ControlEvent.HangCleared _ -> changedForAll();
+            case ControlEvent.SaveEnded _ when state.stop().isPresent() -> changedForAll();
             case ControlEvent.InputChanged(int stage, InputState input) ->
                 input.truncated()
                         .forEach(partition -> changed(Range.whole(state.layout().firstPartitionOf(stage) + partition)));
@@ -111,6 +109,10 @@ public final class Assignments {
         toSend.add(term);
     }
 
+    private void changedForAll() {
+        state.members().stream().map(Member::term).filter(roster::isAlive).forEach(this::changed);
+    }
+
     private void changed(Range range) {
         state.overlapping(range).map(Tenure::owner).filter(roster::isAlive).forEach(this::changed);
     }
@@ -134,7 +136,8 @@ public final class Assignments {
                         state.isDismissed(member),
                         state.remedies().standing(),
                         member.resumptions(),
-                        hungCallsFor(member, grants));
+                        hungCallsFor(member, grants),
+                        state.stop());
                 Roster.Presence presence = roster.of(term);
                 context.decisions().whenDurable(() -> {
                     presence.untold = false;

@@ -16,6 +16,7 @@ import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
+import dev.tidewater.engine.protocol.Stop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -38,6 +39,9 @@ import org.slf4j.LoggerFactory;
  * there are records in flight, and the cut is made where there are none: a stage that feeds another stays paused from its
  * cut on, and the next is cut once it has read its input to the end. The attempt counts only if every pause is found
  * afterwards to have held, so no timeout can make a cut inconsistent.
+ *
+ * <p>A job that is being stopped needs no pauses. Its stages are stopped one by one, each when it has read all that the earlier
+ * ones have sent.
  */
 final class Cut {
     private static final Logger LOG = LoggerFactory.getLogger(Cut.class);
@@ -46,6 +50,7 @@ final class Cut {
     private final ControlState state;
     private final Roster roster;
     private final boolean mayPause;
+    private final Optional<Stop> stop;
     private final Duration timeout;
     private final Consumer<Result<List<Checkpoint>>> then;
     private final long attempt;
@@ -59,12 +64,14 @@ final class Cut {
             LeaderContext context,
             Roster roster,
             boolean mayPause,
+            Optional<Stop> stop,
             Duration timeout,
             Consumer<Result<List<Checkpoint>>> then) {
         this.context = context;
         this.state = context.state();
         this.roster = roster;
         this.mayPause = mayPause;
+        this.stop = stop;
         this.timeout = timeout;
         this.then = then;
         this.startedNanos = context.nanos();
@@ -72,18 +79,28 @@ final class Cut {
     }
 
     static void make(LeaderContext context, Roster roster, Duration timeout, Consumer<Result<List<Checkpoint>>> then) {
-        new Cut(context, roster, true, timeout, then).cutStage(0);
+        new Cut(context, roster, true, Optional.empty(), timeout, then).cutStage(0);
     }
 
     /** Goes through the same steps and pauses nothing, to learn whether the later stages would drain in time. */
     static void rehearse(
             LeaderContext context, Roster roster, Duration timeout, Consumer<Result<List<Checkpoint>>> then) {
-        new Cut(context, roster, false, timeout, then).cutStage(0);
+        new Cut(context, roster, false, Optional.empty(), timeout, then).cutStage(0);
+    }
+
+    /** Cuts the stages that have been stopped, and has the next one, if there is one, read its input to the end. */
+    static void upTo(
+            Stop stop,
+            LeaderContext context,
+            Roster roster,
+            Duration timeout,
+            Consumer<Result<List<Checkpoint>>> then) {
+        new Cut(context, roster, false, Optional.of(stop), timeout, then).cutStage(0);
     }
 
     private void cutStage(int index) {
         List<Stage<?, ?>> stages = context.job().stages();
-        if (index == stages.size()) {
+        if (index == stages.size() || stop.filter(it -> index > it.stages()).isPresent()) {
             this.<Address, Response.Ready>askEach(List.copyOf(pausedWorkers), this::resume, _ -> finish());
             return;
         }
@@ -131,7 +148,7 @@ final class Cut {
                     }
                     context.ask(
                             owner,
-                            new Request.Cut(attempt, share.getValue(), pause, timeout.toMillis()),
+                            new Request.Cut(attempt, share.getValue(), pause, timeout.toMillis(), stop),
                             Response.Parts.class,
                             timeout,
                             result -> answer.accept(

@@ -13,8 +13,11 @@ import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.port.TopicUse;
+import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
+import dev.tidewater.engine.protocol.Stop;
 import dev.tidewater.engine.savepoint.Catalog;
 import dev.tidewater.engine.savepoint.Savepoint;
 import dev.tidewater.engine.savepoint.SavepointId;
@@ -129,7 +132,9 @@ final class PartCopier {
                         .toList()));
     }
 
+    /** Whoever finds the manifest may start a job from it at once, so a stop is made final before that is written. */
     private void publish(LoggedSavepoint saving) {
+        Optional<Stop> undecided = state.stopAt(id).filter(stop -> !stop.isFinal());
         Savepoint manifest = new Savepoint(
                 id,
                 context.topics().job(),
@@ -137,20 +142,36 @@ final class PartCopier {
                 saving.startedMillis(),
                 Restoration.inputsOf(context.job(), state.layout()),
                 List.copyOf(state.provenance().writers().subList(0, saving.writers())),
-                saving.parts());
+                saving.parts(),
+                Optional.of(new Savepoint.Publisher(outputs(), state.stopAt(id).isPresent())));
         Tasks.Task<Optional<String>> task = () -> {
             Catalog catalog = new Catalog(context.ports().store());
             Optional<String> lost = catalog.findLostRun(manifest);
             // What another store lacks says nothing about the savepoint.
             guard.verify();
-            if (lost.isEmpty()) {
+            if (lost.isEmpty() && undecided.isEmpty()) {
                 catalog.publish(manifest);
             }
             return lost;
         };
         publishing.<Optional<String>>persist(
-                then -> context.ports().tasks().submit(Tasks.Kind.UPKEEP, task, then),
-                lost -> onDone.accept(lost.map(
-                        run -> "the store has lost its run " + run + " since a worker uploaded it. Take another")));
+                then -> context.ports().tasks().submit(Tasks.Kind.UPKEEP, task, then), lost -> {
+                    if (lost.isEmpty() && undecided.isPresent()) {
+                        context.decisions()
+                                .decide(new ControlEvent.StopChanged(
+                                        undecided.get().asFinal()));
+                        context.decisions().whenDurable(() -> publish(saving));
+                    } else {
+                        onDone.accept(lost.map(run ->
+                                "the store has lost its run " + run + " since a worker uploaded it. Take another"));
+                    }
+                });
+    }
+
+    private List<String> outputs() {
+        return state.layout().outputs().stream()
+                .map(Layout.Topic::name)
+                .filter(topic -> context.topics().useOf(topic) == TopicUse.EXTERNAL)
+                .toList();
     }
 }

@@ -7,6 +7,7 @@ import dev.tidewater.engine.control.log.ControlEvent;
 import dev.tidewater.engine.control.log.ControlState;
 import dev.tidewater.engine.control.log.LeaderContext;
 import dev.tidewater.engine.control.log.Provenance;
+import dev.tidewater.engine.control.storage.Site;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Grains;
 import dev.tidewater.engine.keyspace.Range;
@@ -57,7 +58,7 @@ public final class Restoration {
 
     /** Goes on only if the job could be created. */
     public static void create(
-            LeaderContext context, Origin origin, Layout layout, List<Log.Extent> extents, Runnable then) {
+            LeaderContext context, Site site, Origin origin, Layout layout, List<Log.Extent> extents, Runnable then) {
         Ports ports = context.ports();
         Consumer<String> refuse = why ->
                 origin.onRefused().accept("the job cannot start from savepoint " + origin.savepoint() + ": " + why);
@@ -83,11 +84,13 @@ public final class Restoration {
                                                 context.decisions().decide(new ControlEvent.RemedyApplied(skip)));
                                 then.run();
                             };
+                            Repeats repeats = new Repeats(context, site, layout);
                             obstacle(context.job(), origin, savepoint)
                                     .ifPresentOrElse(
                                             refuse,
                                             () -> Starts.find(
-                                                    context, savepoint, origin, layout, extents, refuse, begin));
+                                                    context, savepoint, origin, layout, extents, repeats, refuse,
+                                                    begin));
                         });
     }
 
@@ -130,7 +133,8 @@ public final class Restoration {
     }
 
     /** Makes sure, before the job's first plan, that its savepoint cannot be deleted from under it. */
-    public static void claim(LeaderContext context, Optional<Origin> origin, long generation, Runnable then) {
+    public static void claim(
+            LeaderContext context, Site site, Optional<Origin> origin, long generation, Runnable then) {
         ControlState state = context.state();
         Optional<SavepointId> wanted = origin.map(Origin::savepoint);
         if (wanted.isPresent() && !wanted.equals(state.provenance().origin())) {
@@ -148,12 +152,18 @@ public final class Restoration {
         Ports ports = context.ports();
         String instance = state.layout().instance();
         Optional<StoreMarker> marker = state.storeMarker();
+        Repeats repeats = new Repeats(context, site, state.layout());
+        boolean needsConsent = origin.filter(it -> !it.allowRepeats()).isPresent();
         Tasks.Task<Optional<String>> task = () -> {
             if (marker.isPresent()
                     && !marker.get().isMetBy(ports.store().list(marker.get().prefix()))) {
                 throw new IOException("the store " + ports.store().location() + " is not the job's");
             }
-            return new Catalog(ports.store()).claim(id, instance, generation);
+            Optional<String> damage = new Catalog(ports.store()).claim(id, instance, generation);
+            if (damage.isPresent()) {
+                return Optional.of(": " + damage.get() + ". Mend the savepoint, or start another job under a new name");
+            }
+            return repeats.becomeHeir(id).filter(_ -> needsConsent).map(risk -> " from savepoint " + id + ": " + risk);
         };
         context.decisions()
                 .whenDurable(() -> new Backoff(ports.loop())
@@ -164,8 +174,7 @@ public final class Restoration {
                                                 task,
                                                 context.obstacle()
                                                         .watching("claim the savepoint to start from", answer)),
-                                obstacle -> obstacle.map(why -> "the job cannot start: " + why
-                                                + ". Mend the savepoint, or start another job under a new name")
+                                obstacle -> obstacle.map(why -> "the job cannot start" + why)
                                         .ifPresentOrElse(
                                                 origin.map(Origin::onRefused).orElse(LOG::error), then)));
     }

@@ -7,15 +7,18 @@ import dev.tidewater.engine.control.log.ControlState;
 import dev.tidewater.engine.control.log.LeaderContext;
 import dev.tidewater.engine.control.log.LoggedSavepoint;
 import dev.tidewater.engine.control.membership.Roster;
+import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.Layout;
+import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.SaveStatus;
+import dev.tidewater.engine.protocol.Stop;
 import dev.tidewater.engine.run.Layer;
 import dev.tidewater.engine.run.Run;
 import dev.tidewater.engine.savepoint.Catalog;
@@ -43,6 +46,7 @@ public final class SavepointTaker {
     private @Nullable PartCopier copying;
     private long cutBeganNanos;
     private int pauses;
+    private long drained;
     private String cutProblem = "";
 
     public SavepointTaker(LeaderContext context, Roster roster, StoreGuard guard) {
@@ -59,8 +63,8 @@ public final class SavepointTaker {
 
     public Response serve(Request.OfSavepoints request) {
         Optional<String> refusal = switch (request) {
-            case Request.Save(long nonce, String label) ->
-                begin(SavepointId.of(context.topics().job(), nonce), label);
+            case Request.Save(long nonce, String label, boolean stop) ->
+                begin(SavepointId.of(context.topics().job(), nonce), label, stop);
             case Request.AbandonSave(SavepointId id) -> abandon(id);
             case Request.DescribeSaves _ -> Optional.empty();
         };
@@ -70,7 +74,22 @@ public final class SavepointTaker {
                 state.savings().stream().map(this::statusOf).toList());
     }
 
-    private Optional<String> begin(SavepointId id, String label) {
+    public List<String> problems() {
+        return state.stop().filter(stop -> stop.stages() > 0).map(this::describe).stream()
+                .toList();
+    }
+
+    private String describe(Stop stop) {
+        SavepointId id = stop.savepoint();
+        if (state.savingUnderWay(id).isPresent()) {
+            return "the job is being stopped at savepoint " + id
+                    + ". It goes on again if that fails or is deleted before it is complete";
+        }
+        return "the job has stopped for good at savepoint " + id + ". Start a new job with --from-savepoint " + id
+                + ". If that savepoint is gone, take another, without --stop";
+    }
+
+    private Optional<String> begin(SavepointId id, String label, boolean stop) {
         if (state.savings().stream().anyMatch(saving -> saving.id().equals(id))) {
             return Optional.empty();
         }
@@ -85,6 +104,13 @@ public final class SavepointTaker {
                         "topic " + input.topic() + " has lost records that the job had read, so its offsets are wrong."
                                 + " Run 'tidewater reset-input' first, which keeps all state");
             }
+        }
+        if (stop) {
+            if (!problems().isEmpty()) {
+                return Optional.of(problems().getFirst());
+            }
+            // First, so that no leader finds the savepoint without it. A stop of no stages does nothing by itself.
+            context.decisions().decide(new ControlEvent.StopChanged(new Stop(id, 0, false)));
         }
         LOG.info("Taking savepoint {}", id);
         cutProblem = "";
@@ -134,10 +160,15 @@ public final class SavepointTaker {
         }
         cutBeganNanos = context.nanos();
         pauses = 0;
+        drained = 0;
         tryToCut(saving.id());
     }
 
     private void tryToCut(SavepointId id) {
+        if (state.stopAt(id).isPresent()) {
+            tryToStop(state.stopAt(id).get());
+            return;
+        }
         Runnable cut = () -> Cut.make(context, roster, cutTimeout(), unlessFailed(id, this::onCut));
         if (context.job().stages().stream().noneMatch(Stage::isInternal)) {
             cut.run();
@@ -147,6 +178,39 @@ public final class SavepointTaker {
             pauses++;
             cut.run();
         }));
+    }
+
+    /** Stopping a stage before it has drained would strand the records that are on their way to it. */
+    private void tryToStop(Stop stop) {
+        SavepointId id = stop.savepoint();
+        Cut.upTo(stop, context, roster, cutTimeout(), unlessFailed(id, parts -> {
+            if (stop.stages() == state.layout().inputs().size()) {
+                onCut(parts);
+            } else {
+                context.decisions().decide(new ControlEvent.StopChanged(stop.withNextStage()));
+                context.decisions().whenDurable(() -> state.savingUnderWay(id).ifPresent(this::carryOn));
+            }
+        }));
+    }
+
+    /** The senders of a stage that is draining have stopped, so it is given all the time that it needs while it moves. */
+    private void noteDraining(Stop stop) {
+        if (stop.stages() == state.layout().inputs().size()
+                || !context.job().stages().get(stop.stages()).isInternal()) {
+            return;
+        }
+        long offsets = state.layout()
+                .partitionsOf(stop.stages())
+                .mapToLong(partition -> state.currentIn(Range.whole(partition))
+                        .mapToLong(tenure ->
+                                roster.statusOf(tenure).map(RangeStatus::offset).orElse(0L))
+                        .min()
+                        .orElse(0))
+                .sum();
+        if (offsets > drained) {
+            drained = offsets;
+            cutBeganNanos = context.nanos();
+        }
     }
 
     /**
@@ -182,6 +246,7 @@ public final class SavepointTaker {
 
     private void retry(SavepointId id, String why) {
         cutProblem = why;
+        state.stopAt(id).ifPresent(this::noteDraining);
         if (context.nanos() - cutBeganNanos
                         > TIMEOUTS_TO_FIND_A_CUT * cutTimeout().toNanos()
                 || pauses >= MOST_PAUSES) {

@@ -59,6 +59,7 @@ final class Starts {
             Origin origin,
             Layout layout,
             List<Log.Extent> extents,
+            Repeats repeats,
             Consumer<String> refuse,
             Consumer<Found> then) {
         Starts starts = new Starts(context, origin, layout, refuse, then);
@@ -91,12 +92,17 @@ final class Starts {
             List<Log.Extent> own = extents.subList(layout.firstPartitionOf(i), layout.firstPartitionOf(i + 1));
             starts.stages.add(new StageStart(savepoint, i, stages.get(i), layout, mode, own));
         }
-        starts.check(0);
+        Runnable place = () -> starts.place(0);
+        starts.check(
+                0,
+                origin.allowRepeats()
+                        ? place
+                        : () -> repeats.check(savepoint, risk -> risk.ifPresentOrElse(refuse, place)));
     }
 
-    private void check(int index) {
+    private void check(int index, Runnable next) {
         if (index == stages.size()) {
-            place(0);
+            next.run();
             return;
         }
         StageStart stage = stages.get(index);
@@ -104,7 +110,9 @@ final class Starts {
                 .ifPresentOrElse(
                         refuse,
                         () -> UnreadCheck.run(
-                                context, stage, obstacle -> obstacle.ifPresentOrElse(refuse, () -> check(index + 1))));
+                                context,
+                                stage,
+                                obstacle -> obstacle.ifPresentOrElse(refuse, () -> check(index + 1, next))));
     }
 
     private void place(int index) {

@@ -27,6 +27,11 @@ public record Site(String kafkaCluster, List<String> abandonedJobs) {
         return marker.prefix().contains(".marker." + digest(kafkaCluster + "/" + job) + ".");
     }
 
+    /** Stands for a topic of this Kafka in the name of an object. */
+    public String digestOf(String topic) {
+        return digest(kafkaCluster + "/" + topic);
+    }
+
     /** These are in stored names, so the function must never change. */
     private static String digest(String text) {
         return UUID.nameUUIDFromBytes(text.getBytes(StandardCharsets.UTF_8))

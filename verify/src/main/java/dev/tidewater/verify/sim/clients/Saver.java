@@ -6,6 +6,7 @@ import dev.tidewater.engine.port.Store;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Stop;
 import dev.tidewater.engine.run.Run;
 import dev.tidewater.engine.savepoint.Catalog;
 import dev.tidewater.engine.savepoint.Savepoint;
@@ -48,11 +49,15 @@ public final class Saver {
     private final double drawOutChance;
     private final List<SavepointId> done = new ArrayList<>();
     private @Nullable SavepointId underWay;
+    private final boolean stopsTheJob;
+    private Optional<Stop> jobStop = Optional.empty();
     private boolean copying;
     private boolean drawingOut;
     private boolean stopped;
 
-    public Saver(World world, Scenario scenario, Cluster cluster, SaveObserver observer) {
+    /** @param stopsTheJob whether some of the savepoints are to stop the job, the last at the latest */
+    public Saver(World world, Scenario scenario, Cluster cluster, SaveObserver observer, boolean stopsTheJob) {
+        this.stopsTheJob = stopsTheJob;
         this.scenario = scenario;
         this.world = world;
         this.dice = world.dice().fork();
@@ -99,6 +104,9 @@ public final class Saver {
                 underWay = begun.id();
                 observer.onBegun(begun.id());
             }
+            case ControlEvent.StopChanged(Stop stop) -> onStopChanged(stop);
+            case ControlEvent.Planned _
+            when isJobStopped() && underWay == null -> world.coverage().reached(SaveSituation.MOVE_WHILE_STOPPED);
             case ControlEvent.SaveCut _ -> {
                 copying = true;
                 observer.onCut(Objects.requireNonNull(underWay));
@@ -108,6 +116,10 @@ public final class Saver {
                 world.coverage().reached(failure.isPresent() ? SaveSituation.FAILED : SaveSituation.COMPLETE);
                 if (failure.isEmpty()) {
                     done.add(Objects.requireNonNull(underWay));
+                }
+                if (isJobStopped() && !jobStop.orElseThrow().isFinal()) {
+                    world.coverage().reached(SaveSituation.STOP_UNDONE);
+                    jobStop = Optional.empty();
                 }
                 underWay = null;
                 copying = false;
@@ -121,21 +133,41 @@ public final class Saver {
         }
     }
 
+    /** Whether some stage processes nothing, as far as the control log says. */
+    public boolean isJobStopped() {
+        return jobStop.filter(stop -> stop.stages() > 0).isPresent();
+    }
+
+    private void onStopChanged(Stop stop) {
+        jobStop = Optional.of(stop);
+        if (!stopped && stop.isFinal()) {
+            world.coverage().reached(SaveSituation.STOPPED_IN_THE_STORM);
+        } else if (!stopped && dice.chance(0.15)) {
+            loop.schedule(
+                    dice.uniform(0, 100 * Timeline.MILLIS),
+                    () -> client.saves(new Request.AbandonSave(stop.savepoint()), _ -> {}));
+        }
+    }
+
     public void stop() {
         stopped = true;
     }
 
     /** Once the faults have stopped, one under way must end and one more must succeed. Returns all that did. */
     public List<Savepoint> finish(Patience patience) {
-        world.timeline().runFor(World.LONGEST_DELAY_NANOS);
-        patience.await(
-                "the savepoint under way", () -> Optional.ofNullable(underWay).map(id -> id + " has not ended"));
+        awaitEnd(patience);
         int before = done.size();
         save();
         patience.await(
                 "a savepoint of a quiet job",
                 () -> done.size() > before ? Optional.empty() : Optional.of("none was completed"));
         return done.stream().map(this::manifestOf).toList();
+    }
+
+    public void awaitEnd(Patience patience) {
+        world.timeline().runFor(World.LONGEST_DELAY_NANOS);
+        patience.await(
+                "the savepoint under way", () -> Optional.ofNullable(underWay).map(id -> id + " has not ended"));
     }
 
     /** Nothing may be left of those that failed, nor of copies that were made in vain. */
@@ -201,7 +233,8 @@ public final class Saver {
     }
 
     private void save() {
-        client.save("", answer -> LOG.info("asked for a savepoint: {}", answer));
+        boolean stop = stopsTheJob && !isJobStopped() && (stopped || dice.chance(0.5));
+        client.save("", stop, answer -> LOG.info("asked for a savepoint: {}", answer));
     }
 
     private Savepoint manifestOf(SavepointId id) {

@@ -1,0 +1,28 @@
+package dev.tidewater.engine.protocol;
+
+import dev.tidewater.engine.savepoint.SavepointId;
+import dev.tidewater.engine.wire.Field;
+
+/**
+ * How far a job has been stopped for a savepoint. It is in the control log and in every assignment, so it binds every later owner.
+ *
+ * @param stages how many stages, from the first on, process nothing and send no marks
+ * @param isFinal whether the savepoint may have a manifest, so that another job may have taken over
+ */
+public record Stop(
+        @Field(1) SavepointId savepoint,
+        @Field(2) int stages,
+        @Field(3) boolean isFinal) {
+    public Stop withNextStage() {
+        return new Stop(savepoint, stages + 1, false);
+    }
+
+    public Stop asFinal() {
+        return new Stop(savepoint, stages, true);
+    }
+
+    /** Whether this is the same stop, and has come at least as far. */
+    public boolean includes(Stop other) {
+        return savepoint.equals(other.savepoint) && stages >= other.stages;
+    }
+}

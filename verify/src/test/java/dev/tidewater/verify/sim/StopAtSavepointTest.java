@@ -1,0 +1,171 @@
+package dev.tidewater.verify.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.engine.control.savepoints.Origin;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Response;
+import dev.tidewater.engine.protocol.SaveStatus;
+import dev.tidewater.engine.savepoint.Catalog;
+import dev.tidewater.engine.savepoint.Savepoint;
+import dev.tidewater.engine.savepoint.SavepointId;
+import dev.tidewater.engine.schema.JobSchema;
+import dev.tidewater.verify.sim.cluster.Cluster;
+import dev.tidewater.verify.sim.cluster.Machine;
+import dev.tidewater.verify.sim.jobs.Tallies;
+import dev.tidewater.verify.sim.world.Timeline;
+import dev.tidewater.verify.sim.world.Weather;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** The checker of the results throws at any that is repeated, whichever job publishes it. */
+class StopAtSavepointTest extends StagedTallies {
+    private final List<String> refusals = new ArrayList<>();
+
+    @Test
+    void aStopOutlastsEveryNodeAndTheNextJobRepeatsNothing() {
+        senders.start();
+        world.timeline().runFor(Timeline.SECONDS);
+        SavepointId id = complete(begin(true));
+        long published = published();
+
+        cluster.machines().forEach(Machine::losePower);
+        cluster.machines().forEach(cluster::boot);
+        world.timeline().runFor(20 * Timeline.SECONDS);
+
+        assertThat(operator.status().orElseThrow().running()).isTrue();
+        assertThat(problems()).contains("has stopped for good at savepoint " + id);
+        assertThat(published()).isEqualTo(published);
+        senders.pause(true);
+        assertThat(startFrom(originOf(id))).isEmpty();
+        serveEveryKey();
+    }
+
+    @Test
+    void aJobGoesOnIfItsSavepointFails() {
+        Runnable mend = world.weather().raise(Weather.Mishap.STORE_ERROR, 1);
+        SavepointId id = begin(true);
+        await(() -> phaseOf(id) == SaveStatus.Phase.COPYING);
+        senders.touchEveryKey();
+        world.timeline().runFor(Timeline.SECONDS);
+        assertThat(checker.missingEvent()).isPresent();
+
+        operator.client().saves(new Request.AbandonSave(id), _ -> {});
+        mend.run();
+
+        serveEveryKey();
+        await(() -> !problems().contains("savepoint"));
+    }
+
+    @Test
+    void aJobThatHasStoppedCanBeSavedAgainButNotAsAStop() {
+        SavepointId first = complete(begin(true));
+
+        assertThat(ask(then -> operator.client().save("", true, then)).refusal().orElseThrow())
+                .contains("has stopped for good at savepoint " + first);
+        SavepointId second = complete(begin(false));
+
+        assertThat(problems()).contains("has stopped for good at savepoint " + first);
+        assertThat(startFrom(originOf(second)).orElseThrow()).contains("--allow-repeats");
+    }
+
+    @Test
+    void aSavepointOfAJobThatWentOnIsRestoredIntoTheSameOutputsOnlyWithConsent() {
+        SavepointId id = complete(begin(false));
+
+        assertThat(startFrom(originOf(id)).orElseThrow())
+                .contains("did not stop at it", Tallies.RESULTS, "--allow-repeats");
+        assertThat(startFrom(originOf(id).allowingRepeats())).isEmpty();
+        serveEveryKey();
+    }
+
+    @Test
+    void aSecondJobFromTheSameSavepointNeedsConsent() {
+        SavepointId id = complete(begin(true));
+        assertThat(startFrom(originOf(id))).isEmpty();
+        serveEveryKey();
+
+        assertThat(startFrom(originOf(id)).orElseThrow()).contains("has already started from it", "--allow-repeats");
+    }
+
+    @Test
+    void aSavepointThatDoesNotNameItsOutputsNeedsConsentForATopicThatHasRecords() throws IOException {
+        SavepointId id = complete(begin(false));
+        Catalog catalog = new Catalog(cluster.store().connect("operator"));
+        Savepoint it = catalog.find(id).orElseThrow().manifest().orElseThrow();
+        catalog.publish(new Savepoint(id, it.job(), "", it.takenMillis(), it.inputs(), it.writers(), it.parts()));
+
+        assertThat(startFrom(originOf(id)).orElseThrow())
+                .contains(Tallies.RESULTS + " has had records", "--allow-repeats");
+    }
+
+    private SavepointId begin(boolean stop) {
+        return ask(then -> operator.client().save("", stop, then))
+                .latest()
+                .getFirst()
+                .id();
+    }
+
+    private SavepointId complete(SavepointId id) {
+        await(() -> phaseOf(id) == SaveStatus.Phase.DONE);
+        return id;
+    }
+
+    private SaveStatus.Phase phaseOf(SavepointId id) {
+        return ask(then -> operator.client().saves(new Request.DescribeSaves(), then))
+                .only(id)
+                .latest()
+                .getFirst()
+                .phase();
+    }
+
+    private Response.Saves ask(Consumer<Consumer<Result<Response.Saves>>> question) {
+        List<Result<Response.Saves>> answers = new ArrayList<>();
+        question.accept(answers::add);
+        await(() -> !answers.isEmpty());
+        return ((Result.Ok<Response.Saves>) answers.getFirst()).value();
+    }
+
+    private Origin originOf(SavepointId id) {
+        return new Origin(id, JobSchema.of(cluster.job(), List.of()), false, refusals::add);
+    }
+
+    /** Replaces the job with a new one. Returns why that was refused, if it was. */
+    private Optional<String> startFrom(Origin origin) {
+        cluster.machines().forEach(Machine::losePower);
+        world.timeline().runFor(Timeline.SECONDS);
+        cluster.kafka().empty(Cluster.TOPICS.control());
+        cluster.kafka().empty(Cluster.TOPICS.journal());
+        cluster.store().names().removeIf(name -> !name.startsWith("savepoint."));
+        refusals.clear();
+        cluster.startFrom(origin);
+        await(() -> !refusals.isEmpty()
+                || operator.status().filter(this::isNewAndStaffed).isPresent());
+        if (refusals.isEmpty()) {
+            operator.client().command(new Command.Rescale(scenario.workers()), _ -> {});
+        }
+        return refusals.stream().findFirst();
+    }
+
+    private boolean isNewAndStaffed(JobStatus job) {
+        return job.plan().number() == 0
+                && job.workers().size() == cluster.workers().size();
+    }
+
+    private long published() {
+        return cluster.kafka().partitions(Tallies.RESULTS).stream()
+                .mapToLong(partition -> partition.extent().end())
+                .sum();
+    }
+
+    private String problems() {
+        return operator.status().orElseThrow().problems().toString();
+    }
+}
