@@ -164,11 +164,23 @@ class ChangingInputIT {
         }
 
         create("more-ticks", 6);
+        admin.createTopics(List.of(new NewTopic("restamped", 6, (short) 1)
+                        .configs(Map.of("message.timestamp.type", "LogAppendTime"))))
+                .all()
+                .get();
+        List<String> copy =
+                List.of("savepoint", "copy-unread", savepoint, "--store=" + store, "--bootstrap=" + kafka.bootstrap());
+        assertThat(Run.tidewater((Object[]) with(copy, "--to=more-ticks")).failsInOneLine())
+                .contains("is in doubt", "--key-order");
+        assertThat(Run.tidewater((Object[]) with(copy, "--to=restamped", "--key-order=timestamps"))
+                        .failsInOneLine())
+                .contains("message.timestamp.type=CreateTime");
         assertThat(Run.tidewater(
                                 "savepoint",
                                 "copy-unread",
                                 savepoint,
                                 "--to=more-ticks",
+                                "--key-order=timestamps",
                                 "--store",
                                 store,
                                 "--bootstrap",

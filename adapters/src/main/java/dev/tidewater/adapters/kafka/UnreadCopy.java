@@ -1,6 +1,7 @@
 package dev.tidewater.adapters.kafka;
 
 import dev.tidewater.api.Partitioner;
+import dev.tidewater.engine.checkpoint.ReadEnd;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.savepoint.SavedPositions;
@@ -8,32 +9,38 @@ import dev.tidewater.engine.savepoint.Savepoint;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
-import java.util.PriorityQueue;
-import java.util.Queue;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
@@ -41,8 +48,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Copies the records that a savepoint has not read to an empty topic, each to its key's partition there.
  *
- * <p>After a topic has grown, a key's records lie in two partitions, and only their timestamps say in which order they
- * were sent. So the partitions are merged by timestamp, each in its own order, and the older partition wins a tie.
+ * <p>After a topic has grown, a key's records lie in two partitions. {@link UnreadMerge} puts them in order.
  */
 public final class UnreadCopy {
     private static final Duration POLL = Duration.ofMillis(200);
@@ -50,14 +56,56 @@ public final class UnreadCopy {
     private static final int BUFFER_BYTES = 32 << 20;
     private static final int MIN_FETCH_BYTES = 16 << 10;
 
-    /** One partition's records that are fetched and not yet copied. */
-    private record Source(TopicPartition partition, long end, Deque<ConsumerRecord<byte[], byte[]>> records) {}
+    /** One partition's unread records. */
+    private final class Source implements Iterator<ConsumerRecord<byte[], byte[]>> {
+        private final TopicPartition partition;
+        private final long end;
+        private final Deque<ConsumerRecord<byte[], byte[]>> fetched = new ArrayDeque<>();
+
+        Source(TopicPartition partition, long start, long end) {
+            this.partition = partition;
+            this.end = end;
+            consumer.seek(partition, Math.clamp(saved.firstUnread(partition.partition()), start, end));
+        }
+
+        @Override
+        public boolean hasNext() {
+            long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
+            while (fetched.isEmpty() && consumer.position(partition) < end) {
+                long before = consumer.position(partition);
+                fetch();
+                if (consumer.position(partition) > before) {
+                    deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
+                } else if (System.nanoTime() - deadlineNanos > 0) {
+                    throw new KafkaException(partition + " gives nothing at offset " + before);
+                }
+            }
+            return !fetched.isEmpty();
+        }
+
+        @Override
+        public ConsumerRecord<byte[], byte[]> next() {
+            return fetched.remove();
+        }
+
+        private void fetch() {
+            consumer.resume(List.of(partition));
+            for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL)) {
+                int hash = record.key() == null ? 0 : Keys.hash(record.key());
+                if (record.offset() < end && !saved.hasRead(partition.partition(), hash, record.offset())) {
+                    fetched.add(record);
+                }
+            }
+            consumer.pause(List.of(partition));
+        }
+    }
 
     private final Admin admin;
     private final KafkaConsumer<byte[], byte[]> consumer;
     private final KafkaProducer<byte[], byte[]> producer;
     private final SavedPositions saved;
     private final AtomicReference<@Nullable Exception> failure = new AtomicReference<>();
+    private long copied;
 
     private UnreadCopy(
             Admin admin,
@@ -82,6 +130,7 @@ public final class UnreadCopy {
             SavedPositions saved,
             Partitioner partitioner,
             String target,
+            KeyOrder order,
             Consumer<List<String>> onLoss) {
         Map<String, Object> config = new HashMap<>(clientConfig);
         Map<String, Object> reading = new HashMap<>(config);
@@ -93,6 +142,10 @@ public final class UnreadCopy {
         reading.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 10);
         Map<String, Object> writing = new HashMap<>(config);
         writing.put("max.request.size", Topics.MAX_RECORD_BYTES);
+        writing.put("enable.idempotence", true);
+        writing.put("acks", "all");
+        // A batch that a broker refuses, as the leader of a new topic may, could be overtaken by the next.
+        writing.put("max.in.flight.requests.per.connection", 1);
         try (Admin admin = Admin.create(config)) {
             Map<String, TopicDescription> topics = admin.describeTopics(Set.copyOf(List.of(input.topic(), target)))
                     .allTopicNames()
@@ -114,15 +167,14 @@ public final class UnreadCopy {
                         target,
                         Objects.requireNonNull(topics.get(target)).partitions().size());
                 return new UnreadCopy(admin, consumer, producer, saved)
-                        .copy(partitionsOf(input.topic(), partitions), to, partitioner, onLoss);
+                        .copy(partitionsOf(input.topic(), partitions), to, partitioner, order, onLoss);
             }
         } catch (OffsetOutOfRangeException e) {
-            throw new KafkaSetupException(
-                    "records of " + e.partitions()
-                            + " were deleted during the copy. Lengthen the topic's retention, and copy to an empty topic again");
+            throw new KafkaSetupException("records of " + e.partitions()
+                    + " were deleted during the copy. Lengthen the topic's retention, and copy to a new topic again");
         } catch (KafkaException | ExecutionException e) {
             throw new KafkaSetupException("the copy from " + input.topic() + " to " + target + " failed: "
-                    + e.getMessage() + ". Both topics must exist, and another attempt needs an empty one again");
+                    + e.getMessage() + ". Both topics must exist, and another attempt needs a new one");
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new KafkaSetupException("the copy was interrupted");
@@ -130,11 +182,15 @@ public final class UnreadCopy {
     }
 
     private long copy(
-            List<TopicPartition> from, List<TopicPartition> to, Partitioner partitioner, Consumer<List<String>> onLoss)
+            List<TopicPartition> from,
+            List<TopicPartition> to,
+            Partitioner partitioner,
+            KeyOrder order,
+            Consumer<List<String>> onLoss)
             throws ExecutionException, InterruptedException {
-        if (!consumer.beginningOffsets(to).equals(highWatermarks(to))) {
-            throw new KafkaSetupException("topic " + to.getFirst().topic()
-                    + " is not empty, and its records would come before older ones. Copy to a new topic");
+        if (highWatermarks(to).values().stream().anyMatch(end -> end > 0)) {
+            throw new KafkaSetupException(
+                    "topic " + to.getFirst().topic() + " is not empty, or has had records before. Copy to a new topic");
         }
         Map<TopicPartition, Long> starts = consumer.beginningOffsets(from);
         Map<TopicPartition, Long> ends = highWatermarks(from);
@@ -146,32 +202,53 @@ public final class UnreadCopy {
             long start = Objects.requireNonNull(starts.get(partition));
             long end = Objects.requireNonNull(ends.get(partition));
             saved.lossIn(partition.topic(), partition.partition(), start, end).ifPresent(losses::add);
-            consumer.seek(partition, Math.clamp(saved.firstUnread(partition.partition()), start, end));
+            saved.readEndsOf(partition.partition()).stream()
+                    .filter(read -> read.offset() > start && read.offset() <= end)
+                    .flatMap(read -> lostTail(consumer, partition, read).stream())
+                    .findFirst()
+                    .ifPresent(losses::add);
         }
         if (!losses.isEmpty()) {
             onLoss.accept(losses);
         }
-        Queue<Source> sources = new PriorityQueue<>(Comparator.<Source>comparingLong(
-                        source -> source.records().element().timestamp())
-                .thenComparingInt(source -> source.partition().partition()));
-        from.forEach(partition -> refill(
-                new Source(partition, Objects.requireNonNull(ends.get(partition)), new ArrayDeque<>()), sources));
-        long copied = 0;
-        while (!sources.isEmpty() && failure.get() == null) {
-            Source source = sources.remove();
-            send(source.records().remove(), to, partitioner);
-            copied++;
-            refill(source, sources);
-        }
+        UnreadMerge merge = new UnreadMerge(saved.partitions(), from.size(), partitioner, index -> {
+            TopicPartition partition = from.get(index);
+            return new Source(
+                    partition,
+                    Objects.requireNonNull(starts.get(partition)),
+                    Objects.requireNonNull(ends.get(partition)));
+        });
+        long nowMillis = System.currentTimeMillis();
+        LongSummaryStatistics ages = new LongSummaryStatistics();
+        LongSummaryStatistics sizes = new LongSummaryStatistics();
+        merge.survey(order, record -> {
+            ages.accept(record.timestamp() < 0 ? 0 : nowMillis - record.timestamp());
+            sizes.accept(UnreadMerge.bytesOf(record));
+        });
+        requireKept(from.getFirst().topic(), to.getFirst().topic(), Math.max(0, ages.getMax()), sizes.getSum());
+        merge.forEach(record -> send(record, to, partitioner));
         producer.flush();
-        if (failure.get() != null) {
-            throw new KafkaException(String.valueOf(failure.get()));
+        requireNoFailure();
+        if (copied != sizes.getCount()) {
+            throw UnreadMerge.changed();
         }
         if (!highWatermarks(from).equals(ends)) {
             throw new KafkaSetupException("topic " + from.getFirst().topic()
                     + " got more records during the copy. Stop its producers, and copy to a new topic again");
         }
         return copied;
+    }
+
+    /** Shows a loss even if the log has grown over it. The consumer must have the partition, and reset no offsets by itself. */
+    static Optional<String> lostTail(KafkaConsumer<?, ?> consumer, TopicPartition partition, ReadEnd read) {
+        try {
+            consumer.seek(partition, new OffsetAndMetadata(read.offset(), Optional.of(read.leaderEpoch()), ""));
+            consumer.position(partition);
+            return Optional.empty();
+        } catch (LogTruncationException e) {
+            return Optional.of(partition + ": it has lost records that had been read, before offset " + read.offset()
+                    + ". They stay in the state, and those that have taken their offsets are skipped");
+        }
     }
 
     /** The consumer's own end offsets stop at the first open transaction. */
@@ -197,32 +274,35 @@ public final class UnreadCopy {
         });
     }
 
-    /** Puts a source among those that take turns, unless it has no unread record left. */
-    private void refill(Source source, Queue<Source> sources) {
-        TopicPartition partition = source.partition();
-        long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
-        while (source.records().isEmpty() && consumer.position(partition) < source.end()) {
-            long before = consumer.position(partition);
-            consumer.resume(List.of(partition));
-            for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL)) {
-                int hash = record.key() == null ? 0 : Keys.hash(record.key());
-                if (!saved.hasRead(partition.partition(), hash, record.offset())) {
-                    source.records().add(record);
-                }
-            }
-            consumer.pause(List.of(partition));
-            if (consumer.position(partition) > before) {
-                deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
-            } else if (System.nanoTime() - deadlineNanos > 0) {
-                throw new KafkaException(partition + " gives nothing at offset " + before);
-            }
+    private void requireKept(String source, String target, long oldestAgeMillis, long bytes)
+            throws ExecutionException, InterruptedException {
+        List<String> corrections =
+                settingsOf(target).corrections(settingsOf(source).isCompacted(), oldestAgeMillis, bytes);
+        if (!corrections.isEmpty()) {
+            throw new KafkaSetupException(
+                    "topic " + target + " could lose the copies or their timestamps, and nothing was copied. Set "
+                            + String.join(", ", corrections) + " on it until the new job has read them");
         }
-        if (!source.records().isEmpty()) {
-            sources.add(source);
+    }
+
+    private CopyTarget settingsOf(String topic) throws ExecutionException, InterruptedException {
+        ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+        Config config = Objects.requireNonNull(
+                admin.describeConfigs(List.of(resource)).all().get().get(resource));
+        return new CopyTarget(config.entries().stream()
+                .filter(entry -> entry.value() != null)
+                .collect(Collectors.toMap(ConfigEntry::name, ConfigEntry::value)));
+    }
+
+    private void requireNoFailure() {
+        if (failure.get() != null) {
+            throw new KafkaException(String.valueOf(failure.get()));
         }
     }
 
     private void send(ConsumerRecord<byte[], byte[]> record, List<TopicPartition> to, Partitioner partitioner) {
+        requireNoFailure();
+        copied++;
         byte[] key = record.key();
         int home = key == null || partitioner == Partitioner.NONE
                 ? record.partition() % to.size()

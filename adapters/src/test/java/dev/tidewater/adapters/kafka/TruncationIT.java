@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
+import dev.tidewater.engine.checkpoint.ReadEnd;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
@@ -13,8 +14,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -58,6 +64,18 @@ class TruncationIT {
             Records later = ((Result.Ok<Records>) readOn(kafka, partition, 2, lostEpoch)).value();
             assertThat(later.nextOffset()).isEqualTo(8);
             assertThat(later.leaderEpoch()).isGreaterThan(lostEpoch);
+
+            Map<String, Object> config =
+                    Map.of("bootstrap.servers", kafka.brokers.getFirst().address(), "auto.offset.reset", "none");
+            try (var consumer = new KafkaConsumer<>(config, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
+                TopicPartition copied = new TopicPartition(partition.topic(), 0);
+                consumer.assign(List.of(copied));
+                consumer.pause(List.of(copied));
+                assertThat(UnreadCopy.lostTail(consumer, copied, new ReadEnd(5, lostEpoch)))
+                        .isPresent();
+                assertThat(UnreadCopy.lostTail(consumer, copied, new ReadEnd(2, lostEpoch)))
+                        .isEmpty();
+            }
         }
     }
 

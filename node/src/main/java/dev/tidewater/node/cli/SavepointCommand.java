@@ -1,6 +1,7 @@
 package dev.tidewater.node.cli;
 
 import dev.tidewater.adapters.kafka.KafkaSetupException;
+import dev.tidewater.adapters.kafka.KeyOrder;
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.savepoint.SavepointId;
 import dev.tidewater.node.document.SavepointInfo;
@@ -206,6 +207,12 @@ final class SavepointCommand {
                             description = "Goes on without the unread records that the input no longer has.")
                     boolean skipLostInput,
             @Option(
+                            names = "--key-order",
+                            paramLabel = "partitions|timestamps",
+                            description =
+                                    "What orders a key's records from its old and new partitions, if the two disagree.")
+                    Optional<String> keyOrder,
+            @Option(
                             names = "--store",
                             required = true,
                             paramLabel = "LOCATION",
@@ -227,11 +234,21 @@ final class SavepointCommand {
                             stage,
                             new KafkaAccess(bootstrap, kafkaConfig).clientConfig(),
                             to,
+                            keyOrder.map(SavepointCommand::keyOrderOf).orElse(KeyOrder.AGREED),
                             losses -> reportLosses(losses, skipLostInput));
             System.out.println("Copied " + copied + " records to " + to + ".");
         } catch (IOException | KafkaSetupException e) {
             throw new ProblemException(String.valueOf(e.getMessage()), e);
         }
+    }
+
+    private static KeyOrder keyOrderOf(String text) {
+        return switch (text) {
+            case "partitions" -> KeyOrder.PARTITIONS;
+            case "timestamps" -> KeyOrder.TIMESTAMPS;
+            default ->
+                throw new ProblemException("--key-order is 'partitions' or 'timestamps', and not '" + text + "'");
+        };
     }
 
     private static void reportLosses(List<String> losses, boolean accepted) {

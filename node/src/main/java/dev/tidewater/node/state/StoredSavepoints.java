@@ -1,5 +1,6 @@
 package dev.tidewater.node.state;
 
+import dev.tidewater.adapters.kafka.KeyOrder;
 import dev.tidewater.adapters.kafka.UnreadCopy;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Partitioner;
@@ -89,6 +90,7 @@ public final class StoredSavepoints {
             Optional<String> stage,
             Map<String, String> kafkaConfig,
             String target,
+            KeyOrder order,
             Consumer<List<String>> onLoss)
             throws IOException {
         Savepoint savepoint = manifest(id);
@@ -105,7 +107,7 @@ public final class StoredSavepoints {
         Partitioner partitioner =
                 savepoint.writers().getLast().partitionerOf(input.stage()).orElseThrow();
         SavedPositions saved = new SavedPositions(savepoint, savepoint.inputs().indexOf(input));
-        return UnreadCopy.run(kafkaConfig, input, saved, partitioner, target, onLoss);
+        return UnreadCopy.run(kafkaConfig, input, saved, partitioner, target, order, onLoss);
     }
 
     private Catalog.Entry entryOf(SavepointId id) throws IOException {

@@ -106,6 +106,22 @@ class StopAtSavepointTest extends StagedTallies {
                 .contains(Tallies.RESULTS + " has had records", "--allow-repeats");
     }
 
+    @Test
+    void aFreshInputThatHasLostItsBeginningIsRefused() {
+        SavepointId id = complete(begin(true));
+        cluster.machines().forEach(Machine::losePower);
+        cluster.kafka().recreate(Tallies.INPUT, scenario.partitions());
+        senders.touchEveryKey();
+        world.timeline().runFor(Timeline.SECONDS);
+        cluster.kafka().partitions(Tallies.INPUT).getFirst().trim(1);
+        JobSchema schema = JobSchema.of(cluster.job(), List.of());
+
+        assertThat(startFrom(new Origin(id, schema, true, refusals::add)).orElseThrow())
+                .contains("tallied-0: offsets 0 to 0 were deleted unread", "--skip-lost-input");
+        assertThat(startFrom(new Origin(id, schema, true, true, false, refusals::add)))
+                .isEmpty();
+    }
+
     private SavepointId begin(boolean stop) {
         return ask(then -> operator.client().save("", stop, then))
                 .latest()

@@ -114,7 +114,10 @@ final class StageStart {
     /** What can be told without reading any record. */
     Optional<String> obstacle(boolean skipLostInput) {
         if (mode != Mode.RESUME) {
-            return Optional.empty();
+            return loss().filter(_ -> !skipLostInput)
+                    .map(loss ->
+                            "its new input has lost records from its beginning. To accept the following, give --skip-lost-input. "
+                                    + loss);
         }
         Savepoint.Input was = savepoint.inputs().get(number);
         Layout.Input now = layout.inputs().get(number);
@@ -149,9 +152,9 @@ final class StageStart {
                 .map(named -> unnamed > 0 ? named + ". " + unnamed + " more partitions have lost records" : named);
     }
 
-    /** One sentence for each partition that lacks a saved offset. */
+    /** One sentence for each partition that lacks a saved offset or, in another topic, its beginning. */
     List<String> losses() {
-        return IntStream.range(0, mode == Mode.RESUME ? partitions() : 0)
+        return IntStream.range(0, mode == Mode.INTERNAL ? 0 : partitions())
                 .mapToObj(this::lossIn)
                 .flatMap(Optional::stream)
                 .toList();
@@ -159,6 +162,11 @@ final class StageStart {
 
     private Optional<String> lossIn(int partition) {
         Log.Extent extent = extentOf(partition);
+        if (mode != Mode.RESUME) {
+            return Optional.of("%s-%d: offsets 0 to %d were deleted unread, and are never processed"
+                            .formatted(sourceOf(partition).topic(), partition, extent.start() - 1))
+                    .filter(_ -> extent.start() > 0);
+        }
         return saved.lossIn(sourceOf(partition).topic(), partition, extent.start(), extent.end());
     }
 
