@@ -197,6 +197,8 @@ public final class UnreadCopy {
         requireNoOpenTransaction(ends);
         consumer.assign(from);
         consumer.pause(from);
+        // The consumer does nothing for any partition until each has a position.
+        starts.forEach(consumer::seek);
         List<String> losses = new ArrayList<>();
         for (TopicPartition partition : from) {
             long start = Objects.requireNonNull(starts.get(partition));
@@ -246,6 +248,7 @@ public final class UnreadCopy {
             consumer.position(partition);
             return Optional.empty();
         } catch (LogTruncationException e) {
+            consumer.seek(partition, read.offset());
             return Optional.of(partition + ": it has lost records that had been read, before offset " + read.offset()
                     + ". They stay in the state, and those that have taken their offsets are skipped");
         }

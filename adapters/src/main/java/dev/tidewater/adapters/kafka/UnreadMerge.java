@@ -34,7 +34,7 @@ final class UnreadMerge {
     private static final long MAX_BYTES_SET_ASIDE = 256 << 20;
 
     /** For the objects that hold a record. */
-    private static final int RECORD_OVERHEAD_BYTES = 256;
+    private static final long RECORD_OVERHEAD_BYTES = 256;
 
     private record Place(ByteBuffer key, int partition) {}
 
@@ -88,11 +88,13 @@ final class UnreadMerge {
                 }
             });
         }
-        splitKeys.forEach((bytes, key) -> {
-            key.sortBy(partition -> ageOf(bytes.array(), partition));
+        splitKeys.forEach((buffer, key) -> {
+            byte[] bytes = new byte[buffer.remaining()];
+            buffer.get(0, bytes);
+            key.sortBy(partition -> ageOf(bytes, partition));
             key.disagreement().filter(_ -> order == KeyOrder.AGREED).ifPresent(evidence -> {
                 throw new KafkaSetupException(
-                        "the order of the key '" + new String(bytes.array(), StandardCharsets.UTF_8)
+                        "the order of the key '" + new String(bytes, StandardCharsets.UTF_8)
                                 + "' is in doubt, and nothing was copied. It has " + evidence
                                 + ". If each key has one producer, give --key-order partitions, which puts a key's old partition first."
                                 + " If a key has several, and its timestamps say when its records were sent, give --key-order timestamps");
