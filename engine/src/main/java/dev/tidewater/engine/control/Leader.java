@@ -10,6 +10,7 @@ import dev.tidewater.engine.control.log.Member;
 import dev.tidewater.engine.control.log.Tenure;
 import dev.tidewater.engine.control.membership.Admissions;
 import dev.tidewater.engine.control.membership.Assignments;
+import dev.tidewater.engine.control.membership.Challenges;
 import dev.tidewater.engine.control.membership.ClosingTerms;
 import dev.tidewater.engine.control.membership.FailureDetector;
 import dev.tidewater.engine.control.membership.Roster;
@@ -61,6 +62,7 @@ final class Leader implements Exchange.Handler {
     private final Planning planning;
     private final Collector collector;
     private final Markers markers;
+    private final Challenges challenges;
     private final JournalWatch journal;
     private final JournalReplacer journalReplacer;
 
@@ -76,10 +78,11 @@ final class Leader implements Exchange.Handler {
         this.decisions = context.decisions();
         this.roster = new Roster(context);
         this.markers = new Markers(unguarded, guard, generation);
+        this.challenges = new Challenges(context, roster, generation);
         this.savepoints = new SavepointTaker(context, roster, guard);
         StoreAudit audit = new StoreAudit(context, roster, guard, markers, savepoints::failIfItNeeds);
         this.collector = new Collector(context, roster, audit);
-        this.admissions = new Admissions(context, collector::jobRoots);
+        this.admissions = new Admissions(context, challenges, collector::jobRoots);
         this.assignments = new Assignments(context, roster);
         this.detector = new FailureDetector(context, roster, admissions, this::fence);
         this.closingTerms = new ClosingTerms(context);
@@ -113,6 +116,7 @@ final class Leader implements Exchange.Handler {
         });
         context.exchange().handleWith(leader);
         leader.markers.start(site);
+        leader.challenges.start();
         leader.journal.start();
         leader.collector.start();
         leader.savepoints.start();
@@ -144,6 +148,7 @@ final class Leader implements Exchange.Handler {
                     Message.Handover _,
                     Message.Trial _,
                     Message.ExpectMarker _,
+                    Message.Challenge _,
                     Message.LostRuns _,
                     Message.DetachSavepoint _,
                     Message.Unfit _ -> {}

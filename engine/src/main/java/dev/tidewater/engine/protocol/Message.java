@@ -154,6 +154,10 @@ public sealed interface Message {
     @Case(15)
     record ExpectMarker(@Field(1) long nonce, @Field(2) StoreMarker marker) implements Notice {}
 
+    /** Controller to worker, admitted or not: the leader's store has this challenge or a later one. */
+    @Case(70)
+    record Challenge(@Field(1) long nonce, @Field(2) StoreChallenge challenge) implements Notice {}
+
     /** Controller to worker: some of the runs that the job needs and the store lacks; none only if it lacks none. */
     @Case(16)
     record LostRuns(@Field(1) long nonce, @Field(2) List<Run> runs) implements Notice {}

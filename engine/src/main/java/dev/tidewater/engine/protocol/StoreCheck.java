@@ -9,10 +9,12 @@ import java.util.Optional;
  * @param found the latest marker that it has looked for with success
  * @param wrong whether the store's last answer showed that it is not the job's
  * @param problem what to tell an operator, if the store is wrong, failing or slow
+ * @param met the latest challenge that it has found
  */
 public record StoreCheck(
         @Field(1) Optional<StoreMarker> found,
         @Field(2) boolean wrong,
-        @Field(3) Optional<String> problem) {
-    public static final StoreCheck NONE = new StoreCheck(Optional.empty(), false, Optional.empty());
+        @Field(3) Optional<String> problem,
+        @Field(70) Optional<StoreChallenge> met) {
+    public static final StoreCheck NONE = new StoreCheck(Optional.empty(), false, Optional.empty(), Optional.empty());
 }

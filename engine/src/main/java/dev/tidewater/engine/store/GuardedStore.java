@@ -4,6 +4,7 @@ import dev.tidewater.engine.port.Disk;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Store;
 import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.protocol.StoreChallenge;
 import dev.tidewater.engine.protocol.StoreMarker;
 import java.io.IOException;
 import java.util.Collection;
@@ -36,6 +37,10 @@ final class GuardedStore implements Store {
     private volatile Optional<StoreMarker> expected = Optional.empty();
     private volatile Optional<String> mismatch = Optional.empty();
 
+    private volatile Optional<StoreChallenge> challenge = Optional.empty();
+    private volatile Optional<StoreChallenge> met = Optional.empty();
+    private volatile boolean needsChallenge;
+
     GuardedStore(Store store) {
         this.store = store;
     }
@@ -46,6 +51,22 @@ final class GuardedStore implements Store {
 
     void expect(StoreMarker marker) {
         expected = Optional.of(marker);
+    }
+
+    void expect(StoreChallenge next) {
+        challenge = Optional.of(next);
+    }
+
+    Optional<StoreChallenge> challenge() {
+        return challenge;
+    }
+
+    Optional<StoreChallenge> met() {
+        return met;
+    }
+
+    void requireChallenge() {
+        needsChallenge = true;
     }
 
     /** Why the store was not the job's when it last answered, if it was not. */
@@ -63,14 +84,35 @@ final class GuardedStore implements Store {
         if (size(marker.name()).isEmpty()) {
             List<String> markers = list(marker.prefix());
             if (!marker.isMetBy(markers)) {
-                String why = "the store " + location() + " is not the one that job " + marker.instance() + " uses: "
-                        + (markers.isEmpty() ? "it has no marker of that job" : "it is a copy that is out of date");
-                mismatch = Optional.of(why);
-                throw new IOException(why);
+                throw wrongStore(
+                        marker,
+                        markers.isEmpty() ? "it has no marker of that job" : "it is a copy that is out of date");
             }
+        }
+        Optional<StoreChallenge> open = challenge;
+        if (open.isPresent() && !open.equals(met)) {
+            answer(open.get(), marker);
         }
         mismatch = Optional.empty();
         return marker;
+    }
+
+    /** A later marker overrules a challenge, whose leader may itself have had a copy. */
+    private void answer(StoreChallenge open, StoreMarker marker) throws IOException {
+        if (size(open.name()).isPresent()
+                || open.isMetBy(list(open.prefix()))
+                || open.successor().isMetBy(list(marker.prefix()))) {
+            met = Optional.of(open);
+        } else if (open.marker().isAtLeast(marker)) {
+            throw wrongStore(
+                    marker, "it lacks what the leading controller has just written, so one of the two has a copy");
+        }
+    }
+
+    private IOException wrongStore(StoreMarker marker, String evidence) {
+        String why = "the store " + location() + " is not the one that job " + marker.instance() + " uses: " + evidence;
+        mismatch = Optional.of(why);
+        return new IOException(why);
     }
 
     /** A mount can change during an upload. It would have to change twice for the marker and then the object to be found. */
@@ -78,6 +120,11 @@ final class GuardedStore implements Store {
     public void upload(String name, Disk disk, long size) throws IOException {
         if (mismatch.isPresent()) {
             verify();
+        }
+        if (needsChallenge && met.isEmpty()) {
+            throw new IOException(
+                    "the store " + location()
+                            + " may be a copy, since no controller has been able to write to the job's own since this worker joined");
         }
         track("an upload", size, () -> {
             store.upload(name, disk, size);

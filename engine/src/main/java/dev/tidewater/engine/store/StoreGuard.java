@@ -4,6 +4,7 @@ import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.protocol.StoreChallenge;
 import dev.tidewater.engine.protocol.StoreCheck;
 import dev.tidewater.engine.protocol.StoreMarker;
 import java.io.IOException;
@@ -44,7 +45,7 @@ public final class StoreGuard {
         this.tickedNanos = outer.loop().nanos();
     }
 
-    /** @param onProbed runs whenever {@link #check} has found a marker that it had not found before */
+    /** @param onProbed runs whenever {@link #check} has found a marker or a challenge that it had not found before */
     public static StoreGuard start(Ports ports, Settings settings, Runnable onProbed) {
         StoreGuard guard = new StoreGuard(ports, settings, onProbed);
         guard.tick();
@@ -64,6 +65,20 @@ public final class StoreGuard {
         }
     }
 
+    /** The store must have this challenge or a later one, until the marker is replaced. */
+    public void expect(StoreChallenge challenge) {
+        if (store.challenge().filter(known -> known.isAtLeast(challenge)).isEmpty()) {
+            store.expect(challenge);
+            expect(challenge.marker());
+            probe();
+        }
+    }
+
+    /** From now on no upload counts before some challenge has been met. */
+    public void requireChallenge() {
+        store.requireChallenge();
+    }
+
     /** Throws unless the store is the job's now. It blocks, so it belongs in a task. */
     public void verify() throws IOException {
         store.verify();
@@ -75,7 +90,8 @@ public final class StoreGuard {
                 found,
                 mismatch.isPresent(),
                 mismatch.map(why -> why + ". Correct --store, or mount it")
-                        .or(() -> delay.or(() -> failure).map(why -> "the store " + store.location() + " " + why)));
+                        .or(() -> delay.or(() -> failure).map(why -> "the store " + store.location() + " " + why)),
+                store.met());
     }
 
     private void tick() {
@@ -122,12 +138,14 @@ public final class StoreGuard {
         }
         probing = true;
         probedNanos = ports.loop().nanos();
+        Optional<StoreChallenge> challenge = store.challenge();
+        Optional<StoreChallenge> met = store.met();
         // The pool for upkeep may be full of uploads, and its threads are the first to starve on a busy machine.
         ports.tasks().submit(Tasks.Kind.RECOVERY, store::verify, result -> {
             probing = false;
             switch (result) {
                 case Result.Ok<StoreMarker>(StoreMarker marker) -> {
-                    boolean isNews = !found.equals(Optional.of(marker));
+                    boolean isNews = !found.equals(Optional.of(marker)) || !met.equals(store.met());
                     found = Optional.of(marker);
                     failure = Optional.empty();
                     if (isNews) {
@@ -135,7 +153,11 @@ public final class StoreGuard {
                     }
                 }
                 case Result.Failed<StoreMarker> failed ->
-                    failure = Optional.of("fails: " + failed.detail().replaceAll("n\\d+\\.g\\d+", "*"));
+                    failure = Optional.of(
+                            "fails: " + failed.detail().replaceAll("n\\d+\\.g\\d+|g\\d+\\.n\\d+\\.m\\d+", "*"));
+            }
+            if (!challenge.equals(store.challenge()) && !store.challenge().equals(store.met())) {
+                probe();
             }
         });
     }

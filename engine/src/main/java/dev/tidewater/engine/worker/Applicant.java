@@ -7,6 +7,7 @@ import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Exchange;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.protocol.StoreChallenge;
 import dev.tidewater.engine.protocol.StoreMarker;
 import dev.tidewater.engine.store.StoreGuard;
 import java.util.List;
@@ -48,6 +49,7 @@ final class Applicant implements Exchange.Handler {
         this.life = life;
         this.loop = life.ports().loop();
         this.guard = StoreGuard.start(life.ports(), settings, this::ask);
+        guard.requireChallenge();
         this.settings = settings;
         this.exchange = exchange;
         this.controllers = controllers;
@@ -91,6 +93,8 @@ final class Applicant implements Exchange.Handler {
                 trial.run(samples, this::putOffNextTrial, this::onTried);
             case Message.ExpectMarker(long nonce, StoreMarker marker)
             when nonce == join.nonce() -> guard.expect(marker);
+            case Message.Challenge(long nonce, StoreChallenge challenge)
+            when nonce == join.nonce() -> guard.expect(challenge);
             default -> {}
         }
     }

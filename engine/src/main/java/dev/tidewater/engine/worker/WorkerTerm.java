@@ -19,6 +19,7 @@ import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Stance;
+import dev.tidewater.engine.protocol.StoreChallenge;
 import dev.tidewater.engine.protocol.StoreMarker;
 import dev.tidewater.engine.protocol.TermFigures;
 import dev.tidewater.engine.protocol.Topics;
@@ -196,12 +197,15 @@ final class WorkerTerm implements Exchange.Handler {
             when nonce == facilities.admission().nonce() -> end(Ending.FENCED);
             case Message.ExpectMarker(long nonce, StoreMarker marker)
             when nonce == facilities.admission().nonce() -> guard.expect(marker);
+            case Message.Challenge(long nonce, StoreChallenge challenge)
+            when nonce == facilities.admission().nonce() -> guard.expect(challenge);
             case Message.LostRuns(long nonce, List<Run> runs)
             when nonce == facilities.admission().nonce() -> repairs.onLost(runs);
             case Message.DetachSavepoint(long nonce)
             when nonce == facilities.admission().nonce() -> facilities.shelf().detachSavepoint();
             case Message.Handover _,
                     Message.ExpectMarker _,
+                    Message.Challenge _,
                     Message.LostRuns _,
                     Message.DetachSavepoint _,
                     Message.Evicted _,

@@ -64,6 +64,69 @@ class WrongStoreTest extends StagedJob {
     }
 
     @Test
+    void workersThatAreRestartedOnTheOldPlaceOfAMovedStoreAreKeptOut() {
+        cluster.machines().forEach(Machine::losePower);
+        NavigableMap<String, byte[]> copy = store.copy();
+        Set<String> copied = Set.copyOf(copy.keySet());
+        List<Runnable> mends = cluster.workers().stream()
+                .map(worker -> store.mount(worker.host(), copy))
+                .toList();
+        cluster.machines().forEach(cluster::boot);
+        senders.touchEveryKey();
+        world.timeline()
+                .runFor(scenario.settings().snapshotAge().plusSeconds(30).toNanos());
+
+        assertThat(copy.keySet()).isEqualTo(copied);
+        assertThat(exactlyOnce.missing()).isPresent();
+        awaitProblem("cannot join: the store sim://store is not the one");
+
+        mends.forEach(Runnable::run);
+        serveEveryKey();
+    }
+
+    @Test
+    void aCopyThatHasTakenARunIsFoundOutAndTheRunIsPutBack() {
+        String id = workers()
+                .filter(worker -> !worker.ranges().isEmpty())
+                .findFirst()
+                .orElseThrow()
+                .info()
+                .id();
+        cluster.controllers().forEach(Machine::losePower);
+        NavigableMap<String, byte[]> copy = store.copy();
+        Set<String> copied = Set.copyOf(copy.keySet());
+        Runnable mend = store.mount(id, copy);
+        snapshotUntil(() -> !copied.containsAll(copy.keySet()));
+        cluster.controllers().forEach(cluster::boot);
+
+        awaitProblem("on " + id, "one of the two has a copy");
+
+        mend.run();
+        progress.await("the job to be well", progress::unrest);
+        for (Machine machine : cluster.machines()) {
+            machine.losePower();
+            machine.disk().wipe();
+            cluster.boot(machine);
+        }
+        serveEveryKey();
+    }
+
+    @Test
+    void aWorkerThatJoinsWhileNoChallengeCanBeWrittenUploadsNothingUntilItHasMetOne() {
+        cluster.machines().forEach(Machine::losePower);
+        Runnable mend = world.weather().cut(controllerHosts(), Set.of(Weather.STORE));
+        List<String> before = store.runs();
+        cluster.machines().forEach(cluster::boot);
+        serveEveryKey();
+        world.timeline()
+                .runFor(scenario.settings().snapshotAge().plusSeconds(10).toNanos());
+        assertThat(store.runs()).isEqualTo(before);
+
+        mend.run();
+        await("a snapshot", () -> !before.containsAll(store.runs()));
+    }
+
+    @Test
     void aSpareWhoseMountHasVanishedGetsNoRanges() {
         String spare = workers()
                 .filter(worker -> worker.role() == JobStatus.Role.SPARE)

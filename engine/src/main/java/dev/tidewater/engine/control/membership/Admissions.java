@@ -51,10 +51,10 @@ public final class Admissions {
     private long lastAdmissionNanos;
 
     /** @param roots gives the checkpoints that new code is tried on, unless it cannot tell just now */
-    public Admissions(LeaderContext context, Supplier<Optional<List<Checkpoint>>> roots) {
+    public Admissions(LeaderContext context, Challenges challenges, Supplier<Optional<List<Checkpoint>>> roots) {
         this.vetting = new Vetting(context, roots);
         this.obstacle = new Obstacle(context.ports().loop());
-        this.storeVetting = new StoreVetting(context);
+        this.storeVetting = new StoreVetting(context, challenges);
         this.context = context;
         this.log = context.ports().log();
         this.lastAdmissionNanos = context.nanos();

@@ -8,6 +8,7 @@ import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Store;
 import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.StoreChallenge;
 import dev.tidewater.engine.protocol.StoreMarker;
 import dev.tidewater.engine.savepoint.OneFile;
 import dev.tidewater.engine.store.StoreGuard;
@@ -65,7 +66,7 @@ public final class Markers {
         return failure;
     }
 
-    /** Replaces the marker, and deletes the old ones among these objects. The last but one stays, for listings under way. */
+    /** Replaces the marker, and deletes the old markers and challenges among these objects. The last but one stays, for listings under way. */
     void advance(Collection<String> objects) {
         if (writing) {
             return;
@@ -74,8 +75,9 @@ public final class Markers {
         StoreMarker next = current.next(generation);
         List<String> old = objects.stream()
                 .filter(name -> StoreMarker.parse(name)
-                        .filter(marker -> marker.number() < current.number())
-                        .isPresent())
+                                .filter(marker -> marker.number() < current.number())
+                                .isPresent()
+                        || StoreChallenge.precedes(name, current))
                 .toList();
         // An earlier leader may have written a later marker to an accepted store, and died before it could log it.
         StoreMarker found = objects.stream()
