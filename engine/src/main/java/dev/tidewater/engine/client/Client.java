@@ -9,6 +9,7 @@ import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.Exchange;
 import dev.tidewater.engine.protocol.Grant;
+import dev.tidewater.engine.protocol.JobId;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Observation;
 import dev.tidewater.engine.protocol.ReadAnswer;
@@ -24,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -50,6 +52,9 @@ public final class Client {
     private final Map<String, Routes> routes = new HashMap<>();
 
     private String instance = "";
+
+    /** The job that the routes are of. */
+    private Optional<JobId> routedJob = Optional.empty();
 
     /** The owners of those of a stage's partitions that have been asked for. */
     private record Routes(Partitioner partitioner, int partitions, Map<Integer, List<Grant.Source>> owners) {
@@ -82,8 +87,17 @@ public final class Client {
 
     /** Reads any stage's view or cells, with the same guarantees. */
     public void read(Request.Read request, Consumer<Result<ReadAnswer>> then) {
+        read(request, () -> true, then);
+    }
+
+    /** @param isWanted once it is false, the read is not tried again, and may never be answered */
+    public void read(Request.Read request, BooleanSupplier isWanted, Consumer<Result<ReadAnswer>> then) {
         this.<Response.Value>persist(
-                attempt -> tryRead(request, attempt),
+                attempt -> {
+                    if (isWanted.getAsBoolean()) {
+                        tryRead(request, attempt);
+                    }
+                },
                 deadline(),
                 result -> then.accept(result.map(Response.Value::answer)));
     }
@@ -159,7 +173,7 @@ public final class Client {
             return;
         }
         exchange.call(known.get(), instance, request, Response.Value.class, callTimeout, result -> {
-            if (result instanceof Result.Ok) {
+            if (isFinal(result)) {
                 then.accept(result);
             } else {
                 locate(request, why -> then.accept(result));
@@ -169,6 +183,7 @@ public final class Client {
 
     /** Refreshes a key's route, and passes on what to say if there still is none. */
     private void locate(Request.Read read, Consumer<String> then) {
+        Optional<JobId> asking = exchange.job();
         tryController(new Request.Locate(read.stage(), read.key()), Response.Owners.class, result -> {
             switch (result) {
                 case Result.Ok<Response.Owners>(Response.Owners owners) -> {
@@ -176,6 +191,7 @@ public final class Client {
                         routes.clear();
                         instance = owners.instance();
                     }
+                    routedJob = asking;
                     Routes known = routes.computeIfAbsent(
                             read.stage(), _ -> new Routes(owners.partitioner(), owners.partitions(), new HashMap<>()));
                     known.owners().put(known.partitionOf(read.key()), owners.owners());
@@ -189,6 +205,7 @@ public final class Client {
     private Optional<Address> ownerOf(Request.Read read) {
         int hash = Keys.hash(read.key());
         return Stream.ofNullable(routes.get(read.stage()))
+                .filter(_ -> routedJob.equals(exchange.job()))
                 .flatMap(known -> known.owners().getOrDefault(known.partitionOf(read.key()), List.of()).stream())
                 .filter(owner -> owner.range().slice().contains(hash))
                 .map(Grant.Source::address)
@@ -213,10 +230,16 @@ public final class Client {
         persist(attempt, deadlineNanos, Optional.empty(), then);
     }
 
+    /** Whether to ask again would only get the same. */
+    private static boolean isFinal(Result<?> result) {
+        return !(result instanceof Result.Failed<?> failed) || failed.detail().startsWith(ReadAnswer.TOO_LARGE);
+    }
+
     /** A refusal to start explains every other failure. After it come a leader's, a standby's trouble, and silence. */
     private static int worth(Result<?> result) {
         return switch (result) {
             case Result.Ok<?> _ -> 5;
+            case Result.Failed<?> failed when isFinal(failed) -> 5;
             case Result.Failed<?> failed when failed.detail().contains(REFUSES) -> 4;
             case Result.Failed<?> failed when failed.detail().endsWith(NOT_LEADING) -> 0;
             case Result.Failed<?> failed when failed.fault() != Result.Fault.REFUSED -> 1;
@@ -232,7 +255,7 @@ public final class Client {
             Consumer<Result<T>> then) {
         attempt.accept(latest -> {
             Result<T> result = earlier.filter(it -> worth(it) > worth(latest)).orElse(latest);
-            if (result instanceof Result.Ok || loop.nanos() >= deadlineNanos) {
+            if (isFinal(result) || loop.nanos() >= deadlineNanos) {
                 then.accept(result);
             } else {
                 loop.schedule(PAUSE, () -> persist(attempt, deadlineNanos, Optional.of(result), then));

@@ -1,5 +1,6 @@
 package dev.tidewater.node.host;
 
+import dev.tidewater.api.Job;
 import dev.tidewater.engine.client.Client;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Command;
@@ -11,11 +12,12 @@ import dev.tidewater.engine.protocol.RemedyAnswer;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.Verdict;
+import dev.tidewater.node.http.AnswerRoom;
 import dev.tidewater.node.http.JobAccess;
 import dev.tidewater.node.state.EngineAccess;
+import dev.tidewater.node.state.StateRoutes;
 import java.time.Duration;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -27,11 +29,13 @@ final class LoopAccess implements JobAccess, EngineAccess {
     /** The client answers sooner by itself, unless the loop is stuck. */
     private static final long TIMEOUT_SECONDS = 12;
 
+    private final Job job;
     private final Executor loop;
     private final Client client;
     private final BooleanSupplier warm;
 
-    LoopAccess(Executor loop, Client client, BooleanSupplier warm) {
+    LoopAccess(Job job, Executor loop, Client client, BooleanSupplier warm) {
+        this.job = job;
         this.loop = loop;
         this.client = client;
         this.warm = warm;
@@ -43,8 +47,14 @@ final class LoopAccess implements JobAccess, EngineAccess {
     }
 
     @Override
-    public Result<ReadAnswer> read(byte[] key, boolean allowStale) {
-        return ask(then -> client.read(key, allowStale, then));
+    public Result<ReadAnswer> read(byte[] key, boolean allowStale, AnswerRoom.Claim room) {
+        return readAll(List.of(new Request.Read(key, allowStale)), Long.MAX_VALUE, room)
+                .map(List::getFirst);
+    }
+
+    @Override
+    public byte[] keyOf(byte[] given, boolean isTyped) {
+        return StateRoutes.keyOfView(job, given, isTyped);
     }
 
     @Override
@@ -72,19 +82,12 @@ final class LoopAccess implements JobAccess, EngineAccess {
     }
 
     @Override
-    public Result<List<ReadAnswer>> readAll(List<Request.Read> reads) {
+    public Result<List<ReadAnswer>> readAll(List<Request.Read> reads, long mostBytes, AnswerRoom.Claim room) {
         return ask(then -> {
-            TreeMap<Integer, ReadAnswer> answers = new TreeMap<>();
+            ReadBatch batch = new ReadBatch(reads.size(), mostBytes, room, then);
             for (int i = 0; i < reads.size(); i++) {
                 int index = i;
-                client.read(reads.get(i), result -> {
-                    if (result instanceof Result.Ok<ReadAnswer>(ReadAnswer answer)) {
-                        answers.put(index, answer);
-                    }
-                    if (result instanceof Result.Failed || answers.size() == reads.size()) {
-                        then.accept(result.map(_ -> List.copyOf(answers.values())));
-                    }
-                });
+                client.read(reads.get(i), batch::isOpen, result -> batch.add(index, result));
             }
         });
     }

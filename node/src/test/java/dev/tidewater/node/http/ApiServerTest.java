@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.keyspace.Epoch;
@@ -45,6 +46,7 @@ class ApiServerTest {
     private final List<Object> asked = new CopyOnWriteArrayList<>();
     private volatile Result<ReadAnswer> readAnswer = found(Optional.of("{\"events\":7}".getBytes(UTF_8)));
     private volatile Verdict verdict = new Verdict.Planned(3, 2, 1L << 40, 1);
+    private final List<Boolean> typed = new CopyOnWriteArrayList<>();
     private volatile boolean warm;
     private ApiServer server;
     private RemoteJob remote;
@@ -96,6 +98,36 @@ class ApiServerTest {
         assertThat(response.body()).isEqualTo("{\"events\":7}");
         assertThat(response.headers().firstValue("Tidewater-Epoch")).hasValue("5");
         assertThat(response.headers().firstValue("Tidewater-Offset")).hasValue("42");
+    }
+
+    @Test
+    void theRoomThatAnAnswerTookIsFreeOnceItHasBeenSent() throws Exception {
+        server.add(List.of(Route.get(
+                "/all",
+                Route.Access.READ,
+                request -> request.room().take(Runtime.getRuntime().maxMemory())
+                        ? Response.ok("text/plain", new byte[1 << 20])
+                        : Response.error(503, AnswerRoom.FULL))));
+
+        assertThat(send("GET", "/all", "").statusCode()).isEqualTo(200);
+        await().until(() -> send("GET", "/all", "").statusCode() == 200);
+    }
+
+    @Test
+    void anErrorOnARequestsThreadFailsOnlyThatRequest() throws Exception {
+        server.add(List.of(Route.get("/error", Route.Access.READ, _ -> {
+            throw new NoClassDefFoundError("of a codec");
+        })));
+
+        assertThat(send("GET", "/error", "").statusCode()).isEqualTo(500);
+    }
+
+    @Test
+    void aKeyThatSomebodyTypedIsMarkedAsSuch() {
+        remote.readTyped("17", true);
+        remote.read(new byte[] {17}, true);
+
+        assertThat(typed).containsExactly(true, false);
     }
 
     @Test
@@ -300,12 +332,18 @@ class ApiServerTest {
 
     private final class ScriptedJob implements JobAccess {
         @Override
+        public byte[] keyOf(byte[] given, boolean isTyped) {
+            typed.add(isTyped);
+            return given;
+        }
+
+        @Override
         public boolean isWarm() {
             return warm;
         }
 
         @Override
-        public Result<ReadAnswer> read(byte[] key, boolean allowStale) {
+        public Result<ReadAnswer> read(byte[] key, boolean allowStale, AnswerRoom.Claim room) {
             asked.add(HexFormat.of().formatHex(key) + " stale=" + allowStale);
             return readAnswer;
         }

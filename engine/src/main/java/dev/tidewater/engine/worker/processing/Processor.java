@@ -207,10 +207,14 @@ public final class Processor {
             return Optional.of(window.awaited() instanceof Outcome.Asks ? Wait.SERVICE : Wait.STATE);
         }
         if (!input.isEmpty()) {
-            boolean timersFirst = timers != null && timers.mayBeDue(input.watermark(), loop.wallMillis());
+            boolean timersFirst = timers != null && timers.mayBeDue(input.watermark(), nowMillis());
             return Optional.of(timersFirst ? Wait.TIMERS : Wait.TURN);
         }
         return position() == counted.offset() ? input.waitsFor() : Optional.of(Wait.COMMIT);
+    }
+
+    private long nowMillis() {
+        return workshop.stages().clock().nowMillis();
     }
 
     private long position() {
@@ -227,7 +231,7 @@ public final class Processor {
         if (blockage.isResting()) {
             return false;
         }
-        long wallMillis = timers == null ? 0 : loop.wallMillis();
+        long wallMillis = timers == null ? 0 : nowMillis();
         for (int events = 0; window.awaited() == null; events++) {
             long nowMillis = timers == null ? 0 : window.nowMillis(wallMillis);
             boolean timersFirst = timers != null && timers.mayBeDue(window.watermark(), nowMillis);
@@ -280,7 +284,7 @@ public final class Processor {
         boolean done = switch (window.runEvent(key, nowMillis, workshop.draft().mayPutOffEncoding(key))) {
             case Outcome.Done _ -> accept(key);
             case Outcome.Waits _ -> false;
-            case Outcome.Late _ -> rejects.addLate(records, index, input.watermark());
+            case Outcome.Late _ -> rejects.addLate(records, index, input.watermark()) && accept(key);
             case Outcome.Rejected(String reason) -> reject(records, index, reason);
             case Outcome.Failed(Throwable error) -> block(siteOfHead(), "the function threw " + error, error);
         };
