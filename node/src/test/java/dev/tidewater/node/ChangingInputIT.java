@@ -168,11 +168,12 @@ class ChangingInputIT {
                         .configs(Map.of("message.timestamp.type", "LogAppendTime"))))
                 .all()
                 .get();
-        List<String> copy =
-                List.of("savepoint", "copy-unread", savepoint, "--store=" + store, "--bootstrap=" + kafka.bootstrap());
-        assertThat(Run.tidewater((Object[]) with(copy, "--to=more-ticks")).failsInOneLine())
+        List<String> copy = List.of(savepoint, "--store=" + store, "--bootstrap=" + kafka.bootstrap());
+        assertThat(Run.tidewater((Object[]) with(copy, "savepoint", "copy-unread", "--to=more-ticks"))
+                        .failsInOneLine())
                 .contains("is in doubt", "--key-order");
-        assertThat(Run.tidewater((Object[]) with(copy, "--to=restamped", "--key-order=timestamps"))
+        assertThat(Run.tidewater((Object[])
+                                with(copy, "savepoint", "copy-unread", "--to=restamped", "--key-order=timestamps"))
                         .failsInOneLine())
                 .contains("message.timestamp.type=CreateTime");
         assertThat(Run.tidewater(
