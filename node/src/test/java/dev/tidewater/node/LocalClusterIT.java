@@ -186,6 +186,8 @@ class LocalClusterIT {
         assertThat(cluster.running()).isEmpty();
         assertThat(cluster.run("status").failsInOneLine()).contains("tidewater up");
         cluster.wipe("workers");
+        assertThat(cluster.run("up", "--from-savepoint=another").failsInOneLine())
+                .contains("exists already");
 
         cluster.run("up", "--workers=1", "--spares=1").succeeds();
 

@@ -11,10 +11,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +44,7 @@ final class S3Store implements OpenStore {
     private static final Duration READ_PATIENCE = Duration.ofSeconds(3);
 
     private static final Duration WRITE_PATIENCE = Duration.ofSeconds(30);
+    private static final int MAX_CUT_READS = 10;
     private static final long SLOWEST_BYTES_PER_MILLI = 500;
 
     private final S3Client s3;
@@ -88,7 +91,7 @@ final class S3Store implements OpenStore {
                 .range("bytes=" + position + "-" + (position + length - 1))
                 .overrideConfiguration(within(READ_PATIENCE, length))
                 .build();
-        byte[] bytes = call("read", name, () -> s3.getObject(request, (_, body) -> readUpTo(length, body)));
+        byte[] bytes = call("read", name, () -> readAgainIfCut(request, length));
         if (bytes.length != length) {
             throw new EOFException("%s gave %d bytes from position %d, not %d"
                     .formatted(describe(name), bytes.length, position, length));
@@ -250,6 +253,35 @@ final class S3Store implements OpenStore {
             // A timeout aborts the request from another thread, and the SDK passes on whatever that makes its HTTP
             // client throw.
             throw new IOException("cannot " + verb + " " + describe(name) + ": " + e, e);
+        }
+    }
+
+    /** The SDK tries again after most failures, but not once it has handed over the body. An export makes a great many reads. */
+    private byte[] readAgainIfCut(GetObjectRequest request, int length) {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return s3.getObject(request, (_, body) -> {
+                    try {
+                        return readUpTo(length, body);
+                    } catch (IOException e) {
+                        throw new CutShortException(e);
+                    }
+                });
+            } catch (SdkException e) {
+                boolean wasCut = Stream.<Throwable>iterate(e, Objects::nonNull, Throwable::getCause)
+                        .anyMatch(CutShortException.class::isInstance);
+                if (!wasCut || attempt == MAX_CUT_READS) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private static final class CutShortException extends IOException {
+        private static final long serialVersionUID = 1L;
+
+        CutShortException(IOException cause) {
+            super(cause.getMessage(), cause);
         }
     }
 

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -87,6 +88,29 @@ class S3StoreTest extends OpenStoreContract {
 
             reader.deleteAll(reader.list("run-"));
             assertThat(writer.list("run-")).isEmpty();
+        }
+    }
+
+    @Test
+    void aReadThatIsCutShortIsMadeAgain() throws IOException {
+        AtomicInteger cutsLeft = new AtomicInteger();
+        byte[] body = "<ListBucketResult/>".getBytes(StandardCharsets.UTF_8);
+        HttpServer stub = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", exchange -> {
+            exchange.sendResponseHeaders(200, body.length);
+            exchange.getResponseBody().write(body, 0, cutsLeft.getAndDecrement() > 0 ? 5 : body.length);
+            exchange.getResponseBody().flush();
+            exchange.getResponseBody().close();
+        });
+        stub.start();
+        try (OpenStore opened = Stores.open(
+                "s3://state?endpoint=http://127.0.0.1:" + stub.getAddress().getPort())) {
+            cutsLeft.set(5);
+            assertThat(opened.read("a", 0, body.length)).isEqualTo(body);
+
+            cutsLeft.set(1000);
+            assertThatIOException().isThrownBy(() -> opened.read("a", 0, body.length));
+        } finally {
+            stub.stop(0);
         }
     }
 

@@ -120,6 +120,15 @@ public final class Catalog {
         return Optional.of(entry.problem());
     }
 
+    /** Leaves a job's claim again if a listing has the savepoint without it, as after the store was restored from a backup. */
+    public void renewClaim(SavepointId id, String instance, long generation, Set<String> listing) throws IOException {
+        List<String> own =
+                listing.stream().filter(name -> name.startsWith(id.prefix())).toList();
+        if (own.contains(id.prefix() + MANIFEST) && !claimsAmong(id, own).contains(instance)) {
+            put(id.prefix() + instance + "." + generation + CLAIM, new byte[1]);
+        }
+    }
+
     /**
      * Notes, for as long as the savepoint exists, that a job publishes what follows it to an output.
      *

@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -72,6 +73,12 @@ final class ImportCommand implements Runnable {
 
     @Option(names = "--arg", paramLabel = "NAME=VALUE", description = "Gives the generator an argument.")
     private Map<String, String> arguments = Map.of();
+
+    @Option(
+            names = "--undeclared-state",
+            paramLabel = "NAME",
+            description = "Takes this state as bytes, although its stage declares only others.")
+    private List<String> undeclared = List.of();
 
     @Mixin
     private CodeOptions code;
@@ -148,8 +155,9 @@ final class ImportCommand implements Runnable {
         }
         LoadedJob job = Jobs.load(code.toChoice(Optional.empty(), Inheritance.NONE), Path.of(""));
         Import.Plan plan = plan(job);
-        Import.Source source =
-                generator == null ? new ExportFiles(files) : GeneratedState.load(generator, job.loader(), arguments);
+        Import.Source source = generator == null
+                ? new ExportFiles(files, Set.copyOf(undeclared))
+                : GeneratedState.load(generator, job.loader(), arguments);
         long startNanos = System.nanoTime();
         try (OpenStore opened = Services.openStore(store)) {
             StartPositions positions = positions(plan, source);

@@ -85,6 +85,7 @@ public final class Node {
     /** Returns when the worker is dismissed. */
     public static void runWorker(NodeConfig config, String id, Path directory, Duration warmUp, Duration drainTimeout)
             throws IOException {
+        WorkerDirectory.requireApart(directory, config.store());
         try (WorkerDirectory disk = WorkerDirectory.take(directory)) {
             Node node = new Node(config);
             Optional<WarmUp> drill = warmUp.isZero()
@@ -93,7 +94,7 @@ public final class Node {
                             config.loaded(),
                             config.store(),
                             node.defences.peers(),
-                            directory.resolve("warm-up"),
+                            directory.resolve(WorkerDirectory.WARM_UP),
                             warmUp));
             node.work(id, directory, disk, drill, drainTimeout);
         }

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.tidewater.adapters.disk.LocalDisk;
 import dev.tidewater.engine.port.Disk;
+import dev.tidewater.engine.protocol.StoreMarker;
 import dev.tidewater.node.problem.ProblemException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,6 +28,8 @@ import org.slf4j.LoggerFactory;
 final class WorkerDirectory implements Disk, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(WorkerDirectory.class);
     private static final String LOCK = "lock";
+    private static final String RUNS = "runs";
+    static final String WARM_UP = "warm-up";
 
     private final Path directory;
 
@@ -39,7 +43,7 @@ final class WorkerDirectory implements Disk, AutoCloseable {
 
     private WorkerDirectory(Path directory) throws IOException {
         this.directory = directory;
-        this.runs = directory.resolve("runs");
+        this.runs = directory.resolve(RUNS);
         this.lock = takeLock();
         this.disk = new LocalDisk(runs);
         this.fileSystem = Files.getFileStore(runs);
@@ -47,12 +51,51 @@ final class WorkerDirectory implements Disk, AutoCloseable {
 
     static WorkerDirectory take(Path directory) {
         try {
+            requireNoOtherUse(directory);
             return new WorkerDirectory(directory.toAbsolutePath());
         } catch (TakenException e) {
             throw new ProblemException(String.valueOf(e.getMessage()), e);
         } catch (IOException e) {
             throw new ProblemException("cannot use " + directory + " as a worker's directory: " + e, e);
         }
+    }
+
+    /** Refuses a store that lies where this worker deletes files, even if the store is still empty. */
+    static void requireApart(Path directory, String store) throws IOException {
+        for (String part : List.of(RUNS, WARM_UP)) {
+            if (!store.contains("://") && realPathOf(Path.of(store)).startsWith(realPathOf(directory.resolve(part)))) {
+                throw new ProblemException("the store " + store + " lies in " + directory.resolve(part)
+                        + ", where a worker deletes files; give the worker another --dir");
+            }
+        }
+    }
+
+    /** Only a worker leaves a lock, and only a store has markers and manifests. */
+    private static void requireNoOtherUse(Path directory) throws IOException {
+        boolean isWorkers = Files.exists(directory.resolve(LOCK));
+        for (String part : List.of(RUNS, WARM_UP)) {
+            Path within = directory.resolve(part);
+            if (Files.isDirectory(within)) {
+                try (Stream<Path> files = Files.list(within)) {
+                    if (files.anyMatch(file -> !isWorkers || isOfAStore(file))) {
+                        throw new ProblemException(
+                                within + " has files that are not a worker's, and a worker deletes what it finds there;"
+                                        + " give it another --dir");
+                    }
+                }
+            }
+        }
+    }
+
+    private static boolean isOfAStore(Path file) {
+        String name = file.getFileName().toString();
+        return StoreMarker.parse(name).isPresent() || name.endsWith(".manifest");
+    }
+
+    private static Path realPathOf(Path path) throws IOException {
+        Path absolute = path.toAbsolutePath();
+        Path existing = nearestExisting(absolute);
+        return existing.toRealPath().resolve(existing.relativize(absolute)).normalize();
     }
 
     @Override

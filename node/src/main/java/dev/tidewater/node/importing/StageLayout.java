@@ -17,6 +17,7 @@ import dev.tidewater.engine.keyspace.Keys;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** What an import may write for one stage, and where. Methods throw {@link IllegalArgumentException} for what it may not. */
 public final class StageLayout {
@@ -99,6 +100,10 @@ public final class StageLayout {
 
     public boolean declares(String name) {
         return states.containsKey(name);
+    }
+
+    public Set<String> declared() {
+        return states.keySet();
     }
 
     public State state(String name) {

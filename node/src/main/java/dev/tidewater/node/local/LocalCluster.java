@@ -55,16 +55,23 @@ public final class LocalCluster {
     public Status up(Blueprint asked, boolean resize) {
         return directory.locked(() -> {
             Blueprint blueprint = asked.withJob(directory.keepJars(asked.job()));
+            Optional<Blueprint> before = directory.find().map(ClusterRecord::blueprint);
             Starter starter = new Starter(directory, recordFor(blueprint));
-            return undoingOnFailure(starter, () -> {
-                directory.write(starter.record());
-                starter.startServices();
-                int running = starter.record().alive(Member.WORKER).size();
-                starter.startWorkers(blueprint.workers() + blueprint.spares() - running);
-                Status status = awaitRunning(starter, blueprint, resize);
-                directory.write(starter.record().with(blueprint.withWorkers(status.wantedWorkers())));
-                return status;
-            });
+            try {
+                return undoingOnFailure(starter, () -> {
+                    directory.write(starter.record());
+                    starter.startServices();
+                    int running = starter.record().alive(Member.WORKER).size();
+                    starter.startWorkers(blueprint.workers() + blueprint.spares() - running);
+                    Status status = awaitRunning(starter, blueprint, resize);
+                    directory.write(starter.record().with(blueprint.withWorkers(status.wantedWorkers())));
+                    return status;
+                });
+            } catch (ProblemException e) {
+                // The next 'up' would take over the options that were refused, and some cannot be unsaid.
+                before.ifPresent(earlier -> directory.write(starter.record().with(earlier)));
+                throw e;
+            }
         });
     }
 

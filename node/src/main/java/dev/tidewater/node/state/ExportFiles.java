@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.GZIPInputStream;
@@ -43,11 +44,18 @@ public final class ExportFiles implements Import.Source {
     private record Placed(int partition, byte[] key, Cell cell) {}
 
     private final List<Path> files;
+    private final Set<String> undeclared;
     private final Map<Codec<?>, ExactJson> forms = new ConcurrentHashMap<>();
     private final AtomicInteger unendedExports = new AtomicInteger();
     private @Nullable ExportedRanges ranges;
 
     public ExportFiles(List<Path> files) {
+        this(files, Set.of());
+    }
+
+    /** @param undeclared the names of state to take as bytes in stages that declare other state */
+    public ExportFiles(List<Path> files, Set<String> undeclared) {
+        this.undeclared = undeclared;
         this.files = files;
     }
 
@@ -201,6 +209,11 @@ public final class ExportFiles implements Import.Source {
         Object value = line.fields().get("value");
         boolean isRaw = !stage.declares(name) && JsonBinder.bytesOf(value).isPresent();
         StageLayout.State state = isRaw ? stage.undeclared(name) : stage.state(name);
+        if (isRaw && !stage.declared().isEmpty() && !undeclared.contains(name)) {
+            throw new IllegalArgumentException(
+                    "stage " + stage.stage().name() + " declares no state '" + name + "'; it has " + stage.declared()
+                            + ". If the job keeps that state without declaring it, give --undeclared-state " + name);
+        }
         if (!isRaw && isEntry == state.spec() instanceof ValueSpec<?>) {
             throw new IllegalArgumentException("the state '" + name + "' is " + state.kind() + ", so its type is "
                     + (isEntry ? "value" : "entry"));

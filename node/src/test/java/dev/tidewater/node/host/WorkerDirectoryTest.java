@@ -10,6 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WorkerDirectoryTest {
     private static final byte[] BYTES = {1, 2, 3};
@@ -29,6 +31,37 @@ class WorkerDirectoryTest {
             // Within one process, this is how a lock that is held shows.
             assertThatThrownBy(() -> WorkerDirectory.take(directory)).isInstanceOf(OverlappingFileLockException.class);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"runs", "warm-up"})
+    void aDirectoryInWhichSomebodyElseKeepsFilesIsRefused(String part) throws IOException {
+        Files.write(Files.createDirectory(parent.resolve(part)).resolve("notes.txt"), BYTES);
+
+        assertThatThrownBy(() -> WorkerDirectory.take(parent)).hasMessageContaining("another --dir");
+        assertThat(parent.resolve("lock")).doesNotExist();
+    }
+
+    @Test
+    void aWorkersOwnFilesAreTakenOverUnlessAStoreHasBeenPutAmongThem() throws IOException {
+        try (WorkerDirectory disk = WorkerDirectory.take(parent)) {
+            disk.write("savepoint.a.t1.r1.run", 0, BYTES, 3);
+        }
+        WorkerDirectory.take(parent).close();
+        Files.write(parent.resolve("runs/savepoint.a.manifest"), BYTES);
+
+        assertThatThrownBy(() -> WorkerDirectory.take(parent)).hasMessageContaining("another --dir");
+    }
+
+    @Test
+    void aStoreMayNotLieWhereTheWorkerDeletesFiles() throws IOException {
+        Path directory = Files.createDirectory(parent.resolve("data"));
+        Path link = Files.createSymbolicLink(parent.resolve("link"), directory);
+
+        WorkerDirectory.requireApart(directory, link.resolve("store").toString());
+        assertThatThrownBy(() -> WorkerDirectory.requireApart(
+                        directory, link.resolve("runs").toString()))
+                .hasMessageContaining("another --dir");
     }
 
     /** A worker lists its files before each term, and would otherwise never join again. */

@@ -51,6 +51,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -321,6 +322,7 @@ class ImportTest {
             'type':'value','stage':'by-number','key':1.5                            | its "key" does not suit its codec: '1.5' is not a Long
             'type':'value','stage':'by-number','key':1,'state':'totl','value':1     | stage by-number declares no state 'totl'
             'type':'value','stage':'by-number','key':7,'state':'total','value':1    | this was given before, at
+            'type':'value',USER,'state':'crad','value':{'base64':'AA=='}            | give --undeclared-state crad
             'type':'value',USER,'state':'prices','value':1                          | the state 'prices' is a map
             'type':'value',USER,'state':'lease','value':1                           | say when this expires
             'type':'value',USER,'state':'lease.ttl','value':{'base64':''}           | kept by Tidewater itself
@@ -340,6 +342,15 @@ class ImportTest {
                 .hasMessageStartingWith(file + ":" + lines.size() + ": ")
                 .hasMessageContaining(reason);
         assertThat(store.list("savepoint.bad")).isEmpty();
+    }
+
+    @Test
+    void undeclaredStateIsTakenByName() throws IOException {
+        String line =
+                "{'type':'value','stage':'users','key':'u','state':'old','value':{'base64':'AA=='}}".replace('\'', '"');
+        ExportFiles files = new ExportFiles(List.of(file("a", List.of(line))), Set.of("old"));
+
+        assertThat(export(write("raw", files, OFFSETS))).anyMatch(it -> it.contains("\"state\":\"old\""));
     }
 
     @Test

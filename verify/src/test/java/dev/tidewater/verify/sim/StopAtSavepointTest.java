@@ -122,6 +122,44 @@ class StopAtSavepointTest extends StagedTallies {
                 .isEmpty();
     }
 
+    @Test
+    void aClaimThatTheStoreHasLostIsMadeAgain() throws IOException {
+        SavepointId id = complete(begin(true));
+        assertThat(startFrom(originOf(id))).isEmpty();
+        serveEveryKey();
+        Catalog catalog = new Catalog(cluster.store().connect("operator"));
+
+        assertThat(cluster.store().names().removeIf(name -> name.endsWith(".claim")))
+                .isTrue();
+        world.timeline().runFor(2 * scenario.settings().collectionInterval().toNanos());
+
+        assertThat(catalog.delete(catalog.find(id).orElseThrow(), false).orElse("deleted"))
+                .contains("is still read by");
+    }
+
+    @Test
+    void aJobOnMorePartitionsNeedsItsSavepointNoLongerEvenBeforeItsFirstPlan() throws IOException {
+        SavepointId id = complete(begin(true));
+        cluster.machines().forEach(Machine::losePower);
+        cluster.kafka().grow(Tallies.INPUT, 2 * scenario.partitions());
+        String between = Cluster.TOPICS.inputOf(cluster.job().stages().getLast());
+        cluster.kafka().grow(between, 2 * scenario.partitions());
+        assertThat(create(originOf(id))).isEmpty();
+        world.timeline().runFor(2 * scenario.settings().collectionInterval().toNanos());
+        Catalog catalog = new Catalog(cluster.store().connect("operator"));
+        assertThat(catalog.delete(catalog.find(id).orElseThrow(), false)).isEmpty();
+
+        cluster.controllers().forEach(Machine::losePower);
+        cluster.controllers().forEach(cluster::boot);
+        world.timeline().runFor(20 * Timeline.SECONDS);
+
+        assertThat(refusals).isEmpty();
+        operator.client().command(new Command.Rescale(scenario.workers()), _ -> {});
+        senders.refreshWithin(0);
+        world.timeline().runFor(Timeline.SECONDS);
+        serveEveryKey();
+    }
+
     private SavepointId begin(boolean stop) {
         return ask(then -> operator.client().save("", stop, then))
                 .latest()
@@ -153,8 +191,16 @@ class StopAtSavepointTest extends StagedTallies {
         return new Origin(id, JobSchema.of(cluster.job(), List.of()), false, refusals::add);
     }
 
-    /** Replaces the job with a new one. Returns why that was refused, if it was. */
     private Optional<String> startFrom(Origin origin) {
+        Optional<String> refusal = create(origin);
+        if (refusal.isEmpty()) {
+            operator.client().command(new Command.Rescale(scenario.workers()), _ -> {});
+        }
+        return refusal;
+    }
+
+    /** Replaces the job with a new one, which has no plan yet. Returns why that was refused, if it was. */
+    private Optional<String> create(Origin origin) {
         cluster.machines().forEach(Machine::losePower);
         world.timeline().runFor(Timeline.SECONDS);
         cluster.kafka().empty(Cluster.TOPICS.control());
@@ -164,9 +210,6 @@ class StopAtSavepointTest extends StagedTallies {
         cluster.startFrom(origin);
         await(() -> !refusals.isEmpty()
                 || operator.status().filter(this::isNewAndStaffed).isPresent());
-        if (refusals.isEmpty()) {
-            operator.client().command(new Command.Rescale(scenario.workers()), _ -> {});
-        }
         return refusals.stream().findFirst();
     }
 

@@ -154,12 +154,21 @@ public final class Restoration {
         Optional<StoreMarker> marker = state.storeMarker();
         Repeats repeats = new Repeats(context, site, state.layout());
         boolean needsConsent = origin.filter(it -> !it.allowRepeats()).isPresent();
+        // State that was moved to other partitions is in the job's own runs already.
+        boolean readsIt = state.tenures().stream()
+                .flatMap(tenure -> tenure.closing().stream())
+                .flatMap(start -> start.layers().stream())
+                .anyMatch(layer -> id.owns(layer.run()));
         Tasks.Task<Optional<String>> task = () -> {
             if (marker.isPresent()
                     && !marker.get().isMetBy(ports.store().list(marker.get().prefix()))) {
                 throw new IOException("the store " + ports.store().location() + " is not the job's");
             }
-            Optional<String> damage = new Catalog(ports.store()).claim(id, instance, generation);
+            Catalog catalog = new Catalog(ports.store());
+            if (!readsIt && catalog.find(id).flatMap(Catalog.Entry::manifest).isEmpty()) {
+                return Optional.empty();
+            }
+            Optional<String> damage = readsIt ? catalog.claim(id, instance, generation) : Optional.empty();
             if (damage.isPresent()) {
                 return Optional.of(": " + damage.get() + ". Mend the savepoint, or start another job under a new name");
             }

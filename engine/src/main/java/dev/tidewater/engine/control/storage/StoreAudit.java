@@ -111,6 +111,7 @@ public final class StoreAudit {
                                 member.address(),
                                 new Message.DetachSavepoint(member.admission().nonce())));
             }
+            borrowed.ifPresent(id -> renewClaim(id, marker.orElseThrow().generation(), objects.keySet()));
             // A deposed leader's roots are old. It would miss real losses, and take what its successor has collected
             // for lost.
             context.decisions().whenConfirmed(() -> {
@@ -159,6 +160,16 @@ public final class StoreAudit {
                 + (ids.size() == 1 ? "" : " and " + (ids.size() - 1) + " more") + ", " + why
                 + ". A worker that cannot save snapshots stops when it has journaled twice snapshot-journal-bytes"));
         return problems;
+    }
+
+    /** After a failure the next audit tries again. A claim that comes too late is withdrawn by the collector. */
+    private void renewClaim(SavepointId id, long generation, Set<String> listing) {
+        String instance = state.layout().instance();
+        Tasks.Task<Result.Done> task = () -> {
+            new Catalog(context.ports().store()).renewClaim(id, instance, generation, listing);
+            return Result.Done.DONE;
+        };
+        context.ports().tasks().submit(Tasks.Kind.UPKEEP, task, _ -> {});
     }
 
     private static List<Loss> lossesOf(List<Checkpoint> roots, Map<String, Long> objects, Predicate<Run> listed) {

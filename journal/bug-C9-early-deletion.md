@@ -1,0 +1,15 @@
+# C9. A job that was restored on other partitions could not start once its unused savepoint was deleted
+
+**Fixed.** Rank 2, outage and lost data.
+
+## How it showed
+The controller had rewritten all state for the new partitions, and the savepoint was rightly shown as unused and deleted. A controller that started before the first `rescale` then exited, every time.
+
+## Cause
+Until the first plan every new leader insisted on claiming a whole savepoint, even if the job had none of its runs.
+
+## Fix
+A leader claims the savepoint only if one of the job's starting checkpoints has a run of it. This costs nothing, and also frees a job that is already in that state.
+
+## Test
+`StopAtSavepointTest.aJobOnMorePartitionsNeedsItsSavepointNoLongerEvenBeforeItsFirstPlan` fails without the fix. The first reproduction now ends with every result right.

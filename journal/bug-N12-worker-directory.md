@@ -1,0 +1,16 @@
+# N12. A worker deleted a store that was at `DIR/runs`, and everything under `DIR/warm-up`
+
+**Fixed.** Rank 2, lost data.
+
+## How it showed
+The store was `data/runs`, and a worker was started with `--dir data`. Within seconds a complete savepoint had lost its runs, and a user's file under `data/warm-up` was gone.
+
+## Cause
+A worker takes every run in `DIR/runs` for its own leftover, and empties `DIR/warm-up`. It never checked that the directory was a worker's.
+
+## Fix
+A worker refuses to start if its store lies in either place, links followed. It also refuses if either has files although no worker has left its lock in the directory, or has a store's marker or manifest.
+This costs nothing. It does not protect a user's files that are put there after a worker has used the directory.
+
+## Test
+Three tests in `WorkerDirectoryTest`. The two that take a directory fail without the fix, and the third is of the new check. The worker of the first reproduction now exits with the reason.

@@ -1,0 +1,15 @@
+# R8. A read from S3 that was cut short was never tried again
+
+**Fixed.** Rank 3, outage.
+
+## How it showed
+One connection that closed in the middle of a body ended an export. While 7% of answers were cut short, no worker of a restored job got through the trial of its code.
+
+## Cause
+The SDK takes an exception from the reader of a body for an error of unmarshalling, which it does not retry.
+
+## Fix
+`S3Store` makes such a read again, up to ten times in all. This costs nothing otherwise. An outage of the store that outlasts the SDK's own retries still ends an export, which says so.
+
+## Test
+`S3StoreTest.aReadThatIsCutShortIsMadeAgain` fails without the fix. The export of the first reproduction now ends well.
