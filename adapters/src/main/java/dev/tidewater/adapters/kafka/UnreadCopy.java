@@ -244,6 +244,8 @@ public final class UnreadCopy {
     /** Shows a loss even if the log has grown over it. The consumer must have the partition, and reset no offsets by itself. */
     static Optional<String> lostTail(KafkaConsumer<?, ?> consumer, TopicPartition partition, ReadEnd read) {
         try {
+            // A position is checked against the log only if the consumer knows the partition's leader when it is set.
+            consumer.endOffsets(List.of(partition));
             consumer.seek(partition, new OffsetAndMetadata(read.offset(), Optional.of(read.leaderEpoch()), ""));
             consumer.position(partition);
             return Optional.empty();

@@ -24,8 +24,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -75,8 +78,8 @@ class KafkaLogIT extends LogContract {
         OutputRecords.write(record, new byte[1], new byte[1]);
 
         try (KafkaLog log = KafkaLog.connect(kafka.config, kafka.loop, () -> wallMillis.addAndGet(60_000))) {
-            Result<Position> result = kafka.call(
-                    then -> log.publish(partition, producer, 0, 1, record.toArray(), Compression.QUICK, then));
+            Result<Position> result = kafka.call(then ->
+                    log.publish(partition, producer, 0, 1, record.toArray(), Compression.QUICK, log.nowMillis(), then));
 
             assertThat(result.toString()).contains("UNAVAILABLE", "is not keeping up");
         }
@@ -112,6 +115,49 @@ class KafkaLogIT extends LogContract {
         assertThat(seen.subList(1, seen.size() - 1)).isEqualTo(sent);
         assertThat(List.of(seen.getFirst().value(), seen.getLast().value())).containsExactly("before", "after");
         assertThat(readToEnd(partition, 1234).getFirst()).isEqualTo(sent.get(1233));
+    }
+
+    /** It goes by the order of the answers. The backlog's reads fit one response, and take seconds to unpack. */
+    @Test
+    void aBacklogOfSmallCompressedBatchesHoldsUpNeitherTheJournalNorANewOwnersFirstRead() {
+        String topic = kafka.createTopic(50, Map.of("flush.messages", Long.toString(Long.MAX_VALUE)));
+        List<Partition> backlog = IntStream.range(0, 50)
+                .mapToObj(index -> new Partition(topic, index))
+                .toList();
+        Partition journal = newPartition();
+        Partition fresh = newPartition();
+        append(journal, "first");
+        append(fresh, "new");
+        try (KafkaProducer<String, String> producer =
+                kafka.producer(Map.of("compression.type", "zstd", "batch.size", "0"))) {
+            for (int round = 0; round < 1100; round++) {
+                backlog.forEach(each -> producer.send(new ProducerRecord<>(topic, each.index(), "key", "value")));
+            }
+        }
+        Map<Partition, Long> offsets = new HashMap<>();
+        for (Partition each : backlog) {
+            offsets.put(
+                    each,
+                    valueOf(this.<Records>settle(then -> readInput(each, 0, then)))
+                            .nextOffset());
+        }
+        AtomicInteger answered = new AtomicInteger();
+        CompletableFuture<Integer> answeredBeforeTheOthers = new CompletableFuture<>();
+        Runnable readFresh = () -> readInput(fresh, 0, _ -> answeredBeforeTheOthers.complete(answered.get()));
+        Runnable readJournal = () -> log().read(journal, 0, READ_BYTES, _ -> readFresh.run());
+
+        kafka.loop.execute(() -> offsets.forEach((partition, offset) -> readInput(partition, offset, _ -> {
+            if (answered.incrementAndGet() == 1) {
+                log().append(journal, new byte[1], _ -> readJournal.run());
+            }
+        })));
+
+        Awaitility.await().atMost(Duration.ofSeconds(60)).until(() -> answered.get() == backlog.size());
+        assertThat(KafkaFixture.await(answeredBeforeTheOthers)).isLessThan(backlog.size());
+    }
+
+    private void readInput(Partition partition, long offset, Consumer<Result<Records>> then) {
+        log().readOn(partition, offset, Records.NO_EPOCH, 1 << 20, then);
     }
 
     @Test
@@ -194,6 +240,44 @@ class KafkaLogIT extends LogContract {
     }
 
     @Test
+    void anOutputThatIgnoresItsSendersStampsCannotBeGuardedUntilThatIsChanged() {
+        String topic = kafka.createTopic(1, Map.of("message.timestamp.type", "LogAppendTime"));
+        extent(new Partition(topic, 0));
+        assertThat(guard(topic).orElseThrow()).contains(topic, "set message.timestamp.type=CreateTime");
+
+        kafka.setConfig(topic, "message.timestamp.type", "CreateTime");
+        assertThat(guard(topic)).isEmpty();
+    }
+
+    @Test
+    void guardingLowersALimitOnOldStampsOnlyIfItIsOverAQuarterOfTheExpiry() {
+        String limit = "message.timestamp.before.max.ms";
+        String lax = kafka.createTopic(1, Map.of(limit, "21600001"));
+        String strict = kafka.createTopic(1, Map.of(limit, "21600000"));
+        for (String topic : List.of(strict, lax)) {
+            extent(new Partition(topic, 0));
+            assertThat(guard(topic)).isEmpty();
+        }
+
+        Awaitility.await().until(() -> kafka.getConfig(lax, limit).equals("300000"));
+        assertThat(kafka.getConfig(strict, limit)).isEqualTo("21600000");
+    }
+
+    @Test
+    void aTopicThatMayNotBeChangedIsOnlyChecked() {
+        String topic = newPartition().topic();
+
+        assertThat(valueOf(this.<Optional<String>>settle(then -> log().guardOutput(topic, false, then)))
+                        .orElseThrow())
+                .contains("set message.timestamp.before.max.ms=300000");
+        assertThat(kafka.getConfig(topic, "message.timestamp.before.max.ms")).isEqualTo("" + Long.MAX_VALUE);
+    }
+
+    private Optional<String> guard(String topic) {
+        return valueOf(settle(then -> log().guardOutput(topic, true, then)));
+    }
+
+    @Test
     void givesTheBrokersStampWhereTheTopicAsksForIt() {
         String topic = kafka.createTopic(1, Map.of("message.timestamp.type", "LogAppendTime"));
         long before = nowMillis();
@@ -213,8 +297,8 @@ class KafkaLogIT extends LogContract {
                 out,
                 new OutputRecords.Entry(
                         null, "v".getBytes(UTF_8), List.of(new OutputRecords.Header("reason", "späť"))));
-        valueOf(this.<Position>settle(
-                then -> log().publish(partition, producerId, 0, 1, out.toArray(), Compression.QUICK, then)));
+        valueOf(this.<Position>settle(then ->
+                log().publish(partition, producerId, 0, 1, out.toArray(), Compression.QUICK, log().nowMillis(), then)));
 
         Map<String, Object> config = new HashMap<>(kafka.config);
         config.putAll(Map.of("isolation.level", "read_committed", "auto.offset.reset", "earliest"));

@@ -1,6 +1,7 @@
 package dev.tidewater.adapters.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.adapters.transport.FreePorts;
@@ -9,15 +10,26 @@ import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.TopicUse;
 import dev.tidewater.engine.protocol.Topics;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.DescribeTopicsResult;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.internals.KafkaFutureImpl;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -143,6 +155,67 @@ class KafkaTopicsIT {
                     .hasMessageStartingWith("Kafka at " + nowhere + " did not answer")
                     .hasMessageNotContaining("\n");
         }
+    }
+
+    @Test
+    void takesKafkasOwnDefaultRequestTimeout() {
+        Map<String, String> config = new HashMap<>(kafka.config);
+        config.put("request.timeout.ms", "30000");
+        try (KafkaTopics patient = KafkaTopics.connect(config)) {
+            assertThat(patient.clusterId()).isNotEmpty();
+        }
+    }
+
+    @Test
+    void waitsForASlowBrokerToShowATopicThatItHasJustCreated() {
+        Topics topics = new Topics("slow-to-show");
+        long shownNanos = System.nanoTime() + Duration.ofSeconds(4).toNanos();
+        InvocationHandler behind = (_, method, arguments) -> {
+            if (method.getName().equals("describeTopics") && System.nanoTime() - shownNanos < 0) {
+                KafkaFutureImpl<TopicDescription> unknown = new KafkaFutureImpl<>();
+                unknown.completeExceptionally(new UnknownTopicOrPartitionException());
+                return new DescribeTopicsResult(null, Map.of("wide", unknown)) {};
+            }
+            return method.invoke(kafka.admin, arguments);
+        };
+        Admin admin = (Admin) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Admin.class}, behind);
+
+        assertThatNoException().isThrownBy(() -> new KafkaTopics(admin, "").createMissing(topics, List.of("wide"), 1));
+    }
+
+    @Test
+    void recordsBetweenStagesNeverExpireAndTheWeekOfAnOlderJobIsReported() throws Exception {
+        Topics topics = new Topics("unread");
+        String between = "tidewater.unread.to.sums";
+        setup.createMissing(topics, List.of(between), 1);
+        ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, between);
+        assertThat(kafka.admin
+                        .describeConfigs(List.of(resource))
+                        .all()
+                        .get()
+                        .get(resource)
+                        .get("retention.ms")
+                        .value())
+                .isEqualTo("-1");
+
+        kafka.setConfig(between, "retention.ms", "604800000");
+        assertThat(corrections(between, TopicUse.BETWEEN_STAGES)).isEqualTo(Result.ok(List.of("retention.ms=-1")));
+        assertThatNoException().isThrownBy(() -> setup.requirePresent(topics, List.of(between)));
+    }
+
+    @Test
+    void findsWhereTheRecordsOfATimeBegin() throws Exception {
+        Partition partition = new Partition(kafka.createTopic(1), 0);
+        try (KafkaProducer<String, String> producer = kafka.producer(Map.of())) {
+            for (long millis : List.of(1_000L, 3_000L, 2_000L)) {
+                producer.send(new ProducerRecord<>(partition.topic(), 0, millis, "key", "value"))
+                        .get();
+            }
+        }
+
+        assertThat(Stream.of(-1L, 2_000L, 3_001L)
+                        .map(millis -> kafka.<Long>call(then -> kafka.log.findFirstSince(partition, millis, then))))
+                .containsExactly(Result.ok(0L), Result.ok(1L), Result.ok(Long.MAX_VALUE));
     }
 
     private static void set(String topic, String name, String value) {

@@ -1,9 +1,11 @@
 package dev.tidewater.engine.schema;
 
+import dev.tidewater.engine.schema.JobSchema.Formats;
 import dev.tidewater.engine.schema.JobSchema.StageSchema;
 import dev.tidewater.engine.schema.JobSchema.StateSchema;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -13,6 +15,11 @@ public final class Compatibility {
 
     /** Why some code cannot carry on from the state that these have written, if it cannot. */
     public static Optional<String> ofState(JobSchema reader, List<JobSchema> writers) {
+        return ofDecoding(reader, writers).or(() -> LostFields.obstacle(reader, writers));
+    }
+
+    /** As {@link #ofState}, for code that only looks at the state, and so erases no field that it skips. */
+    public static Optional<String> ofDecoding(JobSchema reader, List<JobSchema> writers) {
         return first(writers.stream().map(writer -> ofState(reader, writer)));
     }
 
@@ -21,36 +28,80 @@ public final class Compatibility {
         return first(IntStream.range(0, running.stages().size())
                 .mapToObj(i -> unreadableRecords(
                                 running.stages().get(i), newer.stages().get(i))
-                        .map(format ->
-                                "it would send stage %s records of format '%s', which the running code cannot read. Upgrade first to code that reads both formats and still writes the old one"
-                                        .formatted(running.stages().get(i).name(), format))));
+                        .map(records ->
+                                "it would send stage %s %s, which the running code cannot read. Upgrade first to code that reads both formats and still writes the old one"
+                                        .formatted(running.stages().get(i).name(), records))));
+    }
+
+    /** Why some code could not read what other code would send it through an internal topic, if it could not. */
+    public static Optional<String> ofRecordsFrom(JobSchema reader, JobSchema sender) {
+        return ofEachStage(
+                reader,
+                sender,
+                (now, then) -> unreadableRecords(now, then).map(records -> "cannot read its " + records));
+    }
+
+    /** Why some code would send a record or a read to another stage or key than a job does, if it would. */
+    public static Optional<String> ofWiring(JobSchema code, JobSchema job) {
+        return ofEachStage(code, job, Compatibility::ofWiring);
+    }
+
+    /** As {@link #ofWiring(JobSchema, JobSchema)}, and why it would take a key for another. */
+    public static Optional<String> ofKeys(JobSchema code, JobSchema job) {
+        return ofEachStage(code, job, Compatibility::ofKeys);
     }
 
     private static Optional<String> ofState(JobSchema reader, JobSchema writer) {
-        List<String> names = reader.stages().stream().map(StageSchema::name).toList();
-        List<String> formerNames =
-                writer.stages().stream().map(StageSchema::name).toList();
-        if (!names.equals(formerNames)) {
-            return Optional.of("its stages are %s, but the state is that of %s".formatted(names, formerNames));
-        }
-        return first(IntStream.range(0, names.size())
-                .mapToObj(i -> ofStage(reader.stages().get(i), writer.stages().get(i), reader.abandoned())
-                        .map(obstacle -> "its stage " + names.get(i) + " " + obstacle)));
+        return ofEachStage(reader, writer, (now, then) -> ofStage(now, then, reader.abandoned()));
     }
 
-    private static Optional<String> ofStage(StageSchema reader, StageSchema writer, List<String> abandoned) {
+    private static Optional<String> ofEachStage(
+            JobSchema reader, JobSchema writer, BiFunction<StageSchema, StageSchema, Optional<String>> check) {
+        List<String> names = reader.stageNames();
+        if (!names.equals(writer.stageNames())) {
+            return Optional.of("its stages are %s, but the state is that of %s".formatted(names, writer.stageNames()));
+        }
+        return first(IntStream.range(0, names.size())
+                .mapToObj(
+                        i -> check.apply(reader.stages().get(i), writer.stages().get(i))
+                                .map(obstacle -> "its stage " + names.get(i) + " " + obstacle)));
+    }
+
+    private static Optional<String> ofWiring(StageSchema reader, StageSchema writer) {
         if (!reader.wiring().equals(writer.wiring())) {
             return Optional.of(
                     reader.wiring().equals(writer.withTimers().wiring())
                             ? "would be the first with onTimer(...), a time to live, a window or a process(...) there, and a running stage cannot gain timers; start a new job from a savepoint"
                             : reader.wiring() + ", but the state is that of one which " + writer.wiring());
         }
+        if (!JobSchema.areAlike(reader.sides(), writer.sides())) {
+            return Optional.of("joins %s, but the state is that of one which joins %s; put the sides back in that order"
+                    .formatted(reader.sides(), writer.sides()));
+        }
+        return Optional.empty();
+    }
+
+    private static Optional<String> ofKeys(StageSchema reader, StageSchema writer) {
+        return ofWiring(reader, writer).or(() -> ofKeyFormats(reader, writer));
+    }
+
+    private static Optional<String> ofKeyFormats(StageSchema reader, StageSchema writer) {
         if (!JobSchema.areAlike(reader.keyFormat(), writer.keyFormat())) {
             return Optional.of("has keys of format '%s', but those in the state are '%s'"
                     .formatted(reader.keyFormat(), writer.keyFormat()));
         }
-        return unreadableRecords(reader, writer)
-                .map(format -> "cannot read records of format '" + format + "', which its internal topic may hold")
+        if (!JobSchema.areAlike(reader.keyFields(), writer.keyFields())) {
+            return Optional.of(
+                    "has keys with the fields %s, but those in the state have %s, and would not be found; put the key's type back as it was"
+                            .formatted(reader.keyFields(), writer.keyFields()));
+        }
+        return Optional.empty();
+    }
+
+    private static Optional<String> ofStage(StageSchema reader, StageSchema writer, List<String> abandoned) {
+        return ofKeys(reader, writer)
+                .or(() -> unreadableRecords(reader, writer)
+                        .map(records -> "cannot read " + records + ", which its internal topic may hold"))
                 .or(() -> first(writer.states().stream().map(written -> ofOneState(reader, written, abandoned))));
     }
 
@@ -76,7 +127,11 @@ public final class Compatibility {
             return Optional.of("gives %s keys of format '%s', but the stored ones are '%s'; use a new name"
                     .formatted(state, read.keyFormat(), written.keyFormat()));
         }
-        String stored = written.values().written();
+        if (!JobSchema.areAlike(read.keyFields(), written.keyFields())) {
+            return Optional.of("gives %s keys with the fields %s, but the stored ones have %s; use a new name"
+                    .formatted(state, read.keyFields(), written.keyFields()));
+        }
+        Formats stored = written.values();
         if (read.values().canRead(stored)) {
             return Optional.empty();
         }
@@ -85,15 +140,19 @@ public final class Compatibility {
                 .map(change -> "cannot read " + state + ": " + change)
                 .orElse(
                         "reads %s as '%s', but it is stored as '%s'; teach the codec that format and list it in olderFormats()"
-                                .formatted(state, read.values().written(), stored)));
+                                .formatted(state, read.values().written(), stored.written())));
     }
 
     private static Optional<String> unreadableRecords(StageSchema reader, StageSchema writer) {
         return writer.records()
-                .map(JobSchema.Formats::written)
-                .filter(format -> reader.records()
-                        .filter(formats -> formats.canRead(format))
-                        .isEmpty());
+                .filter(sent -> reader.records()
+                        .filter(formats -> formats.canRead(sent))
+                        .isEmpty())
+                .map(sent -> "records of format '" + sent.written() + "'"
+                        + reader.records()
+                                .flatMap(formats -> formats.changeSince(sent))
+                                .map(change -> " (" + change + ")")
+                                .orElse(""));
     }
 
     private static Optional<String> first(Stream<Optional<String>> obstacles) {
