@@ -25,4 +25,4 @@ It cannot see that a second producer's later record has both the older partition
 
 ## Test
 `UnreadMergeTest` has the first case, which fails with a merge by timestamps alone, and the rules for the new topic. `ChangingInputIT` meets two refusals on real Kafka.
-`StopAtSavepointTest.aFreshInputThatHasLostItsBeginningIsRefused` covers the start. On real processes the first reproduction now has no key out of order, and the other two are refused before anything is copied.
+`StopAtSavepointTest.aFreshInputThatHasLostItsBeginningIsRefused` covers the start. On real processes the first reproduction, with `--stop` added, now has no key out of order, and the other two are refused before anything is copied.

@@ -12,4 +12,4 @@ Until the first plan every new leader insisted on claiming a whole savepoint, ev
 A leader claims the savepoint only if one of the job's starting checkpoints has a run of it. This costs nothing, and also frees a job that is already in that state.
 
 ## Test
-`StopAtSavepointTest.aJobOnMorePartitionsNeedsItsSavepointNoLongerEvenBeforeItsFirstPlan` fails without the fix. The first reproduction now ends with every result right.
+`StopAtSavepointTest.aJobOnMorePartitionsNeedsItsSavepointNoLongerEvenBeforeItsFirstPlan` fails without the fix. The first reproduction, given `--stop` and its `rescale`, now ends with every result right.

@@ -13,4 +13,4 @@ A worker refuses to start if its store lies in either place, links followed. It 
 This costs nothing. It does not protect a user's files that are put there after a worker has used the directory.
 
 ## Test
-Three tests in `WorkerDirectoryTest`. The two that take a directory fail without the fix, and the third is of the new check. The worker of the first reproduction now exits with the reason.
+Three tests in `WorkerDirectoryTest`. The two that take a directory fail without the fix, and the third is of the new check. In the first reproduction the savepoint and the file now stay.

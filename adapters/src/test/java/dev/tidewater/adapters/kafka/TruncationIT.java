@@ -53,18 +53,6 @@ class TruncationIT {
                             Result.Fault.TRUNCATED,
                             partition + " was cut back to offset 2 after it had been read up to 5"));
 
-            // The client has now forgotten what it read, so this is what a new owner is told.
-            assertThat(readOn(kafka, partition, 5, lostEpoch))
-                    .isEqualTo(Result.failed(
-                            Result.Fault.TRUNCATED,
-                            partition + " was cut back to offset 2 after it had been read up to 5"));
-            assertThat(readOn(kafka, partition, 0, lostEpoch).map(Records::nextOffset))
-                    .as("a read stops where an epoch does")
-                    .isEqualTo(Result.ok(2L));
-            Records later = ((Result.Ok<Records>) readOn(kafka, partition, 2, lostEpoch)).value();
-            assertThat(later.nextOffset()).isEqualTo(8);
-            assertThat(later.leaderEpoch()).isGreaterThan(lostEpoch);
-
             Map<String, Object> config =
                     Map.of("bootstrap.servers", kafka.brokers.getFirst().address(), "auto.offset.reset", "none");
             try (var consumer = new KafkaConsumer<>(config, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
@@ -76,6 +64,18 @@ class TruncationIT {
                 assertThat(UnreadCopy.lostTail(consumer, copied, new ReadEnd(2, lostEpoch)))
                         .isEmpty();
             }
+
+            // The client has now forgotten what it read, so this is what a new owner is told.
+            assertThat(readOn(kafka, partition, 5, lostEpoch))
+                    .isEqualTo(Result.failed(
+                            Result.Fault.TRUNCATED,
+                            partition + " was cut back to offset 2 after it had been read up to 5"));
+            assertThat(readOn(kafka, partition, 0, lostEpoch).map(Records::nextOffset))
+                    .as("a read stops where an epoch does")
+                    .isEqualTo(Result.ok(2L));
+            Records later = ((Result.Ok<Records>) readOn(kafka, partition, 2, lostEpoch)).value();
+            assertThat(later.nextOffset()).isEqualTo(8);
+            assertThat(later.leaderEpoch()).isGreaterThan(lostEpoch);
         }
     }
 

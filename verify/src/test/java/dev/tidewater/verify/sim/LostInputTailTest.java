@@ -77,8 +77,9 @@ class LostInputTailTest extends StagedJob {
         long cut = loseTheTailAndGrowOverIt();
 
         cluster.startFrom(new Origin(savepoint, JobSchema.of(cluster.job(), List.of()), false, why -> {
-            throw new AssertionError(why);
-        }));
+                    throw new AssertionError(why);
+                })
+                .allowingRepeats());
         cluster.machines().forEach(cluster::boot);
         world.timeline().runFor(30 * Timeline.SECONDS);
         operator.client().command(new Command.Rescale(4), _ -> {});
