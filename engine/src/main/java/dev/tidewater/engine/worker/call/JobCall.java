@@ -15,6 +15,7 @@ import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Service;
 import dev.tidewater.api.ServiceException;
 import dev.tidewater.api.Stage;
+import dev.tidewater.api.StateAt;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.TimerFunction;
 import dev.tidewater.api.ValueSpec;
@@ -36,6 +37,7 @@ import dev.tidewater.engine.state.WriteSet;
 import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.time.TimeOfDay;
+import dev.tidewater.engine.time.WatermarkRule;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -199,7 +201,8 @@ public final class JobCall<K, V> implements Context {
     }
 
     /** Runs the job's view, which never parks. If it is done, {@code then} has had the answer. */
-    public Outcome view(CachedKey ofKey, PinnedPages readPins, Consumer<Optional<byte[]>> then) {
+    public Outcome view(
+            CachedKey ofKey, long nowMillis, long atWatermark, PinnedPages readPins, Consumer<Optional<byte[]>> then) {
         View<K> view = stage.view();
         if (view == null) {
             return new Outcome.Failed(
@@ -209,7 +212,8 @@ public final class JobCall<K, V> implements Context {
         Outcome outcome = parking.start(() -> {
             access.begin(ofKey, readPins, false);
             try {
-                answer[0] = view.read(stage.keyCodec().decode(ofKey.bytes(), 0, ofKey.bytes().length), access);
+                KeyState state = new StateAt(access, nowMillis, atWatermark);
+                answer[0] = view.read(stage.keyCodec().decode(ofKey.bytes(), 0, ofKey.bytes().length), state);
             } catch (BadRecordException e) {
                 return Outcome.DONE;
             } catch (Throwable e) {
@@ -238,7 +242,7 @@ public final class JobCall<K, V> implements Context {
     @Override
     public <OK, OV> void emit(Output<OK, OV> output, OK key, OV value) {
         // Unencoded values are counted at their most, so only the first few are left so.
-        emissions.add(output, key, value, timestampMillis, keyIsHot && emissions.bytes() < Settings.MOST_EVENT_BYTES);
+        emissions.add(output, key, value, emittedMillis(), keyIsHot && emissions.bytes() < Settings.MOST_EVENT_BYTES);
         // The exact limit is checked at the end. This only stops a call before it fills the heap.
         if (emissions.bytes() > 4L * Settings.MOST_EVENT_BYTES) {
             throw tooLarge();
@@ -283,6 +287,11 @@ public final class JobCall<K, V> implements Context {
     @Override
     public <T> ListState<T> state(ListSpec<T> spec) {
         return keyState().state(spec);
+    }
+
+    /** Before there is a watermark no time is late, and the one just after it would fit no window. */
+    private long emittedMillis() {
+        return timer != null && watermark == WatermarkRule.NONE ? timer.atMillis() : timestampMillis;
     }
 
     private LoadedPages await(PageQuery query) {
