@@ -87,7 +87,11 @@ public sealed interface Request {
             @Field(3) boolean pause,
             @Field(4) long timeoutMillis,
             @Field(70) Optional<Stop> stop)
-            implements Request {}
+            implements Request {
+        public Cut(long attempt, List<Reach> ranges, boolean pause, long timeoutMillis) {
+            this(attempt, ranges, pause, timeoutMillis, Optional.empty());
+        }
+    }
 
     /** An epoch, and an input offset that it must have come to before it is cut. */
     record Reach(@Field(1) Epoch epoch, @Field(2) long offset) {}

@@ -167,7 +167,8 @@ class StoredStateTest extends StagedCounts {
     }
 
     private void startFrom(Savepoint savepoint) {
-        cluster.startFrom(new Origin(savepoint.id(), JobSchema.of(cluster.job(), List.of()), false, refusals::add));
+        cluster.startFrom(new Origin(savepoint.id(), JobSchema.of(cluster.job(), List.of()), false, refusals::add)
+                .allowingRepeats());
         rescaleToOne();
     }
 
