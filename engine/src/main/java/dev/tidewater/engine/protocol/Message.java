@@ -157,7 +157,8 @@ public sealed interface Message {
             @Field(6) boolean dismissed,
             @Field(7) List<AppliedRemedy> remedies,
             @Field(8) List<Resumption> resumptions,
-            @Field(9) List<HungCall> hungCalls)
+            @Field(9) List<HungCall> hungCalls,
+            @Field(70) Optional<Stop> stop)
             implements Notice {}
 
     /** Controller to worker: its assignment is up to date. */
@@ -175,6 +176,10 @@ public sealed interface Message {
     /** Controller to worker, admitted or not: the job's store has this marker or a later one. */
     @Case(15)
     record ExpectMarker(@Field(1) long nonce, @Field(2) StoreMarker marker) implements Notice {}
+
+    /** Controller to worker, admitted or not: the leader's store has this challenge or a later one. */
+    @Case(70)
+    record Challenge(@Field(1) long nonce, @Field(2) StoreChallenge challenge) implements Notice {}
 
     /** Controller to worker: some of the runs that the job needs and the store lacks; none only if it lacks none. */
     @Case(16)
