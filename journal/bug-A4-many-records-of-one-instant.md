@@ -10,14 +10,14 @@ the timer, which lost them all. Both joins in event time failed in the same way,
 `TimeOrder` handed on all of an instant's records in one call. An interval join kept them in one cell, and made all their pairs at once.
 
 ## Fix
-One call handles at most 64 records or 256 KiB, and sets the timer again if there are more. The order by bytes must hold across calls, so a larger instant is first moved, a portion at a time, to a map that
+One call handles at most 512 records or 256 KiB, and sets the timer again if there are more. The order by bytes must hold across calls, so a larger instant is first moved, a portion at a time, to a map that
 sorts it. The layout of waiting records is unchanged, so old savepoints restore.
 
 An interval join takes records one by one. An instant's first record is stored as before, and each further one in a cell of its own. A record with more partners than one call may pair stores its place among them.
 
-It costs a second write of each record of a large instant, and three more reads and an encoding of each partner in an interval join. The operators have new states, whose names end in `-sorted`, `-others` and `-progress`.
+It costs a second write of each record of a large instant, and two more reads and an encoding of each partner in an interval join. The operators have new states, whose names end in `-sorted`, `-others` and `-progress`.
 
-It does not cover code that makes over 8 MB of 64 small records. A timer that a function sets in the past can now fire between two portions of an instant, at a place that the records alone decide.
+It does not cover code that makes over 8 MB of 512 small records. A timer that a function sets in the past can now fire between two portions of an instant, at a place that the records alone decide.
 
 ## Test
 `LargeInstantsTest`, whose eight large cases fail without the fix. On real processes the first reproduction now counts all its users.

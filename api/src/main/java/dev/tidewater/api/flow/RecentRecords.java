@@ -63,7 +63,7 @@ final class RecentRecords<V> {
     <W> boolean pairAndKeep(V value, Stretch<W> partners, Consumer<W> pair, TimeOrder.Budget budget, Context context) {
         long now = context.timestampMillis();
         MapState<Long, Position> places = context.state(progress);
-        Position start = places.get(now);
+        Position start = budget.resumes ? places.get(now) : null;
         int bytes = others.valueCodec().encode(value).length;
         Codec<W> partnersCodec = partners.side().others.valueCodec();
         boolean isDone = partners.side().visit(partners, start, context, (place, partner) -> {

@@ -44,8 +44,15 @@ final class TimeOrder<K, V> implements Operator<K, V> {
 
     /** What one call may still handle, which is far less than it may write and emit. The first item always fits. */
     static final class Budget {
+        /** Whether an earlier call may have left a record half done. */
+        final boolean resumes;
+
         private int items;
         private long bytes;
+
+        Budget(boolean resumes) {
+            this.resumes = resumes;
+        }
 
         boolean take(long itemBytes) {
             bytes += itemBytes;
@@ -55,7 +62,7 @@ final class TimeOrder<K, V> implements Operator<K, V> {
 
     private record Portion<P, V>(List<Map.Entry<P, V>> entries, boolean isLast) {}
 
-    private static final int MOST_ITEMS_PER_CALL = 64;
+    private static final int MOST_ITEMS_PER_CALL = 512;
     private static final int MOST_BYTES_PER_CALL = 256 << 10;
 
     /** Stands for the count of an instant that takes several calls. No more of its records can arrive. */
@@ -151,17 +158,22 @@ final class TimeOrder<K, V> implements Operator<K, V> {
             records.add(Map.entry(sortKeyOf(entry), entry.getValue()));
         }
         records.sort(Map.Entry.comparingByKey(Arrays::compareUnsigned));
-        boolean isWhole = portion.isLast() && context.state(counts).getOrDefault(millis, 0L) != SORTING;
+        // While the first record to arrive is there, no call has begun on the instant. That saves a read, which can
+        // miss.
+        boolean isUntouched =
+                !records.isEmpty() && portion.entries().get(0).getKey().number() == 0;
+        boolean isWhole =
+                portion.isLast() && (isUntouched || context.state(counts).getOrDefault(millis, 0L) != SORTING);
         boolean isDone;
         if (isWhole || !records.isEmpty()) {
             List<Map.Entry<byte[], V>> rest =
-                    records.subList(isWhole ? passOn(key, records, context) : 0, records.size());
+                    records.subList(isWhole ? passOn(key, records, false, context) : 0, records.size());
             rest.forEach(entry -> ordered.put(entry.getKey(), entry.getValue()));
             isDone = rest.isEmpty();
         } else {
             Portion<byte[], V> next =
                     portionOf(ordered.scan(Codecs.LONG.encode(millis), Codecs.LONG.encode(millis + 1)));
-            int passed = passOn(key, next.entries(), context);
+            int passed = passOn(key, next.entries(), true, context);
             next.entries().subList(0, passed).forEach(entry -> ordered.remove(entry.getKey()));
             isDone = next.isLast() && passed == next.entries().size();
         }
@@ -174,8 +186,8 @@ final class TimeOrder<K, V> implements Operator<K, V> {
     }
 
     /** Returns how many of the records the operator is done with. */
-    private int passOn(K key, List<Map.Entry<byte[], V>> records, Context context) {
-        Budget budget = new Budget();
+    private int passOn(K key, List<Map.Entry<byte[], V>> records, boolean resumes, Context context) {
+        Budget budget = new Budget(resumes);
         for (int i = 0; i < records.size(); i++) {
             V value = records.get(i).getValue();
             if (!(operator instanceof Arranging<K, V> arranging)) {
@@ -189,7 +201,7 @@ final class TimeOrder<K, V> implements Operator<K, V> {
 
     private <P> Portion<P, V> portionOf(Scan<Map.Entry<P, V>> scan) {
         List<Map.Entry<P, V>> entries = new ArrayList<>();
-        Budget budget = new Budget();
+        Budget budget = new Budget(false);
         for (Map.Entry<P, V> entry : scan) {
             if (!budget.take(waiting.valueCodec().encode(entry.getValue()).length)) {
                 return new Portion<>(entries, false);

@@ -26,7 +26,7 @@ class LargeInstantsTest {
     private static final String KILOBYTE = "x".repeat(1000);
 
     @ParameterizedTest
-    @CsvSource({"NONE, 10000, 1000", "CRASH, 300, 10", "MOVE, 300, 10", "NONE, 12, 900000"})
+    @CsvSource({"NONE, 10000, 1000", "CRASH, 1200, 10", "MOVE, 1200, 10", "NONE, 12, 900000"})
     void theyComeInTheOrderOfTheirBytesAndBeforeTheInstantsTimers(Disruption disruption, int count, int padding) {
         Rig rig = new Rig(
                 disruption,
