@@ -14,7 +14,12 @@ final class Frames {
     static final int MAX_MESSAGE_BYTES = 32 << 20;
 
     private static final int MAGIC = 0x54494445;
-    private static final int VERSION = 1;
+    /**
+     * Nodes of version 1 must not take part, since they would skip the order to stop at a savepoint. With 2 or 3 here, a node that
+     * expects TLS would take a plain greeting for the start of an SSL record, and wait for the rest.
+     */
+    private static final int VERSION = 4;
+
     private static final int TLS_HANDSHAKE = 0x1603;
 
     /** What a waiting message costs beyond its bytes, so that limits hold for empty messages too. */

@@ -34,7 +34,7 @@ class MutualTlsTest extends NetworkContract {
     private static final Instant TOMORROW = Instant.now().plus(Duration.ofDays(1));
 
     /** A greeting, and then the message {@code [7]}. */
-    private static final byte[] A_MESSAGE = HexFormat.of().parseHex("544944450100" + "00000001" + "07");
+    private static final byte[] A_MESSAGE = HexFormat.of().parseHex("544944450400" + "00000001" + "07");
 
     private static Authority authority;
     private static Identity member;

@@ -29,7 +29,14 @@ class TcpNetworkTest extends NetworkContract {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"474554202f20", "544944450200", "544944450109", "5449444501007fffffff", "544944450100ffffffff"})
+            strings = {
+                "474554202f20",
+                "544944450100",
+                "544944450200",
+                "544944450409",
+                "5449444504007fffffff",
+                "544944450400ffffffff"
+            })
     void hangsUpOnGarbage(String hex) throws Exception {
         Node node = new Node(0);
         try (Socket socket = new Socket(LOOPBACK, node.port())) {

@@ -5,10 +5,13 @@ import dev.tidewater.engine.wire.Case;
 import dev.tidewater.engine.wire.Field;
 import dev.tidewater.engine.wire.WireFormat;
 import java.util.List;
+import java.util.Map;
 
 /** One record of the control log. */
 public sealed interface ControlRecord {
-    WireFormat<ControlRecord> FORMAT = new WireFormat<>(ControlRecord.class, 6);
+    /** Version 6 has the same layout. But a controller of that version would skip a job's stop, and so let the job go on. */
+    WireFormat<ControlRecord> FORMAT =
+            new WireFormat<>(ControlRecord.class, 7, Map.of(6, WireFormat.Upgrade.UNCHANGED));
 
     /** Fences every earlier leader. Its offset is the generation of the records that may follow. */
     @Case(1)
