@@ -175,6 +175,11 @@ public final class Processor {
         return timers == null ? watermark() : timers.firedThrough(stopped ? stopWatermark : window.watermark());
     }
 
+    /** No crash can take this back, so even a stale read may go by it. */
+    public long committedWatermarkOf(int hash) {
+        return counted.watermarkOf(hash);
+    }
+
     /** Labels what a key's state gives now with the input that it reflects, or with the part of that which counts. */
     public ReadAnswer answer(Optional<byte[]> view, int hash, boolean countedOnly) {
         return new ReadAnswer(
@@ -362,7 +367,12 @@ public final class Processor {
             return block(site, "no dead-letter topic can take " + due.timer(), null);
         }
         window.skip(due);
-        Objects.requireNonNull(timers).onFired(key, due);
+        RangeTimers own = Objects.requireNonNull(timers);
+        own.onFired(key, due);
+        Optional.ofNullable(
+                        workshop.stages().of(sealed.range().partition()).stage().onTimer())
+                .flatMap(function -> function.successorOf(due.timer()))
+                .ifPresent(next -> own.write(key, next, true));
         workshop.skips().onTimerSkipped(site, workshop.committer());
         return true;
     }
@@ -372,7 +382,7 @@ public final class Processor {
         long commit = draft.number();
         JobCall<?, ?> done = window.headCall();
         int group = changes.add(key, done.writes());
-        key.mark(commit, group, draft.addOutputs(done.emitted(), key.upsertPosition(commit)));
+        key.mark(commit, group, draft.addOutputs(key.bytes(), done.emitted(), key.upsertPosition(commit)));
         if (timers != null) {
             timers.write(key, done.timers());
         }
