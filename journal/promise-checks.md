@@ -18,3 +18,16 @@ No run is repeated to get a pass. Seconds are those of the storms. Unless a row 
 | build | seed | seconds, or trap | verdict |
 | --- | --- | --- | --- |
 | `6bfbb9f` | 9101 | 160 | Passed, with 253,571 acknowledged events, 89,246 reads and 47 faults. |
+| `a7d61e6` | 9102 | 160 | Passed, with 244,138 events, 88,851 reads and 47 faults. |
+| `a7d61e6` | 9103 | `old-voter` | Passed. The check's own consumer read 19,764 records again at the same offsets, which the judge allows, as in `kept-voter` above. |
+| `a7d61e6` | 9104 | 160 | Passed, with 308,444 events, 123,085 reads and 37 faults. |
+| `559b7dc` | 9105 | `empty-voter` | Passed. `6bfbb9f` failed this trap in only one run of two, so one pass proves little. |
+| `9adbf15` | 9106 | `forgotten-after-a-cut` | Passed. |
+| `9adbf15` | 9107 | 160 | Passed, with 273,348 events, 110,923 reads and 38 faults. The worst second of the shrink had a p99 of 1,282 ms, against 291 when steady; that second can include the storm's first fault. |
+| `9adbf15` | 9108 | `forgotten-producer` | Passed. |
+| `7595972` | 9110 | 80 | Passed, with 182,599 events, 86,134 reads and 31 faults. The worst second of the shrink had a p99 of 3,581 ms, against 364 when steady; that second can include the storm's first fault. |
+
+The trap `frozen-through-replace` and the controls have not been run on these builds.
+
+After the loss of every node and disk, the job came to rest in 24 and 25 s on `6bfbb9f`, in 19 s with seed 9102, and in 37 to 53 s with seeds 9104, 9107 and 9110. The seeds have different settings and the machine's
+load average reached 111 on 32 cores, so we do not know whether the engine has become slower at that.
