@@ -15,3 +15,6 @@ watermark, but for a range that had passed it before the order. That the record 
 ## Test
 `ForcedSkipTest` fails without the fix.
 Run again on real processes, both workers lived after the skip, and the next record was processed.
+
+## Attacked
+The partition was split in two ranges, and its worker was killed again after the skip. No worker read the record's time, so the fix held. `ForcedSkipTest` now does both.

@@ -22,3 +22,7 @@ A node of an older build names no job and is treated as before, so the protectio
 ## Test
 `OtherJobsTest` runs two jobs on one network, with different names and with the same, and one job whose control log is replaced. All its cases fail without the fix.
 Run again on real processes, no worker was evicted, and the read, the status and the rescale were refused with both jobs' names.
+
+## Attacked
+Kafka told every node another id for the control log for 20 s, as a broker that is behind might. The job went on by itself once the id was right again (`OtherJobsTest.aJobGoesOnOnceABrokerNoLongerTellsOfAnEarlierControlLog`).
+A running job of the build before the fix was upgraded with this one, on real processes, and every count was right. A node of the older build is still not protected, as is said above.

@@ -17,3 +17,6 @@ A view that itself builds more than the heap can hold still ends its worker, as 
 ## Test
 `LargeReadsTest.aViewThatIsTooLargeIsDeclinedOnceAndASmallerOneIsAnswered` fails without the fix.
 Run again on real processes, the view of 35 MB got a 400, that of 20 MB was answered, and no node ended.
+
+## Attacked
+A view of 15 MB was served on real processes, and the size check was read against every path to a reply. Nothing broke there. A key can still end workers through its codec, which is W1.

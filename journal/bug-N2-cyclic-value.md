@@ -17,3 +17,6 @@ The whole answer's buffer refuses to grow past 32 MiB. It costs one more copy of
 ## Test
 `JsonValuesTest` has a cycle, shared parts and a `toString()` that throws, and each fails without the fix. `ApiServerTest.anErrorOnARequestsThreadFailsOnlyThatRequest` covers the thread.
 Run again on real processes, the order was shown and exported, and both controllers lived.
+
+## Attacked
+The limits were only read, and no way around them was found. A value's `toString()` that never returns keeps one of the two places for decoding, so two such reads would stop that node's reads by name until it restarts. That was not run.

@@ -19,3 +19,7 @@ It costs availability: while some callers ask for large answers without pause, o
 ## Test
 `LargeReadsTest.manyLargeAnswersAreMadeAFewAtATime` fails without the fix. `ReadBatchTest` and `ApiServerTest.theRoomThatAnAnswerTookIsFreeOnceItHasBeenSent` cover the node that is asked.
 Run again on real processes, the request got a 400 and both workers lived. So did all nodes, with workers of 512 MiB, while 360 callers, a third of them slow, asked for a view of 20 MB for 35 s.
+
+## Attacked
+Three callers asked for 15 MB on real processes and took none of it. One was silent, one sent blank lines and one sent letters, to seem alive. All three were cut off within 100 s.
+By reading, eight loads at a time allow a worker about 80 cold reads a second if a load takes 100 ms, and others fail after 4 s. That is the cost named above.

@@ -15,3 +15,7 @@ job's kind of number get a 400 that names the parameter. Four digits are also fo
 ## Test
 `TypedKeysTest.aTypedNumberIsNotTakenForTheBytesOfAnother` and `ApiServerTest.aKeyThatSomebodyTypedIsMarkedAsSuch` use methods that came with the fix.
 Run again on real processes, keys 17 and 1234 each showed their own count.
+
+## Attacked
+With the reading of typed keys taken out, `TypedKeysTest.aTypedNumberIsNotTakenForTheBytesOfAnother` fails.
+The fix made the node that is asked run the job's key codec, and `get abcd` then ended a controller whose codec trusted a length. That node now only parses numbers. See W1.

@@ -28,3 +28,12 @@ A job can still end its process with `System.exit`, or by exhausting the heap.
 `LateEncodingTest` shows that no codec runs outside a call.
 The simulator stands for a call that hangs by an error that the engine does not catch, so that is now a kind of `OutOfMemoryError`.
 Run again on real processes, the job whose call ran ahead gave all 15,000 results, and the one bad record became one dead letter with all three workers alive.
+
+## Attacked
+Two things broke, and are mended with tests that fail without that.
+- An exception with no stack trace, on a thread that the job had started, ended four workers in turn. Such a thread is now also known by the code that created it (`JobsTest.aFailureWithNoStackIsToldByWhoCreatedItsThread`).
+  On real processes all workers then lived, also when the thread ran only the JDK's code.
+- Under `onFailure(DEAD_LETTER)` the fix made a dead letter of an event that met an `InternalError`, or an `OutOfMemoryError` that a library had wrapped. A failure of the JVM now blocks the event, which is tried again
+  (`JobErrorsTest.aFailureOfTheJvmBlocksItsEventAndMakesNoDeadLetter`).
+
+An `OutOfMemoryError` that the JDK throws for a string that is too long still ends every worker, although the heap is not full. That is in K16.

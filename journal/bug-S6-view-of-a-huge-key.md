@@ -15,3 +15,6 @@ A read that has not had its pages within 5 s is declined too. So a view of a ver
 ## Test
 `LargeReadsTest.aViewThatWalksAHugeKeyIsDeclinedAndColdKeysAreAllAnswered` fails without the fix.
 Run again on real processes, the read was refused with its reason, and the cache stayed within its budget.
+
+## Attacked
+The accounting of pins was read for each way that a read ends, and no leak was found. Nothing new was run.

@@ -21,3 +21,6 @@ What is global to the process is still shared: system properties, ports, files, 
 ## Test
 `JobsTest.theCopyForAWarmUpSharesNeitherTheProviderNorItsStaticFields` has a provider that throws if it, or its class, builds a second job. It fails without the fix.
 Run again on real processes, no result of the first job was "unknown", and the second gave all 200 results.
+
+## Attacked
+What the copy still shares (properties, ports, files, and a native library that it could load first) reached every job. Since K41 a job is copied only if its provider allows that. A provider that allows it must keep clear of them.

@@ -16,3 +16,6 @@ is `{"base64":"..."}` otherwise, which `from` and `until` now take. A caller who
 ## Test
 `TypedKeysTest.aProducersKeyIsLookedUpAsItWasWritten` and `whereAPageEndsCanBeGivenAsTheNextOnesStart` use methods that came with the fix.
 Run again on real processes, all three keys showed their own counts, and both maps could be paged.
+
+## Attacked
+With the old rewriting of keys and the old `next` put back, both tests fail. `/v1/state` still runs the key's codec on what a reader types, which is W1.

@@ -1,6 +1,6 @@
 package dev.tidewater.api;
 
-/** What a keyed function may do with one event or timer. */
+/** What a keyed function may do with one event or timer. It and its state may be used only on the thread that made the call. */
 public interface Context extends KeyState {
     /** Writes a record, exactly once, to the partition that Kafka's default partitioner gives its key. */
     <K, V> void emit(Output<K, V> output, K key, V value);

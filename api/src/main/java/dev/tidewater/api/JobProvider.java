@@ -7,10 +7,18 @@ public interface JobProvider {
     String name();
 
     /**
-     * Every node calls this for itself, so the same parameters must always give the same job. A spare worker also calls it
-     * for its warm-up, on another provider, whose classes it has loaded a second time.
+     * Every node calls this for itself, so the same parameters must always give the same job. A spare worker that
+     * {@linkplain #allowsWarmUp may warm up on the job} also calls it on another provider, whose classes it has loaded a second time.
      */
     Job job(Parameters parameters);
+
+    /**
+     * Whether spare workers may run the job again and again on old input records, with empty state, so that a rescale is felt
+     * less. Say yes only if neither building the job nor its functions act on the world except through their context.
+     */
+    default boolean allowsWarmUp() {
+        return false;
+    }
 
     /** Builds the job as a node does, which refuses any parameter that the job does not ask for. */
     default Job jobWith(Map<String, String> values) {

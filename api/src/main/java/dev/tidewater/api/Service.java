@@ -13,7 +13,8 @@ import java.time.Duration;
  *
  * @param name appears in errors; services of one name share their limit
  * @param timeout how long the handler may take, not counting any wait for a free place; it is then interrupted
- * @param maxInFlight how many requests one worker may have open at once
+ * @param maxInFlight how many requests one worker may have open at once. One is open until its handler returns, even
+ *     after its timeout
  */
 public record Service<Q, A>(String name, Handler<Q, A> handler, Duration timeout, int maxInFlight) {
     /** Makes one request. It runs on a thread of its own, beside others, and may block. It must not use the context. */

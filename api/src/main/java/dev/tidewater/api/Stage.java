@@ -146,9 +146,8 @@ public record Stage<K, V>(
         }
 
         /**
-         * Keeps spare workers from running the job, all its stages, on samples of its input. They do that to have its code
-         * compiled before it is needed, with scratch state, and with no effect on its outputs or its {@link Service}s. Opt out
-         * if a function acts on the world in some other way, or changes a static field. A rescale is then felt more.
+         * Keeps spare workers from running the job, all its stages, on samples of its input, even if its provider
+         * {@linkplain JobProvider#allowsWarmUp allows that}.
          */
         public Builder<K, V> withoutWarmUp() {
             this.warmsUp = false;

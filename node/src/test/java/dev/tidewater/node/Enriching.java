@@ -35,6 +35,11 @@ public final class Enriching implements JobProvider {
     }
 
     @Override
+    public boolean allowsWarmUp() {
+        return true;
+    }
+
+    @Override
     public Job job(Parameters parameters) {
         Map<String, String> cache = new ConcurrentHashMap<>();
         return Job.reading("events", Codecs.STRING, Codecs.STRING)

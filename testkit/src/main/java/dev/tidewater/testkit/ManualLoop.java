@@ -1,5 +1,6 @@
 package dev.tidewater.testkit;
 
+import dev.tidewater.engine.port.Coroutine;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
@@ -48,6 +49,12 @@ final class ManualLoop implements Loop, Tasks {
     @Override
     public <T> void submit(Kind kind, Task<T> task, Consumer<Result<T>> then) {
         schedule(0, () -> then.accept(attempt(task)));
+    }
+
+    @Override
+    public Coroutine coroutine(Runnable code) {
+        Thread own = Thread.currentThread();
+        return Coroutine.plain(code, () -> own.equals(Thread.currentThread()));
     }
 
     void setWallMillis(long millis) {

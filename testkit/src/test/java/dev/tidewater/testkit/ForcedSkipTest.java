@@ -9,12 +9,15 @@ import dev.tidewater.engine.client.Client;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.CallSite;
+import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.RemedyAnswer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import java.util.Optional;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ForcedSkipTest {
     private static final Partition INPUT = new Partition("in", 0);
@@ -23,8 +26,9 @@ class ForcedSkipTest {
     private final List<String> timed = new ArrayList<>();
     private final List<String> processed = new ArrayList<>();
 
-    @Test
-    void notEvenTheTimeOfARecordThatIsSkippedByForceIsRead() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void notEvenTheTimeOfARecordThatIsSkippedByForceIsRead(boolean isSplit) {
         Nodes.Deployment job = nodes
         .new Deployment(
                 "test",
@@ -35,6 +39,12 @@ class ForcedSkipTest {
         Client client = job.controller("c:1").client();
         job.worker("w:1");
         nodes.run(client);
+        if (isSplit) {
+            client.command(new Command.Split(Optional.empty()), _ -> {});
+            nodes.await(
+                    client,
+                    status -> status.ranges().size() > 1 && status.plan().finished());
+        }
         nodes.kill("w:1");
         for (String word : List.of("deadly", "sound")) {
             job.log.add(INPUT, Codecs.STRING.encode("k"), Codecs.STRING.encode(word));
@@ -46,6 +56,10 @@ class ForcedSkipTest {
                 .isEqualTo(Result.ok(RemedyAnswer.Kind.APPLIED));
         job.worker("v:1");
         nodes.await(() -> !processed.isEmpty());
+        nodes.pass(Duration.ofSeconds(30));
+        nodes.kill("v:1");
+        job.worker("u:1");
+        nodes.pass(Duration.ofSeconds(30));
 
         assertThat(processed).containsOnly("sound");
         assertThat(timed).containsOnly("sound");

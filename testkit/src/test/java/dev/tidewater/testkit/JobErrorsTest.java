@@ -2,6 +2,7 @@ package dev.tidewater.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Codec;
@@ -14,8 +15,13 @@ import dev.tidewater.api.Output;
 import dev.tidewater.api.Service;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.ValueSpec;
+import dev.tidewater.engine.KnownBug;
+import dev.tidewater.engine.client.Client;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.protocol.ReadAnswer;
 import java.io.IOError;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.Map;
@@ -45,7 +51,6 @@ class JobErrorsTest {
                 () -> new Error("unreachable"),
                 () -> new ServiceConfigurationError("no provider"),
                 () -> new IOError(new IOException()),
-                InternalError::new,
                 Unprintable::new);
     }
 
@@ -130,6 +135,58 @@ class JobErrorsTest {
 
         assertThatThrownBy(() -> job.input("in", Codecs.STRING, Codecs.STRING).send("k", "bad"))
                 .isInstanceOf(OutOfMemoryError.class);
+    }
+
+    @Test
+    void aReadersKeyThatItsCodecTakesForAHugeLengthEndsNoWorker() {
+        Codec<String> prefixed = new Codec<>() {
+            @Override
+            public byte[] encode(String text) {
+                return Codecs.STRING.encode(text);
+            }
+
+            @Override
+            public String decode(byte[] bytes, int offset, int length) {
+                // As an array of that length would.
+                throw new OutOfMemoryError(
+                        ByteBuffer.wrap(bytes, offset, length).getInt() + " bytes");
+            }
+        };
+        Nodes nodes = new Nodes();
+        Nodes.Deployment job = nodes
+        .new Deployment(
+                "test",
+                Job.reading("in", prefixed, Codecs.STRING)
+                        .answering((_, _) -> new byte[0])
+                        .process((_, _, _) -> {}),
+                "c:1");
+        Client client = job.controller("c:1").client();
+        job.worker("w:1");
+        nodes.run(client);
+
+        Throwable ending = catchThrowable(
+                () -> nodes.<ReadAnswer>ask(then -> client.read(Codecs.STRING.encode("abcd"), false, then)));
+
+        KnownBug.expectFailure(
+                "W1", "OutOfMemoryError", () -> assertThat(ending).isNull());
+    }
+
+    static Stream<Supplier<Error>> failuresOfTheJvm() {
+        return Stream.of(InternalError::new, () -> new Error("a library's wrapper", new OutOfMemoryError()));
+    }
+
+    @ParameterizedTest
+    @MethodSource("failuresOfTheJvm")
+    void aFailureOfTheJvmBlocksItsEventAndMakesNoDeadLetter(Supplier<Error> error) {
+        Nodes nodes = new Nodes();
+        Nodes.Deployment job = nodes.new Deployment("test", stage().process((_, word, _) -> check(word, error)), "c:1");
+        Client client = job.controller("c:1").client();
+        job.worker("w:1");
+        nodes.run(client);
+
+        job.log.add(new Partition("in", 0), Codecs.STRING.encode("k"), Codecs.STRING.encode("bad"));
+
+        nodes.await(client, status -> status.problems().toString().contains("blocked at offset 0"));
     }
 
     @Test

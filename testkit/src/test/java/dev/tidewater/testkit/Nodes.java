@@ -13,6 +13,7 @@ import dev.tidewater.engine.port.Lifetime;
 import dev.tidewater.engine.port.Network;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus;
@@ -50,6 +51,7 @@ final class Nodes {
         TopicId controlLog = new TopicId(random.nextLong(), 1);
 
         Settings settings = Settings.DEFAULTS;
+        Tasks tasks = loop;
 
         final MemoryLog log = new MemoryLog(loop, 1, _ -> true) {
             @Override
@@ -86,7 +88,7 @@ final class Nodes {
                     loop,
                     log,
                     tapped(network.join(new Address(address))),
-                    loop,
+                    tasks,
                     new MemoryDisk(),
                     store,
                     random.split());

@@ -76,6 +76,24 @@ class OtherJobsTest {
         requireRefused(nodes.<JobStatus>ask(controller::status));
     }
 
+    @Test
+    void aJobGoesOnOnceABrokerNoLongerTellsOfAnEarlierControlLog() {
+        Nodes.Deployment ours = deploy("ours", "our value", "c:1");
+        Client controller = ours.controller("c:1").client();
+        Client worker = ours.worker("w:1").client();
+        nodes.run(controller);
+        TopicId real = ours.controlLog;
+
+        ours.controlLog = new TopicId(7, 7);
+        nodes.pass(Duration.ofSeconds(20));
+        ours.controlLog = real;
+
+        nodes.await(() -> read(worker).equals(Result.ok("our value")));
+        nodes.await(
+                controller,
+                status -> status.problems().isEmpty() && status.plan().finished());
+    }
+
     private Client runTheirs(String name) {
         Nodes.Deployment theirs = deploy(name, "their value", "other:1");
         Client client = theirs.controller("other:1").client();

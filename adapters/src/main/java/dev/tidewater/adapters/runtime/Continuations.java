@@ -27,19 +27,35 @@ public final class Continuations {
         return HANDLES != null;
     }
 
+    /** One that is never suspended while it holds a monitor, which costs 20 to 50 µs each time. */
     public static Coroutine of(Runnable code) {
+        return create(code, false);
+    }
+
+    /** For code that is known to hold no monitor when it waits. Only samples of its suspensions are checked. */
+    public static Coroutine ofTrusted(Runnable code) {
+        return create(code, true);
+    }
+
+    private static Coroutine create(Runnable code, boolean isTrusted) {
+        Thread thread = Thread.currentThread();
         if (HANDLES == null) {
-            return Coroutine.plain(code);
+            return Coroutine.plain(code, () -> thread.equals(Thread.currentThread()));
         }
         try {
-            return new Suspendable((Object) HANDLES.create().invokeExact(code));
+            return new Suspendable((Object) HANDLES.create().invokeExact(code), thread, isTrusted);
         } catch (Throwable e) {
             throw unchecked(e);
         }
     }
 
     @SuppressWarnings("NullAway") // One is made only if there are handles.
-    private record Suspendable(Object continuation) implements Coroutine {
+    private record Suspendable(Object continuation, Thread thread, boolean isTrusted) implements Coroutine {
+        @Override
+        public boolean isItsThread() {
+            return thread.equals(Thread.currentThread());
+        }
+
         @Override
         public void run() {
             try {
@@ -52,7 +68,7 @@ public final class Continuations {
         @Override
         public boolean suspend() {
             try {
-                return !HANDLES.monitors().areFound()
+                return !HANDLES.monitors().areFound(isTrusted)
                         && (boolean) HANDLES.suspend().invokeExact();
             } catch (IllegalStateException pinned) {
                 return false;

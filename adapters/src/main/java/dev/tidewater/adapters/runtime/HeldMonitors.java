@@ -10,8 +10,8 @@ import java.util.concurrent.TimeUnit;
  * Tells whether a coroutine is inside {@code synchronized}, as it is in {@code ConcurrentHashMap.computeIfAbsent}. The JVM
  * would suspend it with the monitor still locked, and the next call that wanted that monitor would block the loop for good.
  *
- * <p>Looking takes 20 to 50 µs, over thirty times as long as suspending. So it looks every time only while suspensions are few, or
- * once it has found a monitor. Otherwise it takes samples, and a rare path through {@code synchronized} can escape it.
+ * <p>Looking takes 20 to 50 µs, over thirty times as long as suspending. So for code that is trusted to hold none it looks every
+ * time only while suspensions are few, or once it has found a monitor. A rare path through {@code synchronized} would escape that.
  */
 final class HeldMonitors {
     private static final long NANOS_PER_LOOK = TimeUnit.MILLISECONDS.toNanos(2);
@@ -45,11 +45,11 @@ final class HeldMonitors {
         return Optional.of(new HeldMonitors((StackWalker) walker, monitors, outermost));
     }
 
-    boolean areFound() {
-        boolean found = (hasFound || canAffordToLook())
+    boolean areFound(boolean isTrusted) {
+        boolean found = (!isTrusted || hasFound || canAffordToLook())
                 && walker.walk(frames -> frames.takeWhile(frame -> frame.getDeclaringClass() != outermost)
                         .anyMatch(this::holdsAny));
-        if (found) {
+        if (found && isTrusted) {
             hasFound = true;
         }
         return found;

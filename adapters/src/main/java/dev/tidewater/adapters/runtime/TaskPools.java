@@ -59,21 +59,39 @@ public final class TaskPools implements Tasks, AutoCloseable {
         });
     }
 
-    /** Each request has a virtual thread, which inherits the job's class loader from the loop. */
     @Override
     public void callService(Callable<?> request, Duration timeout, Consumer<ServiceReply> then) {
-        CompletableFuture<ServiceReply> reply = new CompletableFuture<>();
-        Thread thread = Thread.ofVirtual().name("service").start(() -> reply.complete(ServiceReply.of(request)));
-        var _ = reply.orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
-                .exceptionally(_ -> {
-                    thread.interrupt();
-                    return ServiceReply.failed(new TimeoutException("no answer in " + timeout.toMillis() + " ms"));
-                })
-                .thenAccept(ending -> {
-                    if (!closed) {
-                        loop.execute(() -> then.accept(ending));
-                    }
-                });
+        startRequest(request, timeout, then, () -> {});
+    }
+
+    @Override
+    public void callService(Callable<?> request, Duration timeout, Consumer<ServiceReply> then, Runnable onEnded) {
+        startRequest(request, timeout, then, () -> post(onEnded));
+    }
+
+    /**
+     * Each request has a virtual thread, which inherits the job's class loader from the loop. Its time starts when that thread
+     * does, since others may hold every carrier.
+     */
+    private void startRequest(Callable<?> request, Duration timeout, Consumer<ServiceReply> then, Runnable last) {
+        Thread.ofVirtual().name("service").start(() -> {
+            Thread thread = Thread.currentThread();
+            CompletableFuture<ServiceReply> reply = new CompletableFuture<>();
+            CompletableFuture<Void> posted = reply.orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
+                    .exceptionally(_ -> {
+                        thread.interrupt();
+                        return ServiceReply.failed(new TimeoutException("no answer in " + timeout.toMillis() + " ms"));
+                    })
+                    .thenAccept(ending -> post(() -> then.accept(ending)));
+            reply.complete(ServiceReply.of(request));
+            var _ = posted.thenRun(last);
+        });
+    }
+
+    private void post(Runnable answer) {
+        if (!closed) {
+            loop.execute(answer);
+        }
     }
 
     @Override

@@ -6,12 +6,15 @@ import static org.awaitility.Awaitility.await;
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.read.ListAppender;
+import dev.tidewater.engine.port.Coroutine;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
@@ -39,6 +42,44 @@ class EventLoopTest {
         });
         await().until(() -> ran.contains("last"));
         assertThat(ran).containsExactly("mail", "first", "second", "third", "last");
+    }
+
+    /** Samples would miss it, and the next call that wanted the monitor would hang the loop. */
+    @Test
+    void noCoroutineIsSuspendedWithAMonitorHoweverManyOthersAre() {
+        for (int i = 0; i <= 5000; i++) {
+            assertThat(suspends(i == 5000)).isEqualTo(i < 5000);
+        }
+    }
+
+    private boolean suspends(boolean withMonitor) {
+        List<Coroutine> self = new ArrayList<>();
+        AtomicBoolean ended = new AtomicBoolean();
+        self.add(loop.coroutine(() -> {
+            if (withMonitor) {
+                synchronized (ran) {
+                    self.getFirst().suspend();
+                }
+            } else {
+                self.getFirst().suspend();
+            }
+            ended.set(true);
+        }));
+        self.getFirst().run();
+        if (ended.get()) {
+            return false;
+        }
+        self.getFirst().run();
+        return true;
+    }
+
+    @Test
+    void aCoroutineKnowsItsThread() {
+        Coroutine coroutine = loop.coroutine(() -> {});
+
+        assertThat(coroutine.isItsThread()).isTrue();
+        assertThat(CompletableFuture.supplyAsync(coroutine::isItsThread, loop).join())
+                .isFalse();
     }
 
     @Test

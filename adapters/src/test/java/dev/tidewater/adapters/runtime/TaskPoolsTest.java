@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Phaser;
@@ -103,6 +104,21 @@ class TaskPoolsTest {
 
         assertThat(replies).extracting(ServiceReply::answer).containsExactly(null, "in time");
         assertThat(replies.getFirst().failure()).isInstanceOf(TimeoutException.class);
+    }
+
+    @Test
+    void aRequestThatIgnoresItsInterruptEndsOnlyWhenItReturns() throws Exception {
+        CompletableFuture<String> answer = new CompletableFuture<>();
+        List<String> heard = new ArrayList<>();
+        tasks.callService(answer::join, Duration.ofMillis(20), _ -> heard.add("reply"), () -> heard.add("end"));
+
+        mail.take().run();
+        assertThat(heard).containsExactly("reply");
+        assertThat(mail).isEmpty();
+
+        answer.complete("late");
+        mail.take().run();
+        assertThat(heard).containsExactly("reply", "end");
     }
 
     private static int niceness() throws IOException {

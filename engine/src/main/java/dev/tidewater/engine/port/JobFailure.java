@@ -29,6 +29,22 @@ public final class JobFailure {
         }
     }
 
+    /**
+     * Whether the JVM itself has failed, even if a future or a service has wrapped that. It says nothing of the event that met it.
+     *
+     * @param failure as {@link #of} has returned it
+     */
+    public static boolean isOfTheJvm(Throwable failure) {
+        Throwable cause = failure;
+        for (int depth = 0; cause != null && depth < MOST_CAUSES; depth++) {
+            if (cause instanceof VirtualMachineError && !(cause instanceof StackOverflowError)) {
+                return true;
+            }
+            cause = cause.getCause();
+        }
+        return false;
+    }
+
     /** For where nothing is said of the failure. */
     public static void passOnIfFatal(Throwable thrown) {
         if (thrown instanceof OutOfMemoryError exhausted) {

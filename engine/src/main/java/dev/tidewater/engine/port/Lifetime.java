@@ -88,6 +88,15 @@ public final class Lifetime {
         }
 
         @Override
+        public void callService(Callable<?> request, Duration timeout, Consumer<ServiceReply> then, Runnable onEnded) {
+            outer.tasks().callService(request, timeout, whileAlive(then), () -> {
+                if (!ended) {
+                    onEnded.run();
+                }
+            });
+        }
+
+        @Override
         public void pause(long nanos) throws IOException {
             outer.tasks().pause(nanos);
         }

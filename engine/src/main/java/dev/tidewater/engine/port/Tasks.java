@@ -50,4 +50,16 @@ public interface Tasks {
                                 ServiceReply.failed(new IOException(failed.detail()));
                         }));
     }
+
+    /**
+     * The same, for a caller that must know when the request has really ended, since it may ignore its interrupt.
+     *
+     * @param onEnded runs after {@code then}, once the request has returned, which may be never
+     */
+    default void callService(Callable<?> request, Duration timeout, Consumer<ServiceReply> then, Runnable onEnded) {
+        callService(request, timeout, reply -> {
+            then.accept(reply);
+            onEnded.run();
+        });
+    }
 }

@@ -63,6 +63,7 @@ public final class StateAccess implements KeyState {
 
     private final Shared shared;
     private final Misses misses;
+    private final Runnable checkThread;
     private final WriteSet writes = new WriteSet();
     private final CellReader reader = new CellReader();
     private final List<byte[]> prefetches = new ArrayList<>(0);
@@ -76,6 +77,12 @@ public final class StateAccess implements KeyState {
     private boolean keyIsHot;
 
     public StateAccess(Shared shared, Misses misses) {
+        this(shared, misses, () -> {});
+    }
+
+    /** @param checkThread throws if the job's code has come on a thread of its own */
+    public StateAccess(Shared shared, Misses misses, Runnable checkThread) {
+        this.checkThread = checkThread;
         this.shared = shared;
         this.misses = misses;
     }
@@ -145,6 +152,7 @@ public final class StateAccess implements KeyState {
 
     /** @param inMap whether the cell is one of many, so that a miss should also load those that follow */
     <T> @Nullable T get(byte[] name, Codec<T> codec, boolean inMap) {
+        requireItsThread();
         if (writes.unencoded != null && writes.unencoded.isOf(name)) {
             return writes.unencoded.read(codec);
         }
@@ -182,12 +190,14 @@ public final class StateAccess implements KeyState {
     }
 
     <T> void set(byte[] name, Codec<T> codec, T value) {
+        requireItsThread();
         if (!(keyIsHot && writes.putUnencoded(name, codec, value))) {
             writes.put(name, codec.encode(value));
         }
     }
 
     void put(byte[] name, byte @Nullable [] value) {
+        requireItsThread();
         writes.put(name, value);
         if (writes.bytes() > MAX_WRITE_BYTES) {
             throw new IllegalStateException("one event wrote far more than the 8 MiB that a call may write and emit");
@@ -196,6 +206,7 @@ public final class StateAccess implements KeyState {
 
     /** Deletes the cells between two names of one state, without loading any. */
     void deleteRange(byte[] from, byte[] until) {
+        requireItsThread();
         if (CellNames.compare(from, until) >= 0) {
             return;
         }
@@ -214,7 +225,12 @@ public final class StateAccess implements KeyState {
 
     /** @param toItsEnd whether the caller will read all of it, so that loads should be large from the first */
     CellCursor cursor(byte[] from, byte[] until, boolean descending, boolean toItsEnd) {
+        requireItsThread();
         return CellCursor.of(this, from, until, descending, toItsEnd ? SCAN_BYTES : FIRST_LAZY_SCAN_BYTES);
+    }
+
+    void requireItsThread() {
+        checkThread.run();
     }
 
     void onCellRead(int valueBytes) {
@@ -344,6 +360,7 @@ public final class StateAccess implements KeyState {
     }
 
     private byte[] startOf(String name, Class<?> kind) {
+        requireItsThread();
         DeclaredState state = shared.states.get(name);
         if (state == null) {
             if (name.equals(RangeDeletions.STATE)) {

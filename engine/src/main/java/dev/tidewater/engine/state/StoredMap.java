@@ -62,6 +62,7 @@ record StoredMap<K, V>(StateAccess access, byte[] start, Codec<K> keyCodec, Code
 
             @Override
             public boolean hasNext() {
+                access.requireItsThread();
                 if (cursor.isOutOfDate()) {
                     cursor.restartAfter(lastName);
                     hasLooked = false;

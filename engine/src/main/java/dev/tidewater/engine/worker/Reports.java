@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** What a term says of itself, to the controller and in its own metrics. */
 final class Reports {
@@ -80,7 +81,8 @@ final class Reports {
                         .toList(),
                 Duration.ofNanos(committer.stalledNanos()).toMillis(),
                 facilities.tally().toCounters(facilities.memory().usedBytes()),
-                committer.problems(),
+                Stream.concat(committer.problems().stream(), workshop.services().problem().stream())
+                        .toList(),
                 vitals,
                 workshop.skips().skippedTimers(),
                 guard.check(),

@@ -129,7 +129,7 @@ final class WorkerTerm implements Exchange.Handler {
         this.workshop = new Workshop(
                 facilities,
                 stages,
-                new ServiceRequests(ports.tasks()),
+                new ServiceRequests(ports.tasks(), ports.loop(), settings.callTimeout()),
                 pulse,
                 inputs,
                 draft,

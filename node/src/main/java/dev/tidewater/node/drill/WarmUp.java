@@ -92,7 +92,7 @@ public final class WarmUp {
 
     private void run(Drill first) {
         try {
-            if (loaded.job().stages().stream().allMatch(Stage::warmsUp)) {
+            if (loaded.allowsWarmUp() && loaded.job().stages().stream().allMatch(Stage::warmsUp)) {
                 drillTheJob(first, sampler.join());
             }
         } catch (Throwable e) {

@@ -30,7 +30,11 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URI;
+import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +54,19 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
     private static final int CHUNK_BYTES = 32 << 10;
+
+    /**
+     * A job's handlers can hold every carrier of the virtual threads, and metrics and reads must still be answered then. Requests
+     * beyond these few threads do get virtual ones.
+     */
+    private static final Executor THREADS = new ThreadPoolExecutor(
+            0,
+            32,
+            1,
+            TimeUnit.MINUTES,
+            new SynchronousQueue<>(),
+            Thread.ofPlatform().name("request-", 0).daemon().factory(),
+            (request, _) -> Thread.startVirtualThread(request));
 
     private final Channel channel;
     private final UnauthenticatedLimit.Account account;
@@ -132,7 +149,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         boolean withBody = !wire.method().equals(HttpMethod.HEAD);
         if (reply.isAuthenticated()) {
             account.clear();
-            Thread.startVirtualThread(() -> {
+            THREADS.execute(() -> {
                 Response response = reply.answer().get();
                 if (withBody && response.stream().isPresent()) {
                     stream(request, response);

@@ -52,7 +52,8 @@ public final class Jobs {
                     () -> copy(named, urls, parameters),
                     named,
                     Digests.of(jars, parameters),
-                    loader);
+                    loader,
+                    jars.isEmpty() || provider.allowsWarmUp());
         });
     }
 
@@ -67,6 +68,7 @@ public final class Jobs {
 
     private static <T> T within(ClassLoader loader, Supplier<T> loading) {
         ClassLoader own = Thread.currentThread().getContextClassLoader();
+        JobThreads.watchCurrent();
         Thread.currentThread().setContextClassLoader(loader);
         try {
             return loading.get();
@@ -82,13 +84,16 @@ public final class Jobs {
     }
 
     /**
-     * Whether an uncaught failure has ended a thread that a job's jars started for themselves: their code is on its stack,
-     * and none of ours is. No work of the node's is lost with such a thread.
+     * Whether an uncaught failure has ended a thread that a job's jars started for themselves: their code created it, or
+     * is on its stack with none of ours. No work of the node's is lost with such a thread. Must be called on that thread.
      */
     public static boolean endedOwnThread(Throwable failure) {
-        List<StackTraceElement> frames = List.of(failure.getStackTrace());
         return !(failure instanceof OutOfMemoryError)
-                && frames.stream().anyMatch(Jobs::isInJars)
+                && (JobThreads.includeCurrent() || isJobsAlone(List.of(failure.getStackTrace())));
+    }
+
+    private static boolean isJobsAlone(List<StackTraceElement> frames) {
+        return frames.stream().anyMatch(Jobs::isInJars)
                 && frames.stream()
                         .noneMatch(frame -> !isInJars(frame)
                                 && HOST.matcher(frame.getClassName()).matches());

@@ -10,9 +10,16 @@ import java.util.function.Supplier;
  * @param another loads and builds it again, so that it shares no object with this one
  * @param choice names its provider and itself, even if the operator did not
  * @param build a hash of its jars and its parameters
+ * @param allowsWarmUp whether its code is known to have no effects of its own, as the examples' is
  */
 public record LoadedJob(
-        String name, Job job, Supplier<Copy> another, JobChoice choice, String build, ClassLoader loader) {
+        String name,
+        Job job,
+        Supplier<Copy> another,
+        JobChoice choice,
+        String build,
+        ClassLoader loader,
+        boolean allowsWarmUp) {
     /** The job once more, for a warm-up, with the loader of its classes. */
     public record Copy(Job job, ClassLoader loader) {}
 
@@ -25,6 +32,7 @@ public record LoadedJob(
      * thread's class loader, and would otherwise find ours.
      */
     public void claimThread() {
+        JobThreads.watchCurrent();
         Thread.currentThread().setContextClassLoader(loader);
     }
 }

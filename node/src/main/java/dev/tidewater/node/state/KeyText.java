@@ -47,6 +47,11 @@ final class KeyText {
         return typed;
     }
 
+    /** Runs no codec of the job's, which could take what a reader types for a huge length and end this node. */
+    static byte[] toKeyOfView(Stage<?, ?> stage, byte[] typed) {
+        return PARSERS.containsKey(stage.keyCodec()) ? toBytes(stage.keyCodec(), typed) : typed;
+    }
+
     /** Refuses the digits of a number where its bytes are wanted, if it can tell. */
     static void requireRawKey(Stage<?, ?> stage, byte[] key) {
         if (PARSERS.containsKey(stage.keyCodec())) {

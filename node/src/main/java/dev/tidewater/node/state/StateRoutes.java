@@ -63,7 +63,7 @@ public final class StateRoutes {
     public static byte[] keyOfView(Job job, byte[] given, boolean isTyped) {
         Stage<?, ?> stage = job.stages().get(Layout.stageNamed(job, "").orElseThrow());
         if (isTyped) {
-            return KeyText.toKey(stage, given);
+            return KeyText.toKeyOfView(stage, given);
         }
         KeyText.requireRawKey(stage, given);
         return given;

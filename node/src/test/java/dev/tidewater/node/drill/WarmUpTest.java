@@ -33,6 +33,7 @@ class WarmUpTest {
     private final AtomicInteger samplings = new AtomicInteger();
     private final AtomicInteger calls = new AtomicInteger();
     private Optional<WarmUp> started = Optional.empty();
+    private boolean allowsWarmUp = true;
 
     @TempDir
     Path directory;
@@ -105,6 +106,17 @@ class WarmUpTest {
         assertThat(calls).hasValue(0);
     }
 
+    @Test
+    void aJobThatHasNotAllowedItIsNeitherSampledNorRun() {
+        allowsWarmUp = false;
+        input.set(sampleOf("/home"));
+        WarmUp warmUp = begin(() -> timed("clicks").process((_, _, _) -> calls.incrementAndGet()));
+
+        await().atMost(PATIENCE).until(warmUp::isWarm);
+        assertThat(samplings).hasValue(0);
+        assertThat(calls).hasValue(0);
+    }
+
     /** Its events never change their time, as in a sample that is played again. */
     private static Stage.Builder<String, String> timed(String topic) {
         return Job.reading(topic, Codecs.STRING, Codecs.STRING).eventTime(EventTime.of(_ -> 0, Duration.ZERO));
@@ -120,7 +132,13 @@ class WarmUpTest {
     private WarmUp begin(Supplier<Job> jobs) {
         ClassLoader loader = getClass().getClassLoader();
         LoadedJob loaded = new LoadedJob(
-                "test", jobs.get(), () -> new LoadedJob.Copy(jobs.get(), loader), JobChoice.NONE, "", loader);
+                "test",
+                jobs.get(),
+                () -> new LoadedJob.Copy(jobs.get(), loader),
+                JobChoice.NONE,
+                "",
+                loader,
+                allowsWarmUp);
         WarmUp warmUp = WarmUp.begin(loaded, "", Optional.empty(), directory.resolve("scratch"), Duration.ofSeconds(1));
         started = Optional.of(warmUp);
         warmUp.sampleWith(() -> {

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.BeforeAll;
@@ -25,6 +26,7 @@ class JobsTest {
             public class Mine implements JobProvider {
                 public String name() { return "mine"; }
                 public static class Own implements Runnable { public void run() { throw new Error("own"); } }
+                public static Thread threadFor(Runnable work) { return new Thread(work); }
                 static int builtByClass;
                 int builtByProvider;
                 public Job job(Parameters parameters) {
@@ -116,6 +118,31 @@ class JobsTest {
 
         assertThat(uncaught.get()).matches(Jobs::endedOwnThread);
         assertThatThrownBy(own::run).matches(failure -> !Jobs.endedOwnThread(failure));
+    }
+
+    @Test
+    void aFailureWithNoStackIsToldByWhoCreatedItsThread() throws Exception {
+        Error quiet = new Error();
+        quiet.setStackTrace(new StackTraceElement[0]);
+        List<Boolean> isOwn = new CopyOnWriteArrayList<>();
+        Runnable work = () -> isOwn.add(Jobs.endedOwnThread(quiet));
+        Thread jobs = (Thread) load(null, "job.jar library.jar", null, null)
+                .loader()
+                .loadClass("Mine")
+                .getMethod("threadFor", Runnable.class)
+                .invoke(null, work);
+
+        for (Thread thread : List.of(jobs, new Thread(work))) {
+            thread.start();
+            thread.join();
+        }
+
+        assertThat(isOwn).containsExactly(true, false);
+    }
+
+    @Test
+    void aJobFromJarsIsNotWarmedUpUnasked() {
+        assertThat(load(null, "job.jar library.jar", null, null).allowsWarmUp()).isFalse();
     }
 
     @Test

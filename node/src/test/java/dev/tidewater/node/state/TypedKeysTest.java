@@ -38,6 +38,23 @@ class TypedKeysTest {
     }
 
     @Test
+    void theNodeThatIsAskedForAViewRunsNoCodecOfTheJobs() {
+        Job job = keyedBy(new Codec<String>() {
+            @Override
+            public byte[] encode(String value) {
+                throw new AssertionError();
+            }
+
+            @Override
+            public String decode(byte[] bytes, int offset, int length) {
+                throw new AssertionError("it would take the first four bytes for a length");
+            }
+        });
+
+        assertThat(StateRoutes.keyOfView(job, bytes("abcd"), true)).isEqualTo(bytes("abcd"));
+    }
+
+    @Test
     void aProducersKeyIsLookedUpAsItWasWritten() {
         byte[] key = bytes("{\"id\": 2}");
 

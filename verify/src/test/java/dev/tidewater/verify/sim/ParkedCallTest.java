@@ -7,10 +7,13 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.MapSpec;
+import dev.tidewater.api.Service;
+import dev.tidewater.api.ServiceException;
 import dev.tidewater.engine.cell.Page;
 import dev.tidewater.engine.cell.PageQuery;
 import dev.tidewater.engine.port.Coroutine;
 import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.port.ServiceReply;
 import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.state.CachedKey;
 import dev.tidewater.engine.state.Memory;
@@ -18,6 +21,9 @@ import dev.tidewater.engine.state.RangeCache;
 import dev.tidewater.engine.state.StateAccess;
 import dev.tidewater.engine.worker.call.JobCall;
 import dev.tidewater.engine.worker.call.Outcome;
+import java.io.IOException;
+import java.lang.ref.WeakReference;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -82,6 +88,34 @@ class ParkedCallTest {
 
         assertThat(call.isParked()).isFalse();
         assertThat(endings).isOne();
+    }
+
+    @Test
+    void aParkedCallThatAsksAgainForEverKeepsOnlyItsFirstFailures() {
+        Service<String, String> down = Service.of("down", word -> word);
+        JobCall<?, ?> call = callOf(Continuations::ofTrusted, context -> {
+            while (true) {
+                try {
+                    context.call(down, "again");
+                } catch (ServiceException _) {
+                    endings++;
+                }
+            }
+        });
+        List<WeakReference<Throwable>> failures = new ArrayList<>();
+        start(call);
+
+        while (endings < 5000) {
+            Throwable failure = new IOException("refused");
+            failures.add(new WeakReference<>(failure));
+            call.onReply(ServiceReply.failed(failure));
+            call.resume();
+        }
+
+        System.gc();
+        assertThat(failures.stream().filter(held -> !held.refersTo(null)).count())
+                .isLessThan(2000);
+        assertThat(call.isParked()).isTrue();
     }
 
     private void readAll(Context context) {

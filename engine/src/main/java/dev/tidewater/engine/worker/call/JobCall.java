@@ -95,14 +95,14 @@ public final class JobCall<K, V> implements Context {
                     + " had no timers when the job began, and cannot gain them; start a new job from a savepoint");
         }
         this.stage = stage;
-        this.access = new StateAccess(shared, this::await);
         this.parking = new Parking(coroutines);
+        this.access = new StateAccess(shared, this::await, parking::requireItsThread);
         this.emissions = new Emissions(job, stage, maxRecordBytes);
         this.firstPartition = layout.firstPartitionOf(number);
         this.partitions = layout.inputs().get(number).partitions();
         this.hasEventTime = job.hasEventTime(stage);
         this.rejectsDoubtfulTimes = job.expiresInEventTime();
-        this.timers = new TimerChanges(stage, hasEventTime, clock);
+        this.timers = new TimerChanges(stage, hasEventTime, clock, parking::requireItsThread);
     }
 
     public Stage<K, V> stage() {
@@ -168,7 +168,12 @@ public final class JobCall<K, V> implements Context {
     }
 
     public void onReply(ServiceReply reply) {
-        replies.add(reply);
+        replies.add(reply, isParked());
+    }
+
+    /** For a call that has ended. If it is made again, it asks again. */
+    public void dropReplies() {
+        replies.clear();
     }
 
     /** For a call that may be repeated: keeps the pages that it reads in the cache, until it is {@linkplain #clear cleared}. */
@@ -179,7 +184,7 @@ public final class JobCall<K, V> implements Context {
     /** About how much memory it takes while it waits or is done. */
     public long heldBytes() {
         long read = isParked() ? access.bytesRead() + loaded.bytes() : 0;
-        return read + pins.bytes() + access.writes().bytes() + emissions.bytes();
+        return read + pins.bytes() + access.writes().bytes() + emissions.bytes() + replies.bytes();
     }
 
     /** Ends this attempt at the call. */
@@ -241,6 +246,7 @@ public final class JobCall<K, V> implements Context {
 
     @Override
     public <OK, OV> void emit(Output<OK, OV> output, OK key, OV value) {
+        parking.requireItsThread();
         // Unencoded values are counted at their most, so only the first few are left so.
         emissions.add(output, key, value, emittedMillis(), keyIsHot && emissions.bytes() < Settings.MOST_EVENT_BYTES);
         // The exact limit is checked at the end. This only stops a call before it fills the heap.
@@ -252,6 +258,7 @@ public final class JobCall<K, V> implements Context {
     @Override
     @SuppressWarnings({"unchecked", "NullAway"}) // The answer is what this service's handler returned.
     public <Q, A> A call(Service<Q, A> service, Q request) {
+        parking.requireItsThread();
         // A job may have caught the error that unwinds it. What it asks after that must not pass for what it waits for.
         parking.throwIfAbandoned();
         ServiceReply reply;
@@ -408,7 +415,7 @@ public final class JobCall<K, V> implements Context {
             return new Outcome.Rejected(String.valueOf(thrown.getMessage()));
         }
         Throwable failure = JobFailure.of(thrown);
-        return stage.onFailure() == OnFailure.DEAD_LETTER
+        return stage.onFailure() == OnFailure.DEAD_LETTER && !JobFailure.isOfTheJvm(failure)
                 ? new Outcome.Rejected("the function threw " + failure)
                 : new Outcome.Failed(failure);
     }

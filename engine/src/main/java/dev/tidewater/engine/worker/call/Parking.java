@@ -91,6 +91,14 @@ final class Parking {
         throwIfAbandoned();
     }
 
+    /** What a call reads and writes has no locks, so another thread would be given wrong values, or lose its writes. */
+    void requireItsThread() {
+        if (coroutine != null && !coroutine.isItsThread()) {
+            throw new IllegalStateException("a context and its state may be used only on the thread that called the"
+                    + " job, and so not in a parallel stream, a future or a service's handler");
+        }
+    }
+
     void throwIfAbandoned() {
         if (abandoned) {
             throw new Abandoned();

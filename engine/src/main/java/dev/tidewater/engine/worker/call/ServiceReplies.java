@@ -19,13 +19,19 @@ final class ServiceReplies {
     /** A call that has not come back for this many replies in a row never will. */
     private static final int MAX_UNCLAIMED = 16;
 
+    /** A call that is parked has no need of them, unless it is unwound later, and it may go on asking for ever. */
+    private static final int MOST_KEPT_WHILE_PARKED = 1000;
+
+    /** Stands for an answer whose size cannot be told, and for a failure with its stack. */
+    private static final int NOMINAL_BYTES = 16 << 10;
+
     private record Question(String service, @Nullable Object request) {
         boolean is(Service<?, ?> otherService, @Nullable Object otherRequest) {
             return service.equals(otherService.name()) && Objects.deepEquals(request, otherRequest);
         }
     }
 
-    private record Answered(Question question, ServiceReply reply) {}
+    private record Answered(Question question, ServiceReply reply, boolean isKept) {}
 
     private final List<Answered> taken = new ArrayList<>(0);
 
@@ -34,9 +40,15 @@ final class ServiceReplies {
 
     private @Nullable Question asked;
     private int unclaimed;
+    private long bytes;
+    private boolean hasDropped;
+
+    /** Set when a call has had to ask again, so that it does so only once. */
+    private boolean keepsAll;
 
     /** Says that the call starts from its beginning. */
     void rewind() {
+        keepsAll = hasDropped;
         if (!taken.isEmpty()) {
             untaken.addAll(0, taken);
             taken.clear();
@@ -51,7 +63,12 @@ final class ServiceReplies {
             if (answered.question().is(service, request)) {
                 unclaimed = each.hasNext() ? unclaimed : 0;
                 each.remove();
-                taken.add(answered);
+                if (answered.isKept()) {
+                    taken.add(answered);
+                } else {
+                    hasDropped = true;
+                    bytes -= sizeOf(answered.reply());
+                }
                 return answered.reply();
             }
         }
@@ -64,9 +81,25 @@ final class ServiceReplies {
         return null;
     }
 
-    void add(ServiceReply reply) {
-        untaken.add(new Answered(Objects.requireNonNull(asked), reply));
+    void add(ServiceReply reply, boolean isParked) {
+        boolean isKept = !isParked || keepsAll || taken.size() < MOST_KEPT_WHILE_PARKED;
+        untaken.add(new Answered(Objects.requireNonNull(asked), reply, isKept));
         unclaimed++;
+        bytes += sizeOf(reply);
+    }
+
+    /** About how much memory they take. */
+    long bytes() {
+        return bytes;
+    }
+
+    private static long sizeOf(ServiceReply reply) {
+        return switch (reply.answer()) {
+            case byte[] array -> array.length;
+            case String text -> 2L * text.length();
+            case Number _, Boolean _ -> 0;
+            case null, default -> NOMINAL_BYTES;
+        };
     }
 
     void clear() {
@@ -74,5 +107,8 @@ final class ServiceReplies {
         untaken.clear();
         asked = null;
         unclaimed = 0;
+        bytes = 0;
+        hasDropped = false;
+        keepsAll = false;
     }
 }

@@ -1,30 +1,54 @@
 package dev.tidewater.engine.worker.call;
 
+import dev.tidewater.api.Service;
+import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.ServiceReply;
 import dev.tidewater.engine.port.Tasks;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
-/** One term's requests to other systems, within each service's limit. Each waiting request is a parked call. */
+/**
+ * One term's requests to other systems, within each service's limit and one at a time for each key. Each waiting request is a
+ * parked call. A request is open until its handler has returned, even if it has timed out or its call has been discarded.
+ */
 public final class ServiceRequests {
-    private record Request(Outcome.Asks asks, long rank, BooleanSupplier isWanted, Consumer<ServiceReply> then) {}
+    private record Request(
+            Outcome.Asks asks, Object key, long rank, BooleanSupplier isWanted, Consumer<ServiceReply> then) {}
 
     private static final class Limit {
         final Queue<Request> waiting = new PriorityQueue<>(Comparator.comparingLong(Request::rank));
         int inFlight;
     }
 
+    private record Overdue(String service, long sinceNanos) {}
+
     private final Tasks tasks;
+    private final Loop loop;
+    private final Duration callTimeout;
     private final Map<String, Limit> limits = new HashMap<>();
+
+    /** For each key with an open request, those that wait for its end. */
+    private final Map<Object, List<Request>> behindOpen = new HashMap<>();
+
+    /** By key, the open requests that have had their reply, oldest first. */
+    private final Map<Object, Overdue> overdue = new LinkedHashMap<>();
+
     private long ranks;
 
-    public ServiceRequests(Tasks tasks) {
+    public ServiceRequests(Tasks tasks, Loop loop, Duration callTimeout) {
         this.tasks = tasks;
+        this.loop = loop;
+        this.callTimeout = callTimeout;
     }
 
     /** Calls take a rank in the order of their turns, so that a free place goes to the one that most others wait behind. */
@@ -32,10 +56,28 @@ public final class ServiceRequests {
         return ++ranks;
     }
 
-    /** @param isWanted asked when there is a place for it; if it is false, the request is never made */
-    public void send(Outcome.Asks asks, long rank, BooleanSupplier isWanted, Consumer<ServiceReply> then) {
-        Limit limit = limits.computeIfAbsent(asks.service().name(), _ -> new Limit());
-        limit.waiting.add(new Request(asks, rank, isWanted, then));
+    /**
+     * @param key equal for requests that must not be open together
+     * @param isWanted asked when there is a place for it; if it is false, the request is never made
+     */
+    public void send(Outcome.Asks asks, Object key, long rank, BooleanSupplier isWanted, Consumer<ServiceReply> then) {
+        enqueue(new Request(asks, key, rank, isWanted, then));
+    }
+
+    /** Says so if a handler hangs. */
+    public Optional<String> problem() {
+        return overdue.values().stream()
+                .findFirst()
+                .filter(oldest -> loop.nanos() - oldest.sinceNanos() > callTimeout.toNanos())
+                .map(oldest -> "has a handler of the service '" + oldest.service()
+                        + "' that has ignored the interrupt at its"
+                        + " timeout for longer than call-timeout. Its key's requests wait for it, and so do others if"
+                        + " many handlers hang. Restart this worker, and give the handler a timeout of its own");
+    }
+
+    private void enqueue(Request request) {
+        Limit limit = limits.computeIfAbsent(request.asks().service().name(), _ -> new Limit());
+        limit.waiting.add(request);
         sendWaiting(limit);
     }
 
@@ -43,15 +85,31 @@ public final class ServiceRequests {
         while (!limit.waiting.isEmpty()
                 && limit.inFlight < limit.waiting.element().asks().service().maxInFlight()) {
             Request request = limit.waiting.remove();
-            if (request.isWanted().getAsBoolean()) {
-                limit.inFlight++;
-                tasks.callService(
-                        request.asks().request(), request.asks().service().timeout(), reply -> {
-                            limit.inFlight--;
-                            request.then().accept(reply);
-                            sendWaiting(limit);
-                        });
+            List<Request> behind = behindOpen.get(request.key());
+            if (behind != null) {
+                behind.add(request);
+            } else if (request.isWanted().getAsBoolean()) {
+                open(request, limit);
             }
         }
+    }
+
+    private void open(Request request, Limit limit) {
+        Service<?, ?> service = request.asks().service();
+        Object key = request.key();
+        List<Request> behind = new ArrayList<>(0);
+        behindOpen.put(key, behind);
+        limit.inFlight++;
+        Consumer<ServiceReply> onReply = reply -> {
+            overdue.put(key, new Overdue(service.name(), loop.nanos()));
+            request.then().accept(reply);
+        };
+        tasks.callService(request.asks().request(), service.timeout(), onReply, () -> {
+            limit.inFlight--;
+            overdue.remove(key);
+            behindOpen.remove(key);
+            behind.forEach(this::enqueue);
+            sendWaiting(limit);
+        });
     }
 }

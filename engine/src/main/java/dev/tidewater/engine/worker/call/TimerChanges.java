@@ -15,6 +15,7 @@ public final class TimerChanges implements Timers {
     private final Stage<?, ?> stage;
     private final boolean hasEventTime;
     private final TimeOfDay clock;
+    private final Runnable checkThread;
 
     /** Whether each is to be set. */
     private final Map<Timer, Boolean> changes = new LinkedHashMap<>();
@@ -22,7 +23,8 @@ public final class TimerChanges implements Timers {
     private long watermark;
     private long leastNowMillis;
 
-    TimerChanges(Stage<?, ?> stage, boolean hasEventTime, TimeOfDay clock) {
+    TimerChanges(Stage<?, ?> stage, boolean hasEventTime, TimeOfDay clock, Runnable checkThread) {
+        this.checkThread = checkThread;
         this.stage = stage;
         this.hasEventTime = hasEventTime;
         this.clock = clock;
@@ -82,6 +84,7 @@ public final class TimerChanges implements Timers {
     }
 
     private Timer usable(Timer timer) {
+        checkThread.run();
         if (stage.onTimer() == null) {
             throw new IllegalStateException("stage " + stage.name() + " uses a timer but has no onTimer(...)");
         }

@@ -11,17 +11,23 @@ import dev.tidewater.engine.worker.call.Stages;
 import dev.tidewater.engine.worker.processing.PendingCall.OfEvent;
 import dev.tidewater.engine.worker.processing.PendingCall.OfTimer;
 import dev.tidewater.engine.worker.processing.PendingCall.Phase;
+import java.nio.ByteBuffer;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Takes one {@link PendingCall} at a time as far as it can go, and starts whatever it then waits for. */
 final class CallRunner {
+    /** A key, whichever of the worker's ranges has it. */
+    private record Asker(int partition, ByteBuffer key) {}
+
     private final Workshop workshop;
     private final Stages stages;
     private final Witness witness;
     private final RangeCache cache;
     private final int partition;
+    private final Predicate<PendingCall> isHead;
     private final Predicate<PendingCall> isNextOfItsKey;
     private final Consumer<PendingCall> onWoken;
 
@@ -30,6 +36,7 @@ final class CallRunner {
             Workshop workshop,
             RangeCache cache,
             int partition,
+            Predicate<PendingCall> isHead,
             Predicate<PendingCall> isNextOfItsKey,
             Consumer<PendingCall> onWoken) {
         this.workshop = workshop;
@@ -37,6 +44,7 @@ final class CallRunner {
         this.witness = workshop.facilities().ports().witness();
         this.cache = cache;
         this.partition = partition;
+        this.isHead = isHead;
         this.isNextOfItsKey = isNextOfItsKey;
         this.onWoken = onWoken;
     }
@@ -133,7 +141,10 @@ final class CallRunner {
             case Outcome.Asks asks when isNextOfItsKey.test(pending) -> ask(pending, call, asks);
             // The request may rest on state that an earlier call is about to change, and it cannot be taken back.
             case Outcome.Asks _ -> reset(pending);
-            case Outcome.Done _, Outcome.Late _, Outcome.Rejected _, Outcome.Failed _ -> pending.hasEnded = true;
+            case Outcome.Done _, Outcome.Late _, Outcome.Rejected _, Outcome.Failed _ -> {
+                pending.hasEnded = true;
+                call.dropReplies();
+            }
         }
         charge(pending, call);
     }
@@ -153,12 +164,24 @@ final class CallRunner {
     private void ask(PendingCall pending, JobCall<?, ?> call, Outcome.Asks asks) {
         pending.hasAsked = true;
         int attempt = pending.attempts;
-        workshop.services().send(asks, pending.rank, () -> isStillWaiting(pending, attempt), reply -> {
+        // Events with no key have no order to keep.
+        Object asker = call.isKeyed() ? new Asker(partition, ByteBuffer.wrap(pending.key.cached.bytes())) : pending;
+        BooleanSupplier isWanted = () -> isStillWaiting(pending, attempt) && !putOffIfFull(pending, call);
+        workshop.services().send(asks, asker, pending.rank, isWanted, reply -> {
             if (isStillWaiting(pending, attempt)) {
                 call.onReply(reply);
                 wake(pending, call);
             }
         });
+    }
+
+    /** A reply would only wait in memory. The call asks again when it is resumed, which needs room or its turn. */
+    private boolean putOffIfFull(PendingCall pending, JobCall<?, ?> call) {
+        boolean isFull = !isHead.test(pending) && !pending.share.hasRoomToResume();
+        if (isFull) {
+            wake(pending, call);
+        }
+        return isFull;
     }
 
     private static boolean isStillWaiting(PendingCall pending, int attempt) {

@@ -34,6 +34,11 @@ public final class ShopJob implements JobProvider {
     }
 
     @Override
+    public boolean allowsWarmUp() {
+        return true;
+    }
+
+    @Override
     public Job job(Parameters parameters) {
         String prefix = parameters.text("outputs");
         Function<String, Output<String, String>> topic =

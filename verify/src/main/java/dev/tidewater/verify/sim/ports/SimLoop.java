@@ -75,7 +75,7 @@ public final class SimLoop implements Loop {
         if (!Continuations.areAvailable()) {
             throw new IllegalStateException("the simulator needs the JVM options " + Continuations.JVM_OPTIONS);
         }
-        return world.dice().chance(oddsOfPinning) ? Coroutine.plain(code) : Continuations.of(code);
+        return world.dice().chance(oddsOfPinning) ? Coroutine.plain(code) : Continuations.ofTrusted(code);
     }
 
     @Override

@@ -1,0 +1,233 @@
+package dev.tidewater.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.KeyedFunction;
+import dev.tidewater.api.Output;
+import dev.tidewater.api.Service;
+import dev.tidewater.api.ServiceException;
+import dev.tidewater.engine.KnownBug;
+import dev.tidewater.engine.client.Client;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.ServiceReply;
+import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.protocol.Command;
+import java.lang.ref.WeakReference;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Requests that stay open. A handler here answers {@link #SLOW} or {@link #DEAF} to say that it is one of them. */
+class OpenRequestsTest {
+    /** It has no reply until the test ends it. */
+    private static final String SLOW = "slow";
+
+    /** It times out at once, but goes on until the test ends it. */
+    private static final String DEAF = "deaf";
+
+    private static final Output<String, byte[]> OUT = Output.appends("out", Codecs.STRING, Codecs.BYTES);
+
+    private final Nodes nodes = new Nodes();
+    private final List<String> requests = new ArrayList<>();
+    private final List<Runnable> endings = new ArrayList<>();
+    private final Service<String, String> echo = Service.<String, String>of("echo", word -> {
+                requests.add(word);
+                return word;
+            })
+            .withMaxInFlight(10);
+    private final List<WeakReference<byte[]>> documents = new ArrayList<>();
+    private final Service<String, byte[]> fetch = Service.of("fetch", _ -> {
+        byte[] document = new byte[50_000];
+        documents.add(new WeakReference<>(document));
+        return document;
+    });
+    private KeyedFunction<String, String> function = (_, word, context) -> {
+        try {
+            context.call(echo, word);
+        } catch (ServiceException _) {
+            context.emit(OUT, "unknown", new byte[0]);
+        }
+    };
+    private final Nodes.Deployment job = nodes
+    .new Deployment(
+            "test",
+            Job.reading("in", Codecs.STRING, Codecs.STRING)
+                    .writing(OUT)
+                    .process((key, word, context) -> function.process(key, word, context)),
+            "c:1");
+
+    @Test
+    void aRequestThatHasTimedOutKeepsItsPlaceUntilItEnds() {
+        start();
+        IntStream.range(0, 30).forEach(key -> send("k" + key, DEAF));
+
+        nodes.pass(Duration.ofSeconds(5));
+        assertThat(requests).hasSize(10);
+
+        endAll();
+        assertThat(requests).hasSize(20);
+    }
+
+    @Test
+    void aKeysNextRequestWaitsForOneThatHasTimedOut() {
+        start();
+        send("k", DEAF);
+        send("k", "next");
+
+        nodes.pass(Duration.ofSeconds(5));
+        assertThat(requests).containsExactly(DEAF);
+
+        endAll();
+        assertThat(requests).containsExactly(DEAF, "next");
+    }
+
+    @Test
+    void aHandlerThatNeverEndsIsAProblemOfTheJob() {
+        Client client = start();
+        send("k", DEAF);
+
+        nodes.await(client, status -> status.problems().toString().contains("a handler of the service 'echo'"));
+
+        endAll();
+        nodes.await(client, status -> status.problems().isEmpty());
+    }
+
+    @Test
+    void aKeyHasOneRequestOpenThroughASplitOnItsWorker() {
+        Client client = start();
+        send("k", SLOW);
+        nodes.await(() -> !requests.isEmpty());
+
+        client.command(new Command.Split(Optional.empty()), _ -> {});
+        nodes.await(
+                client, status -> status.ranges().size() > 1 && status.plan().finished());
+        nodes.pass(Duration.ofSeconds(2));
+        assertThat(requests).containsExactly(SLOW);
+
+        endAll();
+        assertThat(requests).containsExactly(SLOW, SLOW);
+    }
+
+    @Test
+    void aKeyHasOneRequestOpenThroughAMove() {
+        Client client = start();
+        job.worker("v:1");
+        nodes.await(client, status -> status.workers().size() == 2);
+        send("k", SLOW);
+        nodes.await(() -> !requests.isEmpty());
+
+        client.command(new Command.Drain("w1"), _ -> {});
+        nodes.pass(Duration.ofSeconds(5));
+
+        KnownBug.expectFailure(
+                "V3",
+                "but was: 2",
+                () -> assertThat(endings).as("open requests").hasSize(1));
+    }
+
+    @Test
+    void callsThatHaveEndedBehindASlowOneKeepNoAnswers() {
+        function = (_, word, context) -> {
+            Service<String, ?> service = word.equals(SLOW) ? echo : fetch;
+            context.call(service, word);
+        };
+        sendBehindASlowOne(1000);
+
+        assertThat(documents).hasSize(1000);
+        System.gc();
+        assertThat(documents.stream().filter(held -> !held.refersTo(null)).count())
+                .isLessThan(100);
+    }
+
+    @Test
+    void noMoreIsAskedWhileTheAnswersWouldOnlyWaitInMemory() {
+        function = (key, word, context) -> {
+            if (word.equals(SLOW)) {
+                context.call(echo, word);
+            } else {
+                context.emit(OUT, key, context.call(fetch, word));
+            }
+        };
+        sendBehindASlowOne(1000);
+        assertThat(documents.size()).isLessThan(500);
+
+        endAll();
+        nodes.await(() -> documents.size() >= 1000);
+        nodes.pass(Duration.ofSeconds(2));
+        assertThat(documents).hasSize(1000);
+    }
+
+    @Test
+    void theAnswersOfCallsThatWaitAgainAreCounted() {
+        function = (_, word, context) -> {
+            context.call(fetch, word);
+            context.call(echo, SLOW);
+        };
+        sendBehindASlowOne(1000);
+
+        assertThat(documents.size()).isLessThan(500);
+    }
+
+    private void sendBehindASlowOne(int count) {
+        start();
+        send("first", SLOW);
+        IntStream.range(0, count).forEach(key -> send("k" + key, "document"));
+        nodes.pass(Duration.ofSeconds(5));
+    }
+
+    private Client start() {
+        job.tasks = new Handlers();
+        Client client = job.controller("c:1").client();
+        job.worker("w:1");
+        nodes.run(client);
+        return client;
+    }
+
+    private void send(String key, String word) {
+        job.log.add(new Partition("in", 0), Codecs.STRING.encode(key), Codecs.STRING.encode(word));
+    }
+
+    private void endAll() {
+        endings.forEach(ending -> nodes.loop.schedule(0, ending));
+        endings.clear();
+        nodes.pass(Duration.ofSeconds(2));
+    }
+
+    private final class Handlers implements Tasks {
+        @Override
+        public <T> void submit(Kind kind, Task<T> task, Consumer<Result<T>> then) {
+            nodes.loop.submit(kind, task, then);
+        }
+
+        @Override
+        public void callService(Callable<?> request, Duration timeout, Consumer<ServiceReply> then) {
+            callService(request, timeout, then, () -> {});
+        }
+
+        @Override
+        public void callService(Callable<?> request, Duration timeout, Consumer<ServiceReply> then, Runnable onEnded) {
+            ServiceReply reply = ServiceReply.of(request);
+            Runnable answer = () -> {
+                then.accept(reply);
+                onEnded.run();
+            };
+            if (SLOW.equals(reply.answer())) {
+                endings.add(answer);
+            } else if (DEAF.equals(reply.answer())) {
+                nodes.loop.schedule(0, () -> then.accept(ServiceReply.failed(new TimeoutException())));
+                endings.add(onEnded);
+            } else {
+                nodes.loop.schedule(Duration.ofMillis(50), answer);
+            }
+        }
+    }
+}

@@ -1,0 +1,179 @@
+package dev.tidewater.verify.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Context;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Service;
+import dev.tidewater.api.ServiceException;
+import dev.tidewater.api.ValueSpec;
+import dev.tidewater.engine.KnownBug;
+import dev.tidewater.engine.port.OutputRecords.Entry;
+import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.worker.CallWatch;
+import dev.tidewater.engine.worker.Worker;
+import dev.tidewater.verify.sim.clients.Operator;
+import dev.tidewater.verify.sim.cluster.Cluster;
+import dev.tidewater.verify.sim.cluster.Machine;
+import dev.tidewater.verify.sim.cluster.Scenario;
+import dev.tidewater.verify.sim.ports.SimLoop;
+import dev.tidewater.verify.sim.world.Dice;
+import dev.tidewater.verify.sim.world.Timeline;
+import dev.tidewater.verify.sim.world.Trace;
+import dev.tidewater.verify.sim.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The job's code ends its worker, and a supervisor starts each one again. */
+class DeadlyCallsTest {
+    private static final ValueSpec<Boolean> OPEN = new ValueSpec<>("open", Codecs.BOOLEAN);
+    private static final Service<String, String> LOOKUP = Service.of("lookup", word -> word);
+
+    private final Scenario scenario = Scenario.ofFleet(1);
+    private final World world = World.create(new Dice(1).fork());
+    private final Cluster cluster = new Cluster(
+            world,
+            scenario,
+            _ -> Job.reading("in", Codecs.STRING, Codecs.STRING)
+                    .answering((key, _) -> key.equals("hangs") ? hang() : new byte[0])
+                    .process((_, word, context) -> process(word, context)));
+    private final Operator operator = new Operator(world, scenario, cluster, Optional::empty);
+    private final List<String> done = new ArrayList<>();
+    private int hangs;
+    private int deaths;
+
+    @BeforeEach
+    void start() {
+        Trace.silence();
+        cluster.onWorkerStart(this::watch);
+        cluster.start();
+        operator.watch();
+        runSeconds(5);
+        operator.client().command(new Command.Rescale(1), _ -> {});
+        send("plain");
+        runSeconds(10);
+        assertThat(done).contains("plain");
+    }
+
+    @Test
+    void aRecordThatExhaustsTheHeapIsNamedAndThenCostsNoMoreWorkers() {
+        send("huge");
+        runSeconds(120);
+        int before = deaths;
+        assertThat(before).isPositive();
+
+        runSeconds(60);
+
+        KnownBug.expectFailure("K16", "workers that died later", () -> {
+            assertThat(deaths - before).as("workers that died later").isZero();
+            assertThat(problems()).contains("skip-record");
+        });
+    }
+
+    @Test
+    void aViewThatHangsCostsOneRestartHoweverOftenItIsRead() {
+        for (int read = 0; read < 3; read++) {
+            operator.client().read(Codecs.STRING.encode("hangs"), false, _ -> {});
+            runSeconds(60);
+        }
+        assertThat(hangs).isPositive();
+
+        KnownBug.expectFailure(
+                "K17", "hangs", () -> assertThat(hangs).as("hangs").isOne());
+    }
+
+    /** The first call waits for a service, so the second runs ahead, on state that it would never see in its turn. */
+    @Test
+    void aCallThatHungOnlyOnOldStateDoesNotBlockItsRecord() {
+        cluster.workers().forEach(Machine::losePower);
+        send("open");
+        send("close");
+        cluster.workers().forEach(cluster::boot);
+
+        runSeconds(180);
+        assertThat(hangs).isPositive();
+        assertThat(done).contains("open");
+
+        KnownBug.expectFailure(
+                "K42", "hung on", () -> assertThat(done).as(problems()).contains("close"));
+    }
+
+    private void process(String word, Context context) {
+        switch (word) {
+            case "huge" -> die();
+            case "open" -> {
+                context.state(OPEN).get();
+                for (int i = 0; i < 20; i++) {
+                    lookUp("step " + i, context);
+                }
+                context.state(OPEN).set(true);
+            }
+            case "close" -> {
+                if (context.state(OPEN).get() == null) {
+                    hang();
+                }
+            }
+            default -> {}
+        }
+        done.add(word);
+    }
+
+    private static void lookUp(String word, Context context) {
+        try {
+            context.call(LOOKUP, word);
+        } catch (ServiceException _) {
+            // It only has to take time.
+        }
+    }
+
+    private byte[] hang() {
+        hangs++;
+        throw new SimLoop.Hang();
+    }
+
+    /** As the JVM does when its heap is exhausted, it ends the process with no word to anybody. */
+    private void die() {
+        deaths++;
+        cluster.workers().stream()
+                .filter(machine -> machine.host().equals(world.timeline().speaker()))
+                .forEach(this::restart);
+        throw new SimLoop.Hang();
+    }
+
+    private void restart(Machine machine) {
+        machine.kill();
+        world.timeline().after(2 * Timeline.SECONDS, () -> cluster.boot(machine));
+    }
+
+    private void watch(Machine machine, Worker worker) {
+        lookLater(machine.loop(), worker.watchCalls(List::of, () -> restart(machine)));
+    }
+
+    private void lookLater(SimLoop process, CallWatch watch) {
+        Runnable look = () -> {
+            watch.look(world.timeline().now());
+            lookLater(process, watch);
+        };
+        world.timeline().after(scenario.settings().heartbeatInterval().toNanos(), () -> process.runBeside(look));
+    }
+
+    private void send(String word) {
+        Entry record = new Entry(Codecs.STRING.encode("key"), Codecs.STRING.encode(word), List.of());
+        cluster.kafka()
+                .partitions("in")
+                .getFirst()
+                .produce(List.of(record), world.timeline().wallMillis(), 0);
+    }
+
+    private String problems() {
+        return operator.status().orElseThrow().problems().toString().replace("%", "%%");
+    }
+
+    private void runSeconds(int seconds) {
+        world.timeline().runFor(seconds * Timeline.SECONDS);
+    }
+}
