@@ -137,8 +137,11 @@ class ChangingInputIT {
         send("ticks", 2, 14, 14);
         awaitAllBlocked("has 4 partitions but had 2");
         assertThat(counts()).hasSize(10);
-        String savepoint =
-                cluster.run("savepoint", "take").succeeds().lines().toList().getLast();
+        String savepoint = cluster.run("savepoint", "take", "--stop")
+                .succeeds()
+                .lines()
+                .toList()
+                .getLast();
         Path store = cluster.directory().resolve("store");
         List<Object> restore = List.of(
                 "--jar",
@@ -161,11 +164,24 @@ class ChangingInputIT {
         }
 
         create("more-ticks", 6);
+        admin.createTopics(List.of(new NewTopic("restamped", 6, (short) 1)
+                        .configs(Map.of("message.timestamp.type", "LogAppendTime"))))
+                .all()
+                .get();
+        List<String> copy = List.of(savepoint, "--store=" + store, "--bootstrap=" + kafka.bootstrap());
+        assertThat(Run.tidewater((Object[]) with(copy, "savepoint", "copy-unread", "--to=more-ticks"))
+                        .failsInOneLine())
+                .contains("is in doubt", "--key-order");
+        assertThat(Run.tidewater((Object[])
+                                with(copy, "savepoint", "copy-unread", "--to=restamped", "--key-order=timestamps"))
+                        .failsInOneLine())
+                .contains("message.timestamp.type=CreateTime");
         assertThat(Run.tidewater(
                                 "savepoint",
                                 "copy-unread",
                                 savepoint,
                                 "--to=more-ticks",
+                                "--key-order=timestamps",
                                 "--store",
                                 store,
                                 "--bootstrap",
@@ -181,8 +197,11 @@ class ChangingInputIT {
                     .succeeds();
             awaitCountsThrough(15);
             awaitCaughtUp(second, "more-ticks", 6);
-            lastSavepoint =
-                    second.run("savepoint", "take").succeeds().lines().toList().getLast();
+            lastSavepoint = second.run("savepoint", "take", "--stop")
+                    .succeeds()
+                    .lines()
+                    .toList()
+                    .getLast();
         }
     }
 

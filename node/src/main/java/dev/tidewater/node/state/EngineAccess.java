@@ -15,7 +15,7 @@ public interface EngineAccess {
      */
     Result<List<ReadAnswer>> readAll(List<Request.Read> reads, long mostBytes, AnswerRoom.Claim room);
 
-    Result<Response.Saves> save(String label);
+    Result<Response.Saves> save(String label, boolean stop);
 
     Result<Response.Saves> saves(Request.OfSavepoints request);
 }
