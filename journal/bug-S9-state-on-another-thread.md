@@ -15,4 +15,4 @@ That fails the call like any exception, so it blocks its range, or makes a dead 
 It costs one comparison for each use. A job that handed its context to another thread and waited for it is now refused too, although that worked as long as the state was in memory.
 
 ## Test
-`OtherThreadsTest` tries eight uses, and each fails without the fix. Run again on real processes, no sum was wrong, and the calls were rejected with the new reason.
+`OtherThreadsTest` tries eight uses, and each fails without the fix. Run again on real processes, no sum was wrong: the few calls that stayed on one thread were right, and the others gave no result.
