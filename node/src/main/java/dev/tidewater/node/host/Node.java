@@ -78,10 +78,6 @@ public final class Node {
         this.api = bindApi(config, defences);
         this.loop = new EventLoop("engine", Node::crash);
         loop.execute(config.loaded()::claimThread);
-        if (config.loaded().choice().jars().isEmpty()) {
-            // The examples have no locks.
-            loop.trustCoroutines();
-        }
         this.monitor = new Monitor(loop, System::nanoTime);
         api.add(monitor.routes());
         api.add(OpenApi.routes(api::routes));
