@@ -1,15 +1,25 @@
-# K14. Compaction of an input drops acknowledged events
+# K14. Compaction of an input dropped acknowledged events
 
-**Open.** Rank 2, lost data. Events that Kafka compacts away before the job has read them are never counted, and the job is healthy. Give every input that is not a table `cleanup.policy=delete`.
+**Fixed.** Rank 2, lost data.
 
 ## How it showed
 On real processes, the input was made compacted while the worker was down for half a minute. Of 420 events, 180 never had a result, and later counts were wrong. There was no warning.
 
 ## Cause
-`Inputs` passes every gap in a user's topic, and a leader checks the settings of such a topic only once.
+`Inputs` passed every gap in a user's topic, and a leader checks the settings of such a topic only once.
 
 ## Fix
-Nothing has been tried yet. Block at a gap, but only on a topic that can be compacted and only past where the job started, since the cleaner also removes aborted batches and markers. Tables, and jobs that say that they accept compaction, must go on as now.
+A read now lists the offsets at which the log has nothing at all (`Records.flaws`). Aborted records and markers are not among them, so only compaction makes such a gap.
+A range is blocked there, and `status` names the offsets. The topic's settings are not asked, since it may have been compacted for a minute and then set back.
+
+Tables, and stages that say `acceptingCompaction()`, read on. So does any job below the *backlog end*, where the partition ended when the job was created. That is kept in `InputState`, so every owner agrees.
+A stage that resumes from a savepoint has no backlog end, and a reset after a lost tail or to a new topic removes it.
+
+**Cost.** `InputState` gained a field, which older builds skip, and `Stage` a component. A hand-written stage that reads a compacted topic on purpose must now say so.
+A job is also blocked where the cleaner has removed only aborted records or markers, or where it resumes inside its first backlog, although nothing that it should count is lost.
+
+**Not covered.** A record from before the job was created, which is compacted away while the job works through that backlog, looks like one that had gone before.
 
 ## Test
-`KafkaLossesTest.eventsThatAreCompactedAwayUnreadAreNotPassedInSilence`, in the simulator, is expected to fail. A healthy job has counted 3 events of 5.
+`KafkaLossesTest.eventsThatAreCompactedAwayUnreadAreNotPassedInSilence` found a healthy job with 3 counts of 5 without the fix. `CompactedInputTest` has the backlog, the way out and a savepoint.
+`OperatedLogContract` shows that real brokers list the same offsets as the simulated one. `ForeignInputsIT` now says that its compacted stage accepts compaction, and its stage with transactions does not.

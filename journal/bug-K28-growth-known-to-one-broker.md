@@ -1,6 +1,6 @@
-# K28. A watermark can pass the first records of a new partition that only one broker has
+# K28. A watermark could pass the first records of a new partition that only one broker had
 
-**Open.** Rank 2, wrong answer. If an input with one replica, or written with `acks=1`, gains partitions, windows can close without the first records of the new ones before the job blocks. Give inputs three replicas and `min.insync.replicas=2`, and send with `acks=all`.
+**Fixed.** Rank 2, wrong answer.
 
 ## How it showed
 It was found by reading. A test on real brokers confirms the cause: with the only broker of an input frozen, the other two are taken as proof that it has not grown. The wrong result itself has not been seen, since it also needs those two to lag behind.
@@ -9,7 +9,13 @@ It was found by reading. A test on real brokers confirms the cause: with the onl
 A stage with event time uses a read once all brokers but one have said that the topic has no further partition. That is proof only if every acknowledged record is on two brokers.
 
 ## Fix
-Nothing has been tried yet. Wait for all brokers when the input has one replica or `min.insync.replicas=1`, or refuse such an input for a stage with event time.
+`PartitionProbes` spares one broker only if it knows that the topic has several replicas and a `min.insync.replicas` above 1. Otherwise every member must answer.
+A broker that Kafka has fenced is no member. That is safe, since whoever has heard of the fencing has also heard of each partition that the broker led.
+
+**Cost.** On such an input, a stage with event time goes at the pace of the slowest broker. It stands still until a dead one is fenced, and for as long as its worker cannot reach a live one.
+Each worker makes two small requests for each such stage's input every ten seconds.
+
+**Not covered.** Producers that use `acks=1`, which no reader can see and which the promises exclude. A `min.insync.replicas` of 1 is not seen for ten seconds after it is set, or at all without the right `DescribeConfigs`.
 
 ## Test
-`LoneCopyIT.growthIsNotRuledOutWithoutTheOnlyBrokerThatMayHaveANewPartitionsRecords` is allowed to fail, and did. It depends on Kafka's timing, so it is not required to.
+`LoneCopyIT.growthIsNotRuledOutWithoutTheOnlyBrokerThatMayHaveANewPartitionsRecords` fails without the fix. Its brokers now have long sessions, so that it does not depend on when the frozen one is fenced.

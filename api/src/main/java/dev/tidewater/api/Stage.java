@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param input a Kafka topic, or the name of an {@linkplain Output#internal internal} one
  * @param takesTombstones whether the function is given records with no value, as null
+ * @param acceptsCompaction whether it goes on past records that compaction removed before they were read
  * @param deadLetterTopic where bad records go; without one, a bad record holds its range
  * @param warmsUp whether spare workers may run it on samples of the input
  * @param onLate is given the events that go to the late topic
@@ -23,6 +24,7 @@ public record Stage<K, V>(
         Codec<V> valueCodec,
         Partitioner partitioner,
         boolean takesTombstones,
+        boolean acceptsCompaction,
         @Nullable EventTime<V> eventTime,
         List<StateSpec> states,
         List<Output<?, ?>> outputs,
@@ -76,6 +78,7 @@ public record Stage<K, V>(
         private String name;
         private Partitioner partitioner = Partitioner.MURMUR2;
         private boolean takesTombstones;
+        private boolean acceptsCompaction;
         private OnFailure onFailure = OnFailure.HOLD;
         private @Nullable EventTime<V> eventTime;
         private @Nullable String deadLetterTopic;
@@ -106,6 +109,15 @@ public record Stage<K, V>(
         /** Gives the function null for a record with no value, which is otherwise a bad record. */
         public Builder<K, V> takingTombstones() {
             this.takesTombstones = true;
+            return this;
+        }
+
+        /**
+         * Says that each key's latest record is enough. Without this, a stage is blocked where compaction has removed a record
+         * that it had yet to read, unless that record is from before the job was created.
+         */
+        public Builder<K, V> acceptingCompaction() {
+            this.acceptsCompaction = true;
             return this;
         }
 
@@ -201,6 +213,7 @@ public record Stage<K, V>(
                     valueCodec,
                     partitioner,
                     takesTombstones,
+                    acceptsCompaction,
                     eventTime,
                     expiry.asStored(states),
                     outputs,

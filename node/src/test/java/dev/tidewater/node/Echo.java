@@ -6,6 +6,7 @@ import dev.tidewater.api.JobProvider;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.Parameters;
 import dev.tidewater.api.Partitioner;
+import dev.tidewater.api.Stage;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.codecs.JsonCodec;
 
@@ -30,7 +31,8 @@ public final class Echo implements JobProvider {
 
     private static Job echo(String topic, Partitioner partitioner) {
         Output<String, Seen> echoes = Output.appends(topic + "-echoes", Codecs.STRING, JSON);
-        return Job.reading(topic, Codecs.STRING, Codecs.STRING)
+        Stage.Builder<String, String> stage = Job.reading(topic, Codecs.STRING, Codecs.STRING);
+        return (topic.equals("compacted") ? stage.acceptingCompaction() : stage)
                 .partitionedBy(partitioner)
                 .takingTombstones()
                 .writing(echoes)

@@ -62,6 +62,7 @@ final class Inspection {
                 stage.valueCodec(),
                 stage.partitioner(),
                 stage.takesTombstones(),
+                stage.acceptsCompaction(),
                 stage.eventTime(),
                 stage.states(),
                 stage.outputs(),

@@ -81,7 +81,8 @@ final class Columns {
                 endOffset,
                 leaderEpoch,
                 List.copyOf(oversized),
-                nextRecordBytes);
+                nextRecordBytes,
+                List.of());
     }
 
     private static boolean isOversized(BatchReader record) {

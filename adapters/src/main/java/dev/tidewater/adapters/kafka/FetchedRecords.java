@@ -2,6 +2,7 @@ package dev.tidewater.adapters.kafka;
 
 import static dev.tidewater.adapters.kafka.BatchReader.require;
 
+import dev.tidewater.engine.port.Flaws;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
@@ -56,6 +57,7 @@ final class FetchedRecords {
     private final Columns columns;
     private final BufferSupplier buffers = BufferSupplier.create();
     private final BatchReader.Toll toll = this::pay;
+    private final Flaws flaws = new Flaws();
     private byte[] scratch = new byte[0];
     private long nextOffset;
     private int leaderEpoch = Records.NO_EPOCH;
@@ -65,6 +67,7 @@ final class FetchedRecords {
     private int usedBytes;
     private int largestBatchBytes;
     private boolean stoppedInBatch;
+    private boolean published;
 
     private FetchedRecords(Wanted wanted, PartitionData share, @Nullable OpenBatches open) {
         this.wanted = wanted;
@@ -133,7 +136,7 @@ final class FetchedRecords {
                 columns.finish(nextOffset, endOffset, hasAdvanced() ? leaderEpoch : Records.NO_EPOCH, nextRecordBytes);
         long likely = Math.min(wanted.maxBytes(), cut ? usedBytes + usedBytes / 4L : 2L * usedBytes);
         long fetchBytes = Math.min(Integer.MAX_VALUE, Math.max(likely, largestBatchBytes + largestBatchBytes / 4L));
-        return new Decoded(Result.ok(records), (int) fetchBytes, open != null && stoppedInBatch);
+        return new Decoded(Result.ok(flaws.addTo(records)), (int) fetchBytes, open != null && stoppedInBatch);
     }
 
     private Result<Records> damaged(Exception cause) {
@@ -176,10 +179,13 @@ final class FetchedRecords {
             int start = bytes.arrayOffset() + bytes.position() + usedBytes;
             usedBytes += batch.sizeInBytes();
             largestBatchBytes = Math.max(largestBatchBytes, batch.sizeInBytes());
-            if (aborted.admits(batch) && batch.countOrNull() > 0 && !readBatch(batch, bytes.array(), start)) {
+            boolean admitted = aborted.admits(batch);
+            published = batch.hasProducerId() && !batch.isTransactional();
+            if (admitted && batch.countOrNull() > 0 && !readBatch(batch, bytes.array(), start)) {
                 return false;
             }
             // Compaction keeps a batch's last offset even when it removes that record.
+            passRemoved(admitted ? batchEnd : batch.baseOffset());
             nextOffset = Math.max(nextOffset, batchEnd);
             passedBytes += batch.isCompressed() ? TOLL_PER_BATCH : 0;
             if (hasDoneEnough()) {
@@ -226,10 +232,19 @@ final class FetchedRecords {
                 return false;
             }
             columns.add(reader, toll);
-            nextOffset = reader.offset() + 1;
+            passRemoved(reader.offset());
+            if (!published) {
+                flaws.add(Records.Flaw.Kind.NOT_PUBLISHED, nextOffset, nextOffset + 1);
+            }
+            nextOffset++;
             reader.leave();
         }
         return true;
+    }
+
+    private void passRemoved(long until) {
+        flaws.add(Records.Flaw.Kind.REMOVED, nextOffset, until);
+        nextOffset = Math.max(nextOffset, until);
     }
 
     private boolean hasDoneEnough() {

@@ -59,7 +59,7 @@ public final class KafkaLog implements Log, AutoCloseable {
         cluster = new ClusterRequests(brokers, connections, timers);
         settings = new SettingsChecks(brokers, connections);
         guards = new OutputGuards(brokers, connections);
-        probes = new PartitionProbes(brokers, connections, timers);
+        probes = new PartitionProbes(brokers, connections, timers, settings);
         io = new IoThread(loop, timers, connections, this::dispatch);
     }
 
@@ -139,7 +139,9 @@ public final class KafkaLog implements Log, AutoCloseable {
 
     @Override
     public void trim(Partition partition, long offset, Consumer<Result<Result.Done>> then) {
-        io.submit(() -> trims.add(partition, offset, io.onLoop(then)));
+        Moment made = clock.moment();
+        io.submit(() -> trims.add(
+                partition, offset, () -> clock.moment().mayBeLaterThan(made, MAX_TRIM_WAIT_NANOS), io.onLoop(then)));
     }
 
     @Override

@@ -19,7 +19,9 @@ import org.apache.kafka.common.requests.ListOffsetsResponse;
 /**
  * Asks every broker whether it knows of a partition. Each learns of new partitions in its own time, and one that is cut off
  * from the cluster's controller never does. But a record that is on two replicas has two brokers that know, so one broker
- * need not answer, and a single slow or dead one delays nothing.
+ * need not answer, and a single slow or dead one delays nothing. That holds only for a topic that acknowledges nothing on one
+ * replica alone. For any other, every member must answer. One that Kafka has fenced is no member, and whoever has heard of that
+ * has also heard of each partition that it led.
  *
  * <p>The question is a ListOffsets, whose answer, unlike that to Metadata, does not grow with the topic.
  */
@@ -27,24 +29,36 @@ final class PartitionProbes {
     /** In a large cluster the questions are spaced out, to a thousand requests a second. */
     private static final long MILLIS_PER_BROKER = 1;
 
+    private static final long SETTINGS_KEPT_MILLIS = 10_000;
+
+    /** What a topic's settings allow. Until they have been read, they allow nothing. */
+    private static final class Copies {
+        boolean atLeastTwo;
+        boolean asking;
+        long dueMillis = Long.MIN_VALUE;
+    }
+
     private static final class Question {
         final Partition partition;
         final Consumer<Result<Boolean>> then;
-        int denialsNeeded;
-        int failuresAllowed;
+        final Copies copies;
+        final int brokers;
+        int denials;
+        int failures;
         boolean answered;
 
-        Question(Partition partition, Consumer<Result<Boolean>> then, int brokers) {
+        Question(Partition partition, Consumer<Result<Boolean>> then, int brokers, Copies copies) {
             this.partition = partition;
             this.then = then;
-            this.failuresAllowed = brokers > 2 ? 1 : 0;
-            this.denialsNeeded = brokers - failuresAllowed;
+            this.brokers = brokers;
+            this.copies = copies;
         }
 
         void hear(Result<Boolean> result) {
+            int spared = brokers > 2 && copies.atLeastTwo ? 1 : 0;
             boolean decides = switch (result) {
-                case Result.Ok<Boolean>(Boolean known) -> known || --denialsNeeded == 0;
-                case Result.Failed<Boolean> _ -> --failuresAllowed < 0;
+                case Result.Ok<Boolean>(Boolean known) -> known || ++denials >= brokers - spared;
+                case Result.Failed<Boolean> _ -> ++failures > spared;
             };
             if (decides && !answered) {
                 answered = true;
@@ -56,13 +70,16 @@ final class PartitionProbes {
     private final Brokers brokers;
     private final Connections connections;
     private final Timers timers;
+    private final SettingsChecks settings;
+    private final Map<String, Copies> copiesByTopic = new HashMap<>();
 
     /** For each broker that is being asked, the questions that are still to be put to it. */
     private final Map<Endpoint, Deque<Question>> backlogs = new HashMap<>();
 
     private long nextMillis;
 
-    PartitionProbes(Brokers brokers, Connections connections, Timers timers) {
+    PartitionProbes(Brokers brokers, Connections connections, Timers timers, SettingsChecks settings) {
+        this.settings = settings;
         this.brokers = brokers;
         this.connections = connections;
         this.timers = timers;
@@ -70,22 +87,48 @@ final class PartitionProbes {
     }
 
     void ask(Partition partition, Consumer<Result<Boolean>> then) {
+        Copies copies = copiesByTopic.computeIfAbsent(partition.topic(), _ -> new Copies());
+        boolean first = copies.dueMillis == Long.MIN_VALUE;
+        if (first) {
+            // So that a broker that is silent from the start does not hold up the first question.
+            readSettings(partition.topic(), copies, () -> askInTurn(partition, copies, then));
+            return;
+        }
+        if (!copies.asking && timers.nowMillis() >= copies.dueMillis) {
+            readSettings(partition.topic(), copies, () -> {});
+        }
+        askInTurn(partition, copies, then);
+    }
+
+    private void readSettings(String topic, Copies copies, Runnable then) {
+        copies.asking = true;
+        settings.trustsOneDisk(topic, result -> {
+            copies.asking = false;
+            if (result instanceof Result.Ok<Boolean>(Boolean oneDisk)) {
+                copies.atLeastTwo = !oneDisk;
+                copies.dueMillis = timers.nowMillis() + SETTINGS_KEPT_MILLIS;
+            }
+            then.run();
+        });
+    }
+
+    private void askInTurn(Partition partition, Copies copies, Consumer<Result<Boolean>> then) {
         long now = timers.nowMillis();
         long waitMillis = Math.max(0, nextMillis - now);
         nextMillis = now + waitMillis + MILLIS_PER_BROKER * brokers.all().size();
         if (waitMillis == 0) {
-            askAll(partition, then);
+            askAll(partition, copies, then);
         } else {
-            timers.after(waitMillis, () -> askAll(partition, then));
+            timers.after(waitMillis, () -> askAll(partition, copies, then));
         }
     }
 
-    private void askAll(Partition partition, Consumer<Result<Boolean>> then) {
+    private void askAll(Partition partition, Copies copies, Consumer<Result<Boolean>> then) {
         List<Endpoint> members = brokers.all();
         if (members.isEmpty()) {
             then.accept(Answers.unavailable("no broker has listed the cluster's members yet"));
         }
-        Question question = new Question(partition, then, members.size());
+        Question question = new Question(partition, then, members.size(), copies);
         for (Endpoint broker : members) {
             Deque<Question> backlog = backlogs.get(broker);
             if (backlog == null) {

@@ -20,6 +20,10 @@ import org.apache.kafka.common.requests.MetadataResponse;
 
 /** Holds a running job's topics to {@link TopicSettings}, as {@link KafkaTopics} does before it starts. */
 final class SettingsChecks {
+    private interface Counted {
+        void accept(Endpoint broker, int replicas, int members);
+    }
+
     private final Brokers brokers;
     private final Connections connections;
     private int enoughReplicas = TopicSettings.SAFE_REPLICAS;
@@ -34,6 +38,33 @@ final class SettingsChecks {
     }
 
     void check(String topic, TopicUse use, Consumer<Result<List<String>>> then) {
+        replicasOf(
+                topic,
+                then,
+                (broker, replicas, members) -> describe(
+                        broker,
+                        topic,
+                        settings -> then.accept(settings.map(
+                                actual -> corrections(use, actual, replicas, Math.min(enoughReplicas, members))))));
+    }
+
+    /** A client that may not read the topic's settings goes by its replicas alone. */
+    void trustsOneDisk(String topic, Consumer<Result<Boolean>> then) {
+        replicasOf(
+                topic,
+                then,
+                (broker, replicas, _) -> describe(broker, topic, settings -> {
+                    boolean hidden =
+                            settings instanceof Result.Failed<?> failed && failed.fault() == Result.Fault.REFUSED;
+                    then.accept(
+                            hidden
+                                    ? Result.ok(replicas == 1)
+                                    : settings.map(actual -> TopicSettings.trustsOneDisk(actual, replicas)));
+                }));
+    }
+
+    /** @param then is told only of a failure */
+    private <T> void replicasOf(String topic, Consumer<Result<T>> then, Counted counted) {
         Endpoint broker = brokers.any();
         Consumer<Result<MetadataResponse>> answer = Answers.onOk(then, response -> {
             MetadataResponseTopic found = response.data().topics().iterator().next();
@@ -46,11 +77,7 @@ final class SettingsChecks {
                     .mapToInt(partition -> partition.replicaNodes().size())
                     .min()
                     .orElse(1);
-            int possible = Math.min(enoughReplicas, response.brokers().size());
-            describe(
-                    broker,
-                    topic,
-                    settings -> then.accept(settings.map(actual -> corrections(use, actual, replicas, possible))));
+            counted.accept(broker, replicas, response.brokers().size());
         });
         MetadataRequest.Builder request = MetadataRequest.Builder.forTopicNames(List.of(topic), false);
         connections.send(broker, Lane.QUERY, request, Connections.TIMEOUT_MILLIS, MetadataResponse.class, answer);

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
@@ -20,7 +21,7 @@ import org.apache.kafka.common.requests.DeleteRecordsResponse;
  * for the followers' next fetch: sent one by one, a large fleet's would time out in the queue, and always the same ones.
  */
 final class Trims {
-    private record Trim(Partition partition, long offset, Consumer<Result<Result.Done>> then) {}
+    private record Trim(Partition partition, long offset, BooleanSupplier stale, Consumer<Result<Result.Done>> then) {}
 
     private final Routes routes;
     private final Offsets offsets;
@@ -33,9 +34,9 @@ final class Trims {
         this.connections = connections;
     }
 
-    void add(Partition partition, long offset, Consumer<Result<Result.Done>> then) {
+    void add(Partition partition, long offset, BooleanSupplier stale, Consumer<Result<Result.Done>> then) {
         // Kafka would take -1 to mean everything.
-        Trim trim = new Trim(partition, Math.max(0, offset), routes.watching(then));
+        Trim trim = new Trim(partition, Math.max(0, offset), stale, routes.watching(then));
         routes.find(
                 partition,
                 Answers.onOk(
@@ -47,13 +48,24 @@ final class Trims {
     void dispatch() {
         waiting.forEach((broker, trims) -> {
             if (connections.isFree(broker, Lane.ADMIN)) {
+                failStale(trims);
                 // A request can name a partition only once.
                 Map<Partition, Trim> taken = new LinkedHashMap<>();
                 trims.removeIf(trim -> taken.putIfAbsent(trim.partition(), trim) == null);
-                send(broker, List.copyOf(taken.values()));
+                if (!taken.isEmpty()) {
+                    send(broker, List.copyOf(taken.values()));
+                }
             }
         });
         waiting.values().removeIf(List::isEmpty);
+    }
+
+    private static void failStale(List<Trim> trims) {
+        List<Trim> stale =
+                trims.stream().filter(trim -> trim.stale().getAsBoolean()).toList();
+        trims.removeAll(stale);
+        stale.forEach(trim -> trim.then()
+                .accept(Answers.unavailable("the trim of " + trim.partition() + " waited too long to be sent")));
     }
 
     private void send(Endpoint broker, List<Trim> trims) {

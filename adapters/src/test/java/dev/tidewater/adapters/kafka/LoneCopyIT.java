@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** An input with one replica. Both bugs depend on Kafka's timing, so a run may miss them. */
+/** An input with one replica. The open bug depends on Kafka's timing, so a run may miss it. */
 @Timeout(240)
 class LoneCopyIT {
     private static final String VERSION = "tidewater.kafka";
@@ -39,7 +39,8 @@ class LoneCopyIT {
 
     @Test
     void growthIsNotRuledOutWithoutTheOnlyBrokerThatMayHaveANewPartitionsRecords() throws Exception {
-        try (KafkaFixture kafka = new KafkaFixture(directory, 3)) {
+        // A broker that has been fenced need not answer, so none is.
+        try (KafkaFixture kafka = new KafkaFixture(directory, 3, "broker.session.timeout.ms=120000")) {
             NewTopic lone = new NewTopic("lone", Map.of(0, List.of(3))).configs(Map.of("min.insync.replicas", "1"));
             kafka.admin.createTopics(List.of(lone)).all().get();
             append(kafka, new Partition("lone", 0), 1);
@@ -50,8 +51,10 @@ class LoneCopyIT {
             kafka.brokers.getLast().signal("STOP");
             Result<Boolean> answer = kafka.call(then -> kafka.log.exists(next, then));
 
-            KnownBug.allowFailure(
-                    "K28", "not to be equal to", () -> assertThat(answer).isNotEqualTo(Result.ok(false)));
+            assertThat(answer).isNotEqualTo(Result.ok(false));
+            kafka.brokers.getLast().signal("CONT");
+            assertThat(LoneCopyIT.<Boolean>answerTo(kafka, then -> kafka.log.exists(next, then)))
+                    .isEqualTo(Result.ok(false));
         }
     }
 

@@ -35,7 +35,7 @@ public final class Pipeline {
 
     /** A topic as each key's latest value. A tombstone deletes its key. A late change goes to the late topic, and still counts. */
     public <K, V> Table<K, V> table(Stage.Builder<K, V> source) {
-        StagePlan<K, V> stage = addStage(source.takingTombstones(), List.of());
+        StagePlan<K, V> stage = addStage(source.takingTombstones().acceptingCompaction(), List.of());
         Branches<K, V> all = new Branches<>();
         stage.input().add(all);
         source.onLate(all::accept);

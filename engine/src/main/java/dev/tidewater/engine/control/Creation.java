@@ -44,10 +44,15 @@ final class Creation {
                             (i, answer) -> log.extent(layout.source(i), answer),
                             extents -> {
                                 if (origin.isEmpty()) {
-                                    create(context, layout, extents);
+                                    create(context, withBacklogs(context, layout, extents), extents);
                                     then.run();
                                 } else {
-                                    Restoration.create(context, origin.get(), layout, extents, then);
+                                    Restoration.create(
+                                            context,
+                                            origin.get(),
+                                            withBacklogs(context, layout, extents),
+                                            extents,
+                                            then);
                                 }
                             });
                 });
@@ -70,6 +75,23 @@ final class Creation {
                 .map(topic -> new Layout.Topic(topic, found.apply(topic).partitions()))
                 .toList();
         return new Layout(instance, inputs, outputs);
+    }
+
+    private static Layout withBacklogs(LeaderContext context, Layout layout, List<Log.Extent> extents) {
+        Layout result = layout;
+        for (int stage = 0; stage < layout.inputs().size(); stage++) {
+            if (!context.job().stages().get(stage).isInternal()) {
+                List<InputState.Position> ends = layout.partitionsOf(stage)
+                        .filter(partition -> extents.get(partition).end()
+                                > extents.get(partition).start())
+                        .mapToObj(partition -> new InputState.Position(
+                                layout.locate(partition).index(),
+                                extents.get(partition).end()))
+                        .toList();
+                result = result.with(stage, layout.inputs().get(stage).state().withBacklogEnds(ends));
+            }
+        }
+        return result;
     }
 
     private static void create(LeaderContext context, Layout layout, List<Log.Extent> extents) {

@@ -8,15 +8,17 @@ import dev.tidewater.engine.protocol.Layout;
 final class InputProblems {
     private InputProblems() {}
 
-    static String of(Result.Failed<?> failed, Layout.Input input, Partition partition, long offset) {
+    static String of(
+            Result.Failed<?> failed, Layout.Input input, Partition partition, long offset, boolean betweenStages) {
         String stage = input.stage();
         return switch (failed.fault()) {
             case TRIMMED ->
                 "input was deleted before it was read: " + partition + " no longer has offset " + offset
                         + ". Nothing is skipped. To go on without it, run " + reset(stage, "earliest");
-            case COMPACTED ->
+            case COMPACTED, FOREIGN ->
                 failed.detail()
-                        + ". Nothing is skipped. Start a new job from a savepoint, or to go on without those records, run "
+                        + ". Nothing is skipped. " + (betweenStages ? "Start a new job from a savepoint, or to" : "To")
+                        + " go on without those records, run "
                         + reset(stage, partition.index() + "=OFFSET") + " with the offset that follows them";
             case DAMAGED ->
                 failed.detail()

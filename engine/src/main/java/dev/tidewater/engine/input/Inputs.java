@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -59,6 +60,7 @@ public final class Inputs {
     private final Topics topics;
 
     private final IntFunction<PartitionCheck.Stake> stakes;
+    private final IntPredicate acceptsCompaction;
     private final Runnable onInput;
     private final int queueBytes;
     private final LongSupplier roundNanos;
@@ -82,6 +84,7 @@ public final class Inputs {
 
     /**
      * @param stakes for each stage, what is at stake if its input grows
+     * @param acceptsCompaction for each stage, whether it may pass what compaction has removed
      * @param roundNanos the time between reads at the end of the log
      * @param earliestMillis a time of day that has surely passed
      */
@@ -91,6 +94,7 @@ public final class Inputs {
             Topics topics,
             Layout layout,
             IntFunction<PartitionCheck.Stake> stakes,
+            IntPredicate acceptsCompaction,
             LongSupplier roundNanos,
             LongSupplier earliestMillis,
             Runnable onInput) {
@@ -104,6 +108,7 @@ public final class Inputs {
         this.earliestMillis = earliestMillis;
         this.retryNanos = settings.heartbeatInterval().toNanos();
         this.stakes = stakes;
+        this.acceptsCompaction = acceptsCompaction;
         layout.inputs().forEach(_ -> partitionChecks.add(newCheck(partitionChecks.size())));
         this.idlePartitions = new IdlePartitions(ports.loop(), ports.log(), onInput);
         this.lastRoundNanos = ports.loop().nanos();
@@ -330,7 +335,7 @@ public final class Inputs {
                 inFlight.remove(from);
                 roundReadsLeft -= round == lastRoundNanos ? 1 : 0;
                 if (source.equals(layout.source(partition))) {
-                    onRead(partition, from, askedMillis, withoutLosses(source, from.offset(), result), loan);
+                    onRead(partition, from, askedMillis, withoutLosses(partition, from.offset(), result), loan);
                 }
                 if (loan != null) {
                     loan.onAnswered();
@@ -346,8 +351,16 @@ public final class Inputs {
     }
 
     /** Others' topics have gaps of their own, where transactions end or compaction is wanted. */
-    private Result<Records> withoutLosses(Partition partition, long offset, Result<Records> read) {
-        return topics.useOf(partition.topic()) == TopicUse.EXTERNAL ? read : Gaps.stopAtFirst(partition, offset, read);
+    private Result<Records> withoutLosses(int partition, long offset, Result<Records> read) {
+        Partition source = layout.source(partition);
+        if (topics.useOf(source.topic()) != TopicUse.EXTERNAL) {
+            return Gaps.stopAtFirst(source, offset, Gaps.stopAtForeign(source, offset, read));
+        }
+        int stage = layout.stageOf(partition);
+        long countsFrom = acceptsCompaction.test(stage)
+                ? Long.MAX_VALUE
+                : layout.inputs().get(stage).state().backlogEndOf(source.index());
+        return Gaps.stopAtRemoved(source, offset, countsFrom, read);
     }
 
     private void onRead(
@@ -411,10 +424,12 @@ public final class Inputs {
             return;
         }
         Layout.Input input = layout.inputs().get(layout.stageOf(queue.partition()));
-        queue.problem = InputProblems.of(failed, input, layout.locate(queue.partition()), queue.readOffset());
+        boolean betweenStages = topics.useOf(input.topic()) != TopicUse.EXTERNAL;
+        queue.problem =
+                InputProblems.of(failed, input, layout.locate(queue.partition()), queue.readOffset(), betweenStages);
         queue.reading = switch (failed.fault()) {
             case TRIMMED -> queue.isAtStart() ? RangeStatus.Reading.TRIMMED_AT_START : RangeStatus.Reading.TRIMMED;
-            case COMPACTED, DAMAGED -> RangeStatus.Reading.TRIMMED;
+            case COMPACTED, DAMAGED, FOREIGN -> RangeStatus.Reading.TRIMMED;
             case TRUNCATED -> RangeStatus.Reading.TRUNCATED;
             default -> RangeStatus.Reading.UNKNOWN;
         };

@@ -95,7 +95,7 @@ public final class PartitionCheck {
             return Optional.of(finding);
         }
         return backoff.problem()
-                .map(why -> "it waits until all brokers but one confirm that topic " + input.topic()
+                .map(why -> "it waits until the brokers confirm that topic " + input.topic()
                         + " has not gained partitions: " + why
                         + ". Check the brokers, and that this worker can reach them all");
     }

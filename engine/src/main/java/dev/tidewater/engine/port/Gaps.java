@@ -1,13 +1,18 @@
 package dev.tidewater.engine.port;
 
-/**
- * A job's own topics have no transactions, so every offset has a record. A gap means that Kafka has removed one, as
- * compaction does, and no reader may step over it.
- */
+import dev.tidewater.engine.port.Records.Flaw;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** Keeps a reader from stepping over offsets that have lost their records, or that hold a stranger's. */
 public final class Gaps {
     private Gaps() {}
 
-    /** Cuts the answer to a read short at its first gap, or fails it if that is where the read began. */
+    /**
+     * Cuts the answer to a read short at its first gap, or fails it if that is where the read began. It is for a job's own
+     * topics, which have no transactions, so that every offset has a record.
+     */
     public static Result<Records> stopAtFirst(Partition partition, long offset, Result<Records> read) {
         if (!(read instanceof Result.Ok<Records>(Records records))
                 || records.nextOffset() == offset + records.count()) {
@@ -18,12 +23,53 @@ public final class Gaps {
             whole++;
         }
         if (whole > 0) {
-            return Result.ok(records.first(whole));
+            return Result.ok(records.before(offset + whole));
         }
         long next = records.count() > 0 ? records.offsets()[0] : records.nextOffset();
         return Result.failed(
                 Result.Fault.COMPACTED,
                 "Kafka has removed offsets %d to %d of %s, as compaction does; set cleanup.policy=delete on that topic"
                         .formatted(offset, next - 1, partition));
+    }
+
+    /** The same for a user's topic, where only what compaction has removed is a gap, and only from an offset on. */
+    public static Result<Records> stopAtRemoved(
+            Partition partition, long offset, long countsFrom, Result<Records> read) {
+        return stopAt(
+                flaw -> flaw.kind() == Flaw.Kind.REMOVED && flaw.until() > countsFrom,
+                offset,
+                read,
+                flaw -> Result.failed(
+                        Result.Fault.COMPACTED,
+                        ("compaction has removed offsets %d to %d of %s before they were read; set cleanup.policy=delete on"
+                                        + " that topic, or have the stage say acceptingCompaction() if each key's latest record is enough")
+                                .formatted(flaw.from(), flaw.until() - 1, partition)));
+    }
+
+    /** The same at a record between stages that the job cannot have written. */
+    public static Result<Records> stopAtForeign(Partition partition, long offset, Result<Records> read) {
+        return stopAt(
+                flaw -> flaw.kind() == Flaw.Kind.NOT_PUBLISHED,
+                offset,
+                read,
+                flaw -> Result.failed(
+                        Result.Fault.FOREIGN,
+                        "offsets %d to %d of %s were not written by this job; stop the client that wrote them"
+                                .formatted(flaw.from(), flaw.until() - 1, partition)));
+    }
+
+    /** An answer that passes loses its flaws, whose memory no budget counts. */
+    private static Result<Records> stopAt(
+            Predicate<Flaw> matters, long offset, Result<Records> read, Function<Flaw, Result<Records>> failure) {
+        if (!(read instanceof Result.Ok<Records>(Records records))
+                || records.flaws().isEmpty()) {
+            return read;
+        }
+        for (Flaw flaw : records.flaws()) {
+            if (matters.test(flaw)) {
+                return flaw.from() > offset ? Result.ok(records.before(flaw.from())) : failure.apply(flaw);
+            }
+        }
+        return Result.ok(records.withFlaws(List.of()));
     }
 }

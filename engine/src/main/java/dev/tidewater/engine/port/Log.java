@@ -25,6 +25,9 @@ public interface Log {
     /** The caller's evidence that a partition lacks a batch grows old while the batch waits to be sent. */
     long MAX_PUBLISH_WAIT_NANOS = 10_000_000_000L;
 
+    /** A trim goes by its topic's name, which in time may become another topic's. */
+    long MAX_TRIM_WAIT_NANOS = 10_000_000_000L;
+
     /** A partition's first offset, and the one after its last replicated record. */
     record Extent(long start, long end) {}
 
@@ -99,7 +102,7 @@ public interface Log {
         then.accept(Result.ok(0L));
     }
 
-    /** Deletes the records before an offset. */
+    /** Deletes the records before an offset. A trim that may have waited here for {@link #MAX_TRIM_WAIT_NANOS} fails unsent. */
     void trim(Partition partition, long offset, Consumer<Result<Result.Done>> then);
 
     /** Asks a broker, not a cache. That broker may be behind the others. */
@@ -129,7 +132,8 @@ public interface Log {
 
     /**
      * Whether any broker knows of a partition. "No" is the word of all brokers but one, so it shows that the partition had
-     * acknowledged no record on two replicas before this call, however far behind some broker is.
+     * acknowledged no record on two replicas before this call, however far behind some broker is. For a topic that may
+     * acknowledge a record on one replica, it is the word of all.
      */
     void exists(Partition partition, Consumer<Result<Boolean>> then);
 

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.port;
 
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param leaderEpoch that of every batch that the read has passed, or {@link #NO_EPOCH} if it passed none or they have none
  * @param oversized those of the records that are not whole
  * @param nextRecordBytes if the read stopped at a record that did not fit, a limit that it would fit; otherwise 0
+ * @param flaws in order, among the offsets that the read has passed. Only {@link Log#readOn} need list them
  */
 public record Records(
         int count,
@@ -26,7 +28,8 @@ public record Records(
         long endOffset,
         int leaderEpoch,
         List<Oversized> oversized,
-        int nextRecordBytes) {
+        int nextRecordBytes,
+        List<Flaw> flaws) {
     public static final int NO_EPOCH = -1;
 
     /** The memory that a record takes in a reader's queue, apart from its key and value. */
@@ -35,6 +38,16 @@ public record Records(
     /** A record of over {@link Log#MAX_RECORD_BYTES}, with its true lengths. The columns have only the starts of its key and value. */
     public record Oversized(int index, int keyBytes, int valueBytes) {
         public static final int KEPT_BYTES = 1024;
+    }
+
+    /** Offsets that not every reader may pass. */
+    public record Flaw(Kind kind, long from, long until) {
+        public enum Kind {
+            /** The log has nothing there, not even an aborted record or a transaction's marker. Only compaction does that. */
+            REMOVED,
+            /** The records were written with no producer id, or in a transaction, as {@link Log#publish} never does. */
+            NOT_PUBLISHED
+        }
     }
 
     /** Whole records, and nothing known of the next. */
@@ -63,7 +76,8 @@ public record Records(
                 endOffset,
                 leaderEpoch,
                 List.of(),
-                0);
+                0,
+                List.of());
     }
 
     /** Of a log that has no leader epochs. */
@@ -105,8 +119,17 @@ public record Records(
         return null;
     }
 
-    /** As if the read had stopped after this many, which must be one at least. */
-    Records first(int kept) {
+    public Records withFlaws(List<Flaw> others) {
+        return with(count, nextOffset, nextRecordBytes, others);
+    }
+
+    /** As if the read had stopped at an offset, before any flaw that matters. */
+    Records before(long offset) {
+        int found = Arrays.binarySearch(offsets, 0, count, offset);
+        return with(found >= 0 ? found : -1 - found, offset, 0, List.of());
+    }
+
+    private Records with(int kept, long next, int nextBytes, List<Flaw> others) {
         return new Records(
                 kept,
                 data,
@@ -116,10 +139,11 @@ public record Records(
                 keyLengths,
                 valueStarts,
                 valueLengths,
-                offsets[kept - 1] + 1,
+                next,
                 endOffset,
                 leaderEpoch,
                 oversized,
-                0);
+                nextBytes,
+                others);
     }
 }

@@ -23,7 +23,7 @@ public sealed interface Result<T> {
         TRIMMED,
         /** The partition has lost records that had been read, and may have others in their place. {@link Log#read} says it once. */
         TRUNCATED,
-        /** The record at this offset of one of the job's own topics has been removed, though earlier ones may be left. */
+        /** The record at this offset has been removed, though earlier ones may be left. */
         COMPACTED,
         /** The batch that holds this offset fails its checksum, or is in no format that can be read. */
         DAMAGED,
@@ -36,7 +36,9 @@ public sealed interface Result<T> {
         /** The batch's stamp is too far from the broker's time, either way. Nothing was written. */
         STAMP_REFUSED,
         /** Trying again will not help until somebody acts: a missing topic, no permission, an offset past the end. */
-        REFUSED
+        REFUSED,
+        /** The record at this offset of a topic between stages was written by another client. */
+        FOREIGN
     }
 
     default <U> Result<U> map(Function<T, U> change) {

@@ -13,12 +13,18 @@ import java.util.List;
  * @param unread the partitions from which a new job has consumed nothing, with the offsets that it is to start at
  * @param truncated the partitions that have lost records which the job had read; nobody reads them until they are reset
  * @param resets oldest first; each partition's latest, and others for as long as an epoch from before one is remembered
+ * @param backlogEnds where the partitions that had records ended when the job began to read this topic. What compaction has
+ *     removed before there was never the job's to count
  */
 public record InputState(
         @Field(1) TopicId topicId,
         @Field(2) List<Position> unread,
         @Field(3) List<Integer> truncated,
-        @Field(4) List<Reset> resets) {
+        @Field(4) List<Reset> resets,
+        @Field(5) List<Position> backlogEnds) {
+    public InputState(TopicId topicId, List<Position> unread, List<Integer> truncated, List<Reset> resets) {
+        this(topicId, unread, truncated, resets, List.of());
+    }
 
     /** An offset in one partition. */
     public record Position(
@@ -62,6 +68,18 @@ public record InputState(
     }
 
     public InputState withUnread(List<Position> positions) {
-        return new InputState(topicId, List.copyOf(positions), truncated, resets);
+        return new InputState(topicId, List.copyOf(positions), truncated, resets, backlogEnds);
+    }
+
+    public InputState withBacklogEnds(List<Position> positions) {
+        return new InputState(topicId, unread, truncated, resets, List.copyOf(positions));
+    }
+
+    public long backlogEndOf(int partition) {
+        return backlogEnds.stream()
+                .filter(end -> end.partition() == partition)
+                .mapToLong(Position::offset)
+                .findAny()
+                .orElse(0);
     }
 }

@@ -121,6 +121,7 @@ final class WorkerTerm implements Exchange.Handler {
                 topics,
                 layout,
                 stage -> PartitionCheck.Stake.of(job.stages().get(stage)),
+                stage -> job.stages().get(stage).acceptsCompaction(),
                 committer::roundNanos,
                 committer::earliestMillis,
                 this::wake);

@@ -70,6 +70,7 @@ class InputBudgetTest {
             new Topics("test"),
             LAYOUT,
             _ -> PartitionCheck.Stake.NOTHING,
+            _ -> false,
             () -> 0,
             () -> 0,
             () -> {});
@@ -185,6 +186,7 @@ class InputBudgetTest {
                 RECORDS,
                 Records.NO_EPOCH,
                 List.of(),
-                next < RECORDS ? each : 0);
+                next < RECORDS ? each : 0,
+                List.of());
     }
 }

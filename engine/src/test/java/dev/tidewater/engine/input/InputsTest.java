@@ -37,6 +37,7 @@ class InputsTest {
             new Topics("test"),
             LAYOUT,
             _ -> PartitionCheck.Stake.NOTHING,
+            _ -> false,
             () -> 0,
             () -> 0,
             () -> {});

@@ -54,6 +54,7 @@ class UntrustedReadsTest {
             new Topics("job"),
             LAYOUT,
             _ -> PartitionCheck.Stake.NOTHING,
+            _ -> false,
             () -> 0,
             () -> 0,
             () -> {});

@@ -11,8 +11,10 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import dev.tidewater.engine.wire.ByteWriter;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -127,6 +129,48 @@ public abstract class OperatedLogContract extends LogCalls {
                 .extracting(Seen::offset, Seen::key)
                 .containsExactly(tuple(0L, "a"), tuple(3L, "b"), tuple(4L, "last"));
         assertThat(readToEnd(partition, 1)).extracting(Seen::offset).containsExactly(3L, 4L);
+    }
+
+    @Test
+    void aReadTellsWhatCompactionHasRemoved() {
+        Partition partition = readable(operator().createCompactedTopic());
+        Stream.of("a", "b", "b", "b").forEach(key -> operator().produce(partition, key, "v"));
+
+        operator().compact(partition);
+
+        assertThat(flawed(partition, 0, Records.Flaw.Kind.REMOVED)).containsExactly(1L, 2L);
+        assertThat(flawed(partition, 2, Records.Flaw.Kind.REMOVED)).containsExactly(2L);
+    }
+
+    @Test
+    void aReadTellsWhatWasNotPublishedAndTakesNoTransactionForCompaction() {
+        Partition partition = newPartition();
+        valueOf(publish(partition, newProducerId(), 0, "published"));
+        append(partition, "plain");
+        KafkaOperator.Transaction aborted = operator().beginTransaction(partition);
+        aborted.send("aborted");
+        aborted.abort();
+        KafkaOperator.Transaction committed = operator().beginTransaction(partition);
+        committed.send("committed");
+        committed.commit();
+
+        assertThat(flawed(partition, 0, Records.Flaw.Kind.REMOVED)).isEmpty();
+        assertThat(flawed(partition, 0, Records.Flaw.Kind.NOT_PUBLISHED)).containsExactly(1L, 4L);
+    }
+
+    private List<Long> flawed(Partition partition, long offset, Records.Flaw.Kind kind) {
+        List<Long> offsets = new ArrayList<>();
+        long end = extent(partition).end();
+        for (long next = offset; next < end; ) {
+            long from = next;
+            Records records = valueOf(
+                    this.<Records>settle(then -> log().readOn(partition, from, Records.NO_EPOCH, READ_BYTES, then)));
+            records.flaws().stream()
+                    .filter(flaw -> flaw.kind() == kind)
+                    .forEach(flaw -> LongStream.range(flaw.from(), flaw.until()).forEach(offsets::add));
+            next = records.nextOffset();
+        }
+        return offsets;
     }
 
     @Test

@@ -74,6 +74,7 @@ final class StandIn {
                 stage.valueCodec(),
                 stage.partitioner(),
                 stage.takesTombstones(),
+                stage.acceptsCompaction(),
                 time == null ? null : new EventTime<>(null, time.lateness(), null, null, time.lateTopic(), true),
                 stage.states(),
                 stage.outputs(),

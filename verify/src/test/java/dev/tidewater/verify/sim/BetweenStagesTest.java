@@ -11,6 +11,9 @@ import dev.tidewater.api.ValueSpec;
 import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.InputState;
+import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.protocol.RemedyAnswer;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.world.Trace;
 import java.time.Duration;
@@ -44,11 +47,29 @@ class BetweenStagesTest extends StagedCounts {
     @Test
     void aRecordThatAStrangerWritesAgainIsNotCounted() {
         startAndCountTwo();
-        List<Entry> events = new ArrayList<>();
-        only(between()).showRecords((_, record) -> events.add(record));
-        events.removeIf(record -> record.key() == null || record.key().length == 0);
+        long offset = only(between()).writtenEnd();
 
-        only(between()).writeStray(events.getFirst());
+        only(between()).writeStray(firstEvent());
+        count(1);
+        pass(60);
+
+        assertRight(2);
+        assertThat(problems()).anyMatch(problem -> problem.contains("not written by this job"));
+
+        String stage = cluster.job().stages().getLast().name();
+        Remedy reset = new Remedy.ResetInput(stage, false, List.of(new InputState.Position(0, offset + 1)));
+        assertThat(order(reset).kind()).isEqualTo(RemedyAnswer.Kind.APPLIED);
+        pass(10);
+
+        assertRight(3);
+        assertThat(problems()).isEmpty();
+    }
+
+    @Test
+    void aRecordThatAStrangerWithAProducerIdWritesAgainIsNotCounted() {
+        startAndCountTwo();
+
+        only(between()).writeIdempotently(Long.MAX_VALUE, firstEvent());
         pass(60);
 
         KnownBug.expectFailure("K30", "but was: [1L, 2L, 3L]", () -> assertRight(2));
@@ -98,6 +119,13 @@ class BetweenStagesTest extends StagedCounts {
         cluster.ensureWorkers(1);
         pass(15);
         operator.client().command(new Command.Rescale(1), _ -> {});
+    }
+
+    private Entry firstEvent() {
+        List<Entry> events = new ArrayList<>();
+        only(between()).showRecords((_, record) -> events.add(record));
+        events.removeIf(record -> record.key() == null || record.key().length == 0);
+        return events.getFirst();
     }
 
     private String between() {

@@ -37,7 +37,8 @@ class KafkaLossesTest extends StagedCounts {
         cluster.workers().forEach(cluster::boot);
         pass(60);
 
-        KnownBug.expectFailure("K14", "but was: \"[1, 2, 3]\"", () -> assertRightOrUnhealthy(5));
+        assertRight(2);
+        assertThat(problems()).anyMatch(problem -> problem.contains("compaction has removed offsets 2 to 3"));
     }
 
     @Test

@@ -96,6 +96,12 @@ final class InputResets {
                                         .filter(reset ->
                                                 !partitions.contains(reset.partition()) || isNeeded(stage, reset)),
                                 resets.stream())
+                        .toList(),
+                // After a lost tail, or in another topic, new records may have those offsets.
+                before.backlogEnds().stream()
+                        .filter(end -> resets.stream()
+                                .noneMatch(reset ->
+                                        reset.partition() == end.partition() && reset.until() == Long.MAX_VALUE))
                         .toList());
         context.decisions().decide(new ControlEvent.InputChanged(stage, after));
         planning.renew(

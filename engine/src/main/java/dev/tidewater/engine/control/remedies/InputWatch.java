@@ -53,7 +53,9 @@ final class InputWatch {
                     Stream.concat(input.truncated().stream(), Stream.of(index)).toList();
             context.decisions()
                     .decide(new ControlEvent.InputChanged(
-                            stage, new InputState(input.topicId(), input.unread(), truncated, input.resets())));
+                            stage,
+                            new InputState(
+                                    input.topicId(), input.unread(), truncated, input.resets(), input.backlogEnds())));
         }
     }
 

@@ -77,7 +77,7 @@ public final class Restoration {
                             }
                             Savepoint savepoint = entry.get().manifest().orElseThrow();
                             Consumer<Starts.Found> begin = found -> {
-                                decide(context, origin, savepoint, layout, found.parts());
+                                decide(context, origin, savepoint, found.applyTo(layout), found.parts());
                                 found.skips()
                                         .forEach(skip ->
                                                 context.decisions().decide(new ControlEvent.RemedyApplied(skip)));

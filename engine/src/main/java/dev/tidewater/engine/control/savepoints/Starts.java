@@ -31,7 +31,19 @@ final class Starts {
     private static final int MAX_REWRITE_ATTEMPTS = 20;
 
     /** @param skips for the control log, one for each stage that goes on without input that was lost */
-    record Found(List<Checkpoint> parts, List<AppliedRemedy> skips) {}
+    record Found(List<Checkpoint> parts, List<AppliedRemedy> skips, List<StageStart.Mode> modes) {
+        /** A stage that resumes has no backlog from before its time: all that it has yet to read was the saved job's to count. */
+        Layout applyTo(Layout layout) {
+            Layout result = layout;
+            for (int stage = 0; stage < modes.size(); stage++) {
+                if (modes.get(stage) == StageStart.Mode.RESUME) {
+                    result = result.with(
+                            stage, layout.inputs().get(stage).state().withBacklogEnds(List.of()));
+                }
+            }
+            return result;
+        }
+    }
 
     private final LeaderContext context;
     private final Origin origin;
@@ -109,7 +121,8 @@ final class Starts {
 
     private void place(int index) {
         if (index == stages.size()) {
-            then.accept(new Found(parts, skips()));
+            then.accept(new Found(
+                    parts, skips(), stages.stream().map(StageStart::mode).toList()));
         } else if (stages.get(index).isRepartitioned()) {
             StageStart stage = stages.get(index);
             LOG.info(

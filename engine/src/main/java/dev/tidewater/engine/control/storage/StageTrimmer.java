@@ -2,6 +2,8 @@ package dev.tidewater.engine.control.storage;
 
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.Moment;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
@@ -61,9 +63,16 @@ public final class StageTrimmer {
     }
 
     private void trim(Partition partition, long read) {
+        Moment asked = Moment.now(ports.loop());
         ports.log().findFirstSince(partition, ports.log().nowMillis() - KEPT_AT_LEAST.toMillis(), result -> {
             if (result instanceof Result.Ok<Long>(Long young) && Math.min(read, young) > 0) {
-                whenConfirmed.accept(() -> ports.log().trim(partition, Math.min(read, young), _ -> {}));
+                whenConfirmed.accept(() -> {
+                    // Kafka trims by name. After a long pause, the name may be that of a new topic, which nobody has
+                    // read.
+                    if (!Moment.now(ports.loop()).mayBeLaterThan(asked, Log.MAX_TRIM_WAIT_NANOS)) {
+                        ports.log().trim(partition, Math.min(read, young), _ -> {});
+                    }
+                });
             }
         });
     }

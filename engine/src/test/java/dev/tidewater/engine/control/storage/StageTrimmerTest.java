@@ -85,6 +85,16 @@ class StageTrimmerTest {
         assertThat(trims).containsExactly(BETWEEN_STAGES + " to 1", BETWEEN_STAGES + " to 3");
     }
 
+    @Test
+    void aLeaderThatWakesFromALongPauseDoesNotTrimWhateverHasTheNameByThen() {
+        List<Runnable> confirmed = new ArrayList<>();
+        new StageTrimmer(new Ports(loop, log, null, null, null, null, new Random(1)), new Topics("job"), confirmed::add)
+                .trimIfDue(LAYOUT, List.of(at(1, Slice.ALL, 20)));
+        loop.runFor(Duration.ofMinutes(1).toNanos());
+        confirmed.getFirst().run();
+        assertThat(trims).isEmpty();
+    }
+
     private static Checkpoint at(int partition, Slice slice, long offset) {
         return Checkpoint.empty(new Epoch(1), new Range(partition, slice), offset);
     }

@@ -38,7 +38,7 @@ final class Cleaner {
                 if (later.add(Arrays.toString(batch.entries().get(i).key()))) {
                     anyKept = true;
                 } else {
-                    hidden.remove(batch.base() + i);
+                    hidden.compact(batch.base() + i);
                 }
             }
             if (!anyKept) {

@@ -8,6 +8,7 @@ import java.util.TreeSet;
 final class HiddenRecords {
     private final TreeSet<Long> openTransactions = new TreeSet<>();
     private final Set<Long> removed = new HashSet<>();
+    private final Set<Long> compacted = new HashSet<>();
 
     void open(long firstOffset) {
         openTransactions.add(firstOffset);
@@ -22,6 +23,15 @@ final class HiddenRecords {
         removed.add(offset);
     }
 
+    void compact(long offset) {
+        remove(offset);
+        compacted.add(offset);
+    }
+
+    boolean isCompacted(long offset) {
+        return !compacted.isEmpty() && compacted.contains(offset);
+    }
+
     boolean isRemoved(long offset) {
         return !removed.isEmpty() && removed.contains(offset);
     }
@@ -34,5 +44,6 @@ final class HiddenRecords {
     void copyTo(HiddenRecords other) {
         other.openTransactions.addAll(openTransactions);
         other.removed.addAll(removed);
+        other.compacted.addAll(compacted);
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidewater.verify.sim.ports;
 
+import dev.tidewater.engine.port.Flaws;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Records;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ final class RecordColumns {
     private record Row(long offset, long millis, Entry entry) {}
 
     private final List<Row> rows = new ArrayList<>();
+    final Flaws flaws = new Flaws();
     private int bytes;
 
     /** Returns false, and adds nothing, if the record is not the first and does not fit. */
@@ -51,7 +53,7 @@ final class RecordColumns {
             records.valueLengths()[i] = length(row.entry.value());
             at = copy(row.entry.value(), records.data(), at);
         }
-        return records;
+        return flaws.addTo(records);
     }
 
     private static int copy(byte @Nullable [] field, byte[] data, int at) {

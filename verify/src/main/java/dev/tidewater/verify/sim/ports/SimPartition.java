@@ -140,6 +140,11 @@ public final class SimPartition {
         write(NO_PRODUCER, 0, List.of(entry), world.timeline().wallMillis(), _ -> {});
     }
 
+    /** The same from a sender that has a producer id of its own. */
+    public void writeIdempotently(long producerId, Entry entry) {
+        write(producerId, 0, List.of(entry), world.timeline().wallMillis(), _ -> {});
+    }
+
     void write(long producerId, int firstSequence, List<Entry> entries, long millis, Consumer<Result<Long>> then) {
         if (successor != null) {
             successor.write(producerId, firstSequence, entries, millis, then);
@@ -391,6 +396,11 @@ public final class SimPartition {
                 if (!hidden.isRemoved(at)
                         && !columns.add(at, batch.millis(), batch.entries().get((int) (at - batch.base())), maxBytes)) {
                     return Result.ok(columns.finish(at, extent().end(), epoch));
+                }
+                if (hidden.isCompacted(at)) {
+                    columns.flaws.add(Records.Flaw.Kind.REMOVED, at, at + 1);
+                } else if (batch.producerId() == NO_PRODUCER && !hidden.isRemoved(at)) {
+                    columns.flaws.add(Records.Flaw.Kind.NOT_PUBLISHED, at, at + 1);
                 }
             }
             next = batch.end();

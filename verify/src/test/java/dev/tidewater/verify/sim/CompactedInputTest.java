@@ -1,0 +1,94 @@
+package dev.tidewater.verify.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.engine.control.savepoints.Origin;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.InputState;
+import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.protocol.RemedyAnswer;
+import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Response;
+import dev.tidewater.engine.savepoint.SavepointId;
+import dev.tidewater.engine.schema.JobSchema;
+import dev.tidewater.verify.sim.cluster.Cluster;
+import dev.tidewater.verify.sim.cluster.Machine;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A stage that counts events reads a topic that is compacted. */
+class CompactedInputTest extends StagedCounts {
+    @Test
+    void whatWasRemovedBeforeTheJobExistedIsPassedByAnyOwner() {
+        count(3);
+        only(INPUT).compactByKey();
+        startOneWorker();
+        restart(cluster.machines());
+        count(1);
+        pass(60);
+
+        assertRight(2);
+        assertThat(problems()).isEmpty();
+    }
+
+    @Test
+    void whatHasBeenReadMayBeRemoved() {
+        startAndCountTwo();
+        only(INPUT).compactByKey();
+        restart(cluster.workers());
+        count(1);
+        pass(60);
+
+        assertRight(3);
+        assertThat(problems()).isEmpty();
+    }
+
+    @Test
+    void itCountsUpToTheLossAndGoesOnOnceThatIsGivenUp() {
+        startAndCountTwo();
+        cluster.workers().forEach(Machine::kill);
+        send("other", "count");
+        count(3);
+        only(INPUT).compactByKey();
+        cluster.workers().forEach(cluster::boot);
+        pass(60);
+        assertThat(counts()).containsExactly(1L, 2L, 1L);
+
+        Remedy reset = new Remedy.ResetInput("", false, List.of(new InputState.Position(0, 5)));
+        assertThat(order(reset).kind()).isEqualTo(RemedyAnswer.Kind.APPLIED);
+        pass(10);
+
+        assertThat(counts()).containsExactly(1L, 2L, 1L, 3L);
+        assertThat(problems()).isEmpty();
+    }
+
+    @Test
+    void aJobFromASavepointIsBlockedByWhatWasRemovedSince() {
+        startAndCountTwo();
+        operator.client().save("", _ -> {});
+        pass(30);
+        List<Result<Response.Saves>> saves = new ArrayList<>();
+        operator.client().saves(new Request.DescribeSaves(), saves::add);
+        pass(1);
+        SavepointId savepoint = ((Result.Ok<Response.Saves>) saves.getFirst())
+                .value().latest().stream().findFirst().orElseThrow().id();
+        cluster.machines().forEach(Machine::losePower);
+        pass(60);
+        cluster.kafka().empty(Cluster.TOPICS.control());
+        cluster.kafka().empty(Cluster.TOPICS.journal());
+        cluster.store().names().removeIf(name -> !name.startsWith("savepoint."));
+        count(3);
+        only(INPUT).compactByKey();
+
+        cluster.startFrom(new Origin(savepoint, JobSchema.of(cluster.job(), List.of()), false, why -> {
+            throw new AssertionError(why);
+        }));
+        cluster.machines().forEach(cluster::boot);
+        pass(15);
+        rescaleToOne();
+
+        assertRight(2);
+        assertThat(problems()).anyMatch(problem -> problem.contains("compaction has removed offsets 2 to 3"));
+    }
+}
