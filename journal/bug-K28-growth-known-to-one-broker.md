@@ -15,7 +15,7 @@ A broker that Kafka has fenced is no member. That is safe, since whoever has hea
 **Cost.** On such an input, a stage with event time goes at the pace of the slowest broker. It stands still until a dead one is fenced, and for as long as its worker cannot reach a live one.
 Each worker makes two small requests for each such stage's input every ten seconds.
 
-**Not covered.** Producers that use `acks=1`, which no reader can see and which the promises exclude. A `min.insync.replicas` of 1 is not seen for ten seconds after it is set, or at all without the right `DescribeConfigs`.
+**Not covered.** Producers that use `acks=1`, which no reader can see, and whose records Kafka itself may lose. A `min.insync.replicas` of 1 is not seen for ten seconds after it is set, or at all without the right `DescribeConfigs`.
 
 ## Test
 `LoneCopyIT.growthIsNotRuledOutWithoutTheOnlyBrokerThatMayHaveANewPartitionsRecords` fails without the fix. Its brokers now have long sessions, so that it does not depend on when the frozen one is fenced.

@@ -23,13 +23,15 @@ final class CarefulStart {
 
     private final BrokerSettings node;
     private final String clusterId;
+    private final GivenUp option;
     private final Set<Integer> givenUp;
     private final Steps steps;
     private final KafkaNode kafka = new KafkaNode();
 
-    CarefulStart(BrokerSettings node, String newClusterId, Set<Integer> givenUp, Steps steps) throws IOException {
+    CarefulStart(BrokerSettings node, String newClusterId, Set<Integer> named, Steps steps) throws IOException {
         this.node = node;
-        this.givenUp = givenUp;
+        option = new GivenUp(node.directory(), named);
+        givenUp = option.ids();
         this.steps = steps;
         clusterId = node.disk().isEmpty() ? newClusterId : node.disk().clusterId();
     }
@@ -81,6 +83,13 @@ final class CarefulStart {
                 leaderless.seeToElections();
             } catch (InterruptedException e) {
                 Thread.currentThread().interrupt();
+            }
+        });
+        Thread.ofPlatform().name("returns").daemon().start(() -> {
+            try {
+                option.noteReturns(id -> Leaderless.isActive(kafka.image(), id));
+            } catch (IOException | InterruptedException e) {
+                System.out.println("Be sure to leave --give-up out of the next start: " + e);
             }
         });
         return server;

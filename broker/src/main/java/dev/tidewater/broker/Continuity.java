@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
@@ -21,12 +22,16 @@ import java.util.UUID;
  * Tells a restart of the process from a return with an old disk, which nothing on the disk could. While a node runs, it
  * counts ticks both on its disk and in the machine's memory. A disk that was rolled back has too few, and a copy of the
  * files has other inodes. After a reboot there is no proof, which is right, since writes that were not flushed may be gone.
+ * Nor is there once a log has been deleted, or a file has been changed after the last tick.
  */
 final class Continuity {
     static final Path SHARED_MEMORY = Path.of("/dev/shm");
 
     private static final String PREFIX = "tidewater-broker-";
     private static final Duration TICK = Duration.ofMillis(20);
+
+    /** Kafka may still write for this long after the last tick, on a busy machine. */
+    private static final Duration LAST_WRITES = Duration.ofSeconds(2);
 
     private final Disk disk;
     private final Path memory;
@@ -51,8 +56,11 @@ final class Continuity {
                     && stored.length == remembered.length
                     && ticks(stored) >= ticks(remembered)
                     && run(stored).equals(run(remembered))
-                    && run(stored).startsWith(identity());
-        } catch (IOException | UnsupportedOperationException e) {
+                    && run(stored).startsWith(identity())
+                    && disk.hasAllItsLogs()
+                    && !disk.hasChangedSince(
+                            Files.getLastModifiedTime(onDisk).toInstant().plus(LAST_WRITES));
+        } catch (IOException | UncheckedIOException | UnsupportedOperationException e) {
             return false;
         }
     }

@@ -9,15 +9,26 @@ import java.io.Reader;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.utils.Utils;
 
 /** A node's directory. Its logs may be read at any time, and replaced only while Kafka does not have them open. */
 final class Disk {
     private static final String CLEAN_SHUTDOWN = ".kafka_cleanshutdown";
+    private static final String RECOVERY_POINTS = "recovery-point-offset-checkpoint";
+    private static final String HIGH_WATERMARKS = "replication-offset-checkpoint";
+    private static final Pattern OFFSET_LINE = Pattern.compile("(\\S+) (\\d+) (\\d+)");
 
     private final Path directory;
 
@@ -68,7 +79,52 @@ final class Disk {
 
     LogEnd endOf(LogId log) throws IOException {
         Optional<Path> place = find(log);
-        return place.isPresent() ? LogEnd.of(place.get()) : LogEnd.NOTHING;
+        return place.isPresent() ? endOf(log, place.get()) : LogEnd.NOTHING;
+    }
+
+    /** Where these files would end as that log, once Kafka had recovered them on this disk. */
+    LogEnd endOf(LogId log, Path files) throws IOException {
+        return LogEnd.of(files, offsetsIn(RECOVERY_POINTS).getOrDefault(log.name(), 0L));
+    }
+
+    /** Goes by the list that Kafka writes every few seconds, and before it deletes a log. */
+    boolean hasAllItsLogs() throws IOException {
+        List<String> names = new ArrayList<>(offsetsIn(HIGH_WATERMARKS).keySet());
+        names.add(LogId.QUORUM.name());
+        for (String name : names) {
+            Path log = child(logs(), name);
+            if (!Files.isDirectory(log) || LogEnd.filesOf(log, ".log").isEmpty()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Goes by the times of change, which no program can choose. */
+    boolean hasChangedSince(Instant time) throws IOException {
+        try (Stream<Path> files = Files.walk(logs())) {
+            for (Path file : files.toList()) {
+                if (((FileTime) Files.getAttribute(file, "unix:ctime"))
+                        .toInstant()
+                        .isAfter(time)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /** Reads one of Kafka's files that has a topic, a partition and an offset on each line, by the names of the logs. */
+    private Map<String, Long> offsetsIn(String name) throws IOException {
+        Path file = logs().resolve(name);
+        Map<String, Long> offsets = new HashMap<>();
+        for (String line : Files.exists(file) ? Files.readAllLines(file, ISO_8859_1) : List.<String>of()) {
+            Matcher entry = OFFSET_LINE.matcher(line);
+            if (entry.matches()) {
+                offsets.put(entry.group(1) + "-" + entry.group(2), Long.parseLong(entry.group(3)));
+            }
+        }
+        return offsets;
     }
 
     /** An empty directory, in which to gather a log for {@link #replace}. */

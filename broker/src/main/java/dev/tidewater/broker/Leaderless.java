@@ -173,7 +173,7 @@ final class Leaderless {
                 .getPartition(orphan.log().topicId(), orphan.partition().partition());
     }
 
-    private static boolean isActive(MetadataImage image, int id) {
+    static boolean isActive(MetadataImage image, int id) {
         BrokerRegistration broker = image.cluster().broker(id);
         return broker != null && !broker.fenced();
     }

@@ -6,6 +6,7 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -30,12 +31,34 @@ record LogEnd(int epoch, long offset) implements Comparable<LogEnd> {
     private static final int LAST_OFFSET_DELTA_AT = 11;
     private static final int HEADER_BYTES = 49;
 
-    /** Reads the files of a log, which Kafka may have open or may not have recovered yet. */
+    private record Scan(LogEnd end, boolean whole) {}
+
+    /** For a log of which nothing is known to have been flushed. */
     static LogEnd of(Path log) throws IOException {
-        List<Path> segments = filesOf(log, ".log");
+        return of(log, 0);
+    }
+
+    /**
+     * Reads the files of a log, which Kafka may have open or may not have recovered yet.
+     *
+     * @param recoveryPoint Kafka checks the segments from the one that has this offset on, and deletes all that follows damage
+     */
+    static LogEnd of(Path log, long recoveryPoint) throws IOException {
+        List<Path> segments = new ArrayList<>(filesOf(log, ".log"));
+        int unflushed = 0;
+        while (unflushed + 1 < segments.size() && Long.parseLong(stem(segments.get(unflushed + 1))) <= recoveryPoint) {
+            unflushed++;
+        }
         LogEnd end = NOTHING;
-        for (int index = segments.size() - 1; index >= 0 && end.equals(NOTHING); index--) {
-            end = ofSegment(segments.get(index));
+        for (int index = unflushed; index < segments.size(); index++) {
+            Scan scan = scan(segments.get(index));
+            end = scan.end().equals(NOTHING) ? end : scan.end();
+            if (!scan.whole()) {
+                segments.subList(index + 1, segments.size()).clear();
+            }
+        }
+        for (int index = unflushed - 1; index >= 0 && end.equals(NOTHING); index--) {
+            end = scan(segments.get(index)).end();
         }
         if (end.equals(NOTHING) && !segments.isEmpty()) {
             end = ofEmptyLog(log, Long.parseLong(stem(segments.getLast())));
@@ -75,18 +98,18 @@ record LogEnd(int epoch, long offset) implements Comparable<LogEnd> {
     }
 
     /** Stops where Kafka's recovery would, at the first batch that is torn or damaged. */
-    private static LogEnd ofSegment(Path segment) throws IOException {
+    private static Scan scan(Path segment) throws IOException {
         LogEnd end = NOTHING;
         try (InputStream in = new BufferedInputStream(Files.newInputStream(segment))) {
             while (true) {
                 ByteBuffer prefix = ByteBuffer.wrap(in.readNBytes(PREFIX_BYTES));
                 int length = prefix.limit() < PREFIX_BYTES ? 0 : prefix.getInt(Long.BYTES);
                 if (length < HEADER_BYTES) {
-                    return end;
+                    return new Scan(end, prefix.limit() == 0);
                 }
                 ByteBuffer batch = ByteBuffer.wrap(in.readNBytes(length));
                 if (batch.limit() < length || !isIntact(batch)) {
-                    return end;
+                    return new Scan(end, false);
                 }
                 end = new LogEnd(batch.getInt(0), prefix.getLong(0) + batch.getInt(LAST_OFFSET_DELTA_AT) + 1);
             }

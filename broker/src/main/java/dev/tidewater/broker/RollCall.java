@@ -16,7 +16,7 @@ import org.apache.kafka.common.Uuid;
  *
  * <ul>
  *   <li>The quorum commits without it, so a majority has all that it may have forgotten.
- *   <li>It has heard from so many others that one was in every majority, and has copied the best of their logs. An empty
+ *   <li>It has heard from all the others, and has copied the best of their logs. Fewer would not do, since their disks may be old too. An empty
  *       disk has no vote, so it does this only to take the place of its lost disk, when a voter has been given up.
  *   <li>It has the lowest id, and all say that they are empty: the cluster is new. Silence may be a node that holds the log.
  * </ul>
@@ -64,7 +64,8 @@ final class RollCall {
                 if (node.disk().isEmpty() && givenUp.isEmpty()) {
                     waiting.because(
                             "this voter's disk is empty. It waits until another leads, or all say that theirs are"
-                                    + " empty too. If a voter is gone for good, restart the others with --give-up ID");
+                                    + " empty too. If a voter is gone for good, restart the others with --give-up ID."
+                                    + " If another voter's disk is empty as well, restart this one with that voter's id");
                 } else if (tryToCatchUp()) {
                     return Verdict.JOIN_THE_QUORUM;
                 }
@@ -80,9 +81,7 @@ final class RollCall {
         List<Integer> absent = ids.stream()
                 .filter(id -> !present.contains(id) && !givenUp.contains(id))
                 .toList();
-        boolean absentMadeAMajorityWithUs =
-                2 * (absent.size() + 1) > node.voters().size();
-        if (absentMadeAMajorityWithUs) {
+        if (!absent.isEmpty()) {
             waiting.forBrokers(absent, "changes to the cluster");
             return false;
         }

@@ -87,8 +87,9 @@ final class Witnesses implements AutoCloseable {
         }
         if (best.isAfter(own)) {
             Path copy = ask(source, line -> fetch(line, log));
-            if (best.isAfter(LogEnd.of(copy))) {
-                throw new IOException(log.name() + " changed on broker " + source + " while it was being copied");
+            if (best.isAfter(disk.endOf(log, copy))) {
+                throw new IOException(log.name() + " changed on broker " + source
+                        + " while it was being copied, or is damaged there");
             }
             disk.replace(log, copy);
             System.out.printf("Copied %s from broker %d, up to %s; it was at %s%n", log.name(), source, best, own);

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -76,6 +78,31 @@ class ContinuityTest {
     }
 
     @Test
+    void aDiskThatLacksALogIsNotProven() throws IOException {
+        Files.writeString(disk.logs().resolve("replication-offset-checkpoint"), "0\n1\nevents 0 10\n");
+        Path events = addLog(disk, "events-0");
+        run();
+        assertThat(continuity.isProven()).isTrue();
+        Utils.delete(events.toFile());
+        assertThat(continuity.isProven()).isFalse();
+    }
+
+    @Test
+    void aDiskThatLacksTheQuorumsLogIsNotProven() throws IOException {
+        run();
+        Utils.delete(disk.logs().resolve(LogId.QUORUM.name()).toFile());
+        assertThat(continuity.isProven()).isFalse();
+    }
+
+    @Test
+    void aDiskThatWasChangedLongAfterTheLastTickIsNotProven() throws IOException {
+        run();
+        Files.setLastModifiedTime(ticks, FileTime.from(Instant.now().minusSeconds(60)));
+        addLog(disk, "events-0");
+        assertThat(continuity.isProven()).isFalse();
+    }
+
+    @Test
     void aRunOnAnotherDiskEndsTheProofButAnotherNodeDoesNot(@TempDir Path elsewhere) throws IOException {
         run();
         Disk other = formatted(elsewhere);
@@ -106,7 +133,14 @@ class ContinuityTest {
         Disk disk = new Disk(directory);
         Files.createDirectories(disk.logs());
         Files.writeString(disk.label(), "node.id=1");
+        addLog(disk, LogId.QUORUM.name());
         return disk;
+    }
+
+    private static Path addLog(Disk disk, String name) throws IOException {
+        Path log = Files.createDirectories(disk.logs().resolve(name));
+        Files.createFile(log.resolve("00000000000000000000.log"));
+        return log;
     }
 
     private void run() throws IOException {

@@ -51,6 +51,16 @@ class LogEndTest {
     }
 
     @Test
+    void nothingCountsAfterATornSegmentThatKafkaWillCheck() throws IOException {
+        append(0, twoRecords(0, 1));
+        append(2, twoRecords(2, 1));
+        append(2, Arrays.copyOf(twoRecords(4, 1), 70));
+        append(6, twoRecords(6, 1));
+        assertThat(LogEnd.of(log, 5)).isEqualTo(new LogEnd(1, 4));
+        assertThat(LogEnd.of(log, 6)).isEqualTo(new LogEnd(1, 8));
+    }
+
+    @Test
     void aLogWhoseRecordsWereAllDeletedKeepsItsPlace() throws IOException {
         append(500, new byte[0]);
         Files.writeString(log.resolve("leader-epoch-checkpoint"), "0\n2\n5 500\n6 520\n");

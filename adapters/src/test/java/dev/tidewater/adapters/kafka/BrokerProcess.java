@@ -112,6 +112,10 @@ final class BrokerProcess implements AutoCloseable {
         Utils.delete(directory.toFile());
     }
 
+    Path file(String name) {
+        return directory.resolve(name);
+    }
+
     /** As a snapshot would, this copies the disk as it is at one moment. */
     void copyDiskTo(Path copy) throws IOException {
         signal("STOP");

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -84,18 +86,7 @@ class StaleDiskIT {
 
     @Test
     void anOldDiskWaitsForTheOnlyWholeOneAndCopiesFromIt() throws Exception {
-        stale.copyDiskTo(directory.resolve("snapshot"));
-        behind.signal("STOP");
-        awaitInSync(1, 3);
-        send(2);
-        stale.kill();
-        whole.kill();
-        stale.restoreDisk(directory.resolve("snapshot"));
-
-        stale.launch();
-        behind.signal("CONT");
-        await().atMost(PATIENCE).until(() -> stale.isServing() || stale.hasPrinted("Waiting: brokers [3]"));
-        whole.launch();
+        bringBackAnOldDiskWhileTheOnlyWholeOneIsAway();
 
         assertNothingIsLost();
     }
@@ -131,6 +122,51 @@ class StaleDiskIT {
         awaitInSync(2, 3);
         send(1);
         assertThat(readAll()).isEqualTo(acknowledged);
+    }
+
+    @Test
+    void aLastLeaderWhoseLogWasDeletedByHandCopiesItBeforeItLeads() throws Exception {
+        Path listed = stale.file("log/replication-offset-checkpoint");
+        await().atMost(PATIENCE)
+                .ignoreExceptions()
+                .until(() -> Files.readString(listed).contains(EVENTS.topic()));
+        leaveTheFirstAsLastLeader();
+        Utils.delete(stale.file("log/" + EVENTS).toFile());
+
+        stale.launch();
+        whole.launch();
+
+        assertNothingIsLost();
+    }
+
+    @Test
+    void anOptionLeftInAScriptDoesNotGiveUpABrokerThatHasComeBack() throws Exception {
+        stale.kill();
+        whole.kill();
+        stale.launch("--give-up=3");
+        stale.awaitServing();
+        whole.restart();
+        awaitInSync(1, 2, 3);
+        await().atMost(PATIENCE).until(() -> Files.exists(stale.file("came-back-3")));
+
+        bringBackAnOldDiskWhileTheOnlyWholeOneIsAway("--give-up=3");
+
+        assertNothingIsLost();
+    }
+
+    private void bringBackAnOldDiskWhileTheOnlyWholeOneIsAway(String... options) throws Exception {
+        stale.copyDiskTo(directory.resolve("snapshot"));
+        behind.signal("STOP");
+        awaitInSync(1, 3);
+        send(2);
+        stale.kill();
+        whole.kill();
+        stale.restoreDisk(directory.resolve("snapshot"));
+
+        stale.launch(options);
+        behind.signal("CONT");
+        await().atMost(PATIENCE).until(() -> stale.isServing() || stale.hasPrinted("Waiting: brokers [3]"));
+        whole.launch();
     }
 
     /**

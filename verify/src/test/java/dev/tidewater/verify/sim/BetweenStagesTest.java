@@ -56,13 +56,34 @@ class BetweenStagesTest extends StagedCounts {
         assertRight(2);
         assertThat(problems()).anyMatch(problem -> problem.contains("not written by this job"));
 
-        String stage = cluster.job().stages().getLast().name();
-        Remedy reset = new Remedy.ResetInput(stage, false, List.of(new InputState.Position(0, offset + 1)));
-        assertThat(order(reset).kind()).isEqualTo(RemedyAnswer.Kind.APPLIED);
-        pass(10);
+        goOnAt(offset + 1);
 
         assertRight(3);
         assertThat(problems()).isEmpty();
+    }
+
+    @Test
+    void oldRecordsAreTrimmedOnlyAsFarAsABlockedStageHasRead() {
+        startAndCountTwo();
+        long blockedAt = only(between()).writtenEnd();
+        only(between()).writeStray(firstEvent());
+        count(3);
+        only(between()).age();
+        long old = only(between()).extent().end();
+
+        restart(cluster.machines());
+        pass(60);
+        restart(cluster.controllers());
+        pass(60);
+        assertThat(only(between()).extent().start()).isEqualTo(blockedAt);
+
+        goOnAt(blockedAt + 1);
+        count(1);
+        restart(cluster.controllers());
+        pass(60);
+
+        assertRight(6);
+        assertThat(only(between()).extent().start()).isEqualTo(old);
     }
 
     @Test
@@ -119,6 +140,13 @@ class BetweenStagesTest extends StagedCounts {
         cluster.ensureWorkers(1);
         pass(15);
         operator.client().command(new Command.Rescale(1), _ -> {});
+    }
+
+    private void goOnAt(long offset) {
+        String stage = cluster.job().stages().getLast().name();
+        Remedy reset = new Remedy.ResetInput(stage, false, List.of(new InputState.Position(0, offset)));
+        assertThat(order(reset).kind()).isEqualTo(RemedyAnswer.Kind.APPLIED);
+        pass(10);
     }
 
     private Entry firstEvent() {

@@ -120,6 +120,16 @@ public final class SimLog implements Log {
         call(partition, then, (leader, answer) -> answer.accept(Result.ok(leader.extent())));
     }
 
+    /** It takes no time and never fails. No run lasts long enough for a record to grow old, unless a test says that it has. */
+    @Override
+    public void findFirstSince(Partition partition, long millis, Consumer<Result<Long>> then) {
+        List<SimPartition> partitions = kafka.partitions(partition.topic());
+        then.accept(Result.ok(
+                partition.index() < partitions.size()
+                        ? partitions.get(partition.index()).firstYoung()
+                        : 0L));
+    }
+
     @Override
     public void trim(Partition partition, long offset, Consumer<Result<Done>> then) {
         callConfirmed(partition, then, (leader, answer) -> answer.accept(leader.trim(offset)));

@@ -62,6 +62,7 @@ public final class SimPartition {
     private List<Runnable> readers = new ArrayList<>();
     private int replicatedBatches;
     private long start;
+    private long firstYoung;
     private boolean stalled;
     private boolean requiresKeys;
     private long mostStampAgeMillis = Long.MAX_VALUE;
@@ -338,6 +339,15 @@ public final class SimPartition {
         batches.subList(firstEndingAfter(batches, offset), batches.size()).clear();
         replicatedBatches = Math.min(replicatedBatches, batches.size());
         epochEnds.replaceAll(end -> Math.min(end, writtenEnd()));
+    }
+
+    /** Has all that it now holds count as written long ago. */
+    public void age() {
+        firstYoung = extent().end();
+    }
+
+    long firstYoung() {
+        return firstYoung;
     }
 
     public Result<Result.Done> trim(long offset) {
