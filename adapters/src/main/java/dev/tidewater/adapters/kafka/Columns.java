@@ -81,8 +81,7 @@ final class Columns {
                 endOffset,
                 leaderEpoch,
                 List.copyOf(oversized),
-                nextRecordBytes,
-                List.of());
+                nextRecordBytes);
     }
 
     private static boolean isOversized(BatchReader record) {

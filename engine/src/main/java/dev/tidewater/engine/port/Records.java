@@ -50,6 +50,38 @@ public record Records(
         }
     }
 
+    /** With no flaws. */
+    public Records(
+            int count,
+            byte[] data,
+            long[] offsets,
+            long[] timestamps,
+            int[] keyStarts,
+            int[] keyLengths,
+            int[] valueStarts,
+            int[] valueLengths,
+            long nextOffset,
+            long endOffset,
+            int leaderEpoch,
+            List<Oversized> oversized,
+            int nextRecordBytes) {
+        this(
+                count,
+                data,
+                offsets,
+                timestamps,
+                keyStarts,
+                keyLengths,
+                valueStarts,
+                valueLengths,
+                nextOffset,
+                endOffset,
+                leaderEpoch,
+                oversized,
+                nextRecordBytes,
+                List.of());
+    }
+
     /** Whole records, and nothing known of the next. */
     public Records(
             int count,
@@ -76,8 +108,7 @@ public record Records(
                 endOffset,
                 leaderEpoch,
                 List.of(),
-                0,
-                List.of());
+                0);
     }
 
     /** Of a log that has no leader epochs. */

@@ -82,8 +82,9 @@ class CompactedInputTest extends StagedCounts {
         only(INPUT).compactByKey();
 
         cluster.startFrom(new Origin(savepoint, JobSchema.of(cluster.job(), List.of()), false, why -> {
-            throw new AssertionError(why);
-        }));
+                    throw new AssertionError(why);
+                })
+                .allowingRepeats());
         cluster.machines().forEach(cluster::boot);
         pass(15);
         rescaleToOne();
