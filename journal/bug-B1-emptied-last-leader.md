@@ -35,3 +35,12 @@ The first reproduction, run again, kept all 6,000 records and needed no second r
 
 A storm of brokers alone was run by hand, with three of them, and with a fourth that has no vote. In each of 22 rounds one broker fell behind, the others crashed, and one came back with an empty or an old disk,
 often while every other disk was a copy too. No acknowledged record was missing, and all replicas were in sync within 11 s of the last start.
+
+## Attacked
+These were run on real brokers, and every acknowledged record was kept: a broker that was killed three times in the middle of copying 300 MB; two emptied disks among five voters; and two emptied disks among three.
+In the last case the two wait for ever, until one is restarted with `--give-up` and the other's id. The message and the documents now say so.
+
+Two things did not hold: [a log that is deleted by hand](bug-D1-log-deleted-by-hand.md), and [a torn segment before the last](bug-D3-torn-earlier-segment.md).
+
+A stranger who listens on the controller port of a broker that is down is called by the others, and was given a partition's records for its topic id. That is as [the documents](../docs/security.md) say of the quorum's ports.
+A cluster of `up --secrets` is not exposed, since its Kafka is a single node and has no witness.

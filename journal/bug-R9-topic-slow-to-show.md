@@ -14,3 +14,6 @@ A worker does not create topics, so it still exits if the broker that it asks is
 
 ## Test
 `KafkaTopicsIT.waitsForASlowBrokerToShowATopicThatItHasJustCreated` hides the new topic for 4 s, and fails without the fix.
+
+## Attacked
+The first reproduction was run again, with 1,850 partitions. The first controller created its topics and led. Its topic between stages is as wide as the one that had failed.
