@@ -13,3 +13,6 @@ It takes the larger of the two. With a long timeout, a wrong security setting ta
 
 ## Test
 `KafkaTopicsIT.takesKafkasOwnDefaultRequestTimeout` fails without the fix. In the first reproduction, run again, the controller runs with both timeouts.
+
+## Attacked
+A controller and a worker started with `request.timeout.ms=120000`, and gave right results.

@@ -21,3 +21,6 @@ For inputs and outputs the controller's log warns, as it does of their other set
 ## Test
 `FewReplicasIT`. Without the fix, `aJobThatIsCreatedWhileABrokerRestartsStillGetsThreeReplicas` finds two replicas.
 The first reproduction, run again, shows three replicas and `min.insync.replicas=2` on all four topics.
+
+## Attacked
+A job was created on a cluster whose only voter was also its only broker, and two more brokers joined later. The job had one replica, as is meant for a lone broker, and `status` reported that within seconds of their joining.

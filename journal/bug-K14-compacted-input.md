@@ -19,7 +19,9 @@ A stage that resumes from a savepoint has no backlog end, and a reset after a lo
 A job is also blocked where the cleaner has removed only aborted records or markers, or where it resumes inside its first backlog, although nothing that it should count is lost.
 
 **Not covered.** A record from before the job was created, which is compacted away while the job works through that backlog, looks like one that had gone before.
+`savepoint copy-unread` reads with Kafka's own consumer, and copies what compaction has left without saying so.
 
 ## Test
 `KafkaLossesTest.eventsThatAreCompactedAwayUnreadAreNotPassedInSilence` found a healthy job with 3 counts of 5 without the fix. `CompactedInputTest` has the backlog, the way out and a savepoint.
 `OperatedLogContract` shows that real brokers list the same offsets as the simulated one. `ForeignInputsIT` now says that its compacted stage accepts compaction, and its stage with transactions does not.
+The first reproduction, run again, stopped at 200 results with no wrong count, and the job was not healthy.

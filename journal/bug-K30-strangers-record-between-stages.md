@@ -18,3 +18,4 @@ Records of the journal and the control log could carry a random number of the jo
 
 ## Test
 `BetweenStagesTest.aRecordThatAStrangerWritesAgainIsNotCounted`, in the simulator, counted the record without the fix. `aRecordThatAStrangerWithAProducerIdWritesAgainIsNotCounted` is expected to fail.
+The first reproduction, run again, blocked at the stranger's offset and named `reset-input`.

@@ -28,3 +28,11 @@ and `reset-input` to its own offset lets it go on.
 `LostInputTailTest` has a restart, a failover, a savepoint and a second loss after a reset. All four fail if commits leave the read ends out. `InputsTest` has the joined range and shared reads,
 and `TruncationIT` shows that a real broker answers as the simulated one does. The first reproduction was run again on real processes in its three variants. Each time the partition blocked,
 none of the new records was processed, and `status` named `reset-input`.
+
+## Attacked
+These were run on real processes, and all held. A partition that had been split, joined and split again blocked after an unclean election, and a later join did not free it. So did a job from an export that was imported again.
+A restore on a topic that had since gained a partition was refused.
+
+There was no false block on a transactional input whose leader was paused and deposed, which was then purged while the job was down, had a replica rebuilt from nothing, and had its other brokers killed in turn. Every result was right.
+
+Reads that stop at their hard limit, and records that are held for their time, were only followed through the code. No fault was found there.

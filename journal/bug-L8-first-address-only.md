@@ -14,3 +14,7 @@ Each new connection still starts at the first address, so one that drops connect
 
 ## Test
 `DeadAddressIT` has both forms at once, and fails without the fix. In the first reproduction, run again in both forms, the worker joined.
+
+## Attacked
+The bootstrap name had three addresses: one refused connections, one dropped them, and the last had the broker. A controller and a worker started and gave right results.
+With `request.timeout.ms=120000`, and on a crowded machine, that took 80 s.
