@@ -18,3 +18,4 @@ Once a broker sees the one that it gave up serving again, it notes that in `DIR/
 
 ## Test
 `StaleDiskIT.anOptionLeftInAScriptDoesNotGiveUpABrokerThatHasComeBack`. Without the fix it loses records.
+In one of two such runs, the broker with the old disk and the option did not start to serve within two minutes, and its log was not kept. Seven more starts of that kind all succeeded, so the cause is unknown.
