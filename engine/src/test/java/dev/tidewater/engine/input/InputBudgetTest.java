@@ -70,6 +70,7 @@ class InputBudgetTest {
             new Topics("test"),
             LAYOUT,
             _ -> PartitionCheck.Stake.NOTHING,
+            _ -> false,
             () -> 0,
             () -> 0,
             () -> {});

@@ -62,6 +62,7 @@ public final class SimPartition {
     private List<Runnable> readers = new ArrayList<>();
     private int replicatedBatches;
     private long start;
+    private long firstYoung;
     private boolean stalled;
     private boolean requiresKeys;
     private long mostStampAgeMillis = Long.MAX_VALUE;
@@ -138,6 +139,11 @@ public final class SimPartition {
     /** Takes a record from a sender that has no producer id and waits for no answer. */
     public void writeStray(Entry entry) {
         write(NO_PRODUCER, 0, List.of(entry), world.timeline().wallMillis(), _ -> {});
+    }
+
+    /** The same from a sender that has a producer id of its own. */
+    public void writeIdempotently(long producerId, Entry entry) {
+        write(producerId, 0, List.of(entry), world.timeline().wallMillis(), _ -> {});
     }
 
     void write(long producerId, int firstSequence, List<Entry> entries, long millis, Consumer<Result<Long>> then) {
@@ -335,6 +341,15 @@ public final class SimPartition {
         epochEnds.replaceAll(end -> Math.min(end, writtenEnd()));
     }
 
+    /** Has all that it now holds count as written long ago. */
+    public void age() {
+        firstYoung = extent().end();
+    }
+
+    long firstYoung() {
+        return firstYoung;
+    }
+
     public Result<Result.Done> trim(long offset) {
         if (offset > extent().end()) {
             return Result.failed(Result.Fault.REFUSED, name + " ends before " + offset);
@@ -391,6 +406,11 @@ public final class SimPartition {
                 if (!hidden.isRemoved(at)
                         && !columns.add(at, batch.millis(), batch.entries().get((int) (at - batch.base())), maxBytes)) {
                     return Result.ok(columns.finish(at, extent().end(), epoch));
+                }
+                if (hidden.isCompacted(at)) {
+                    columns.flaws.add(Records.Flaw.Kind.REMOVED, at, at + 1);
+                } else if (batch.producerId() == NO_PRODUCER && !hidden.isRemoved(at)) {
+                    columns.flaws.add(Records.Flaw.Kind.NOT_PUBLISHED, at, at + 1);
                 }
             }
             next = batch.end();
