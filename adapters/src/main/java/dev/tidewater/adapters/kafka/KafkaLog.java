@@ -206,8 +206,9 @@ public final class KafkaLog implements Log, AutoCloseable {
     public void traceProducer(
             Partition partition, long producerId, Position floor, Consumer<Result<ProducerTrace>> then) {
         Consumer<Result<ProducerTrace>> answer = routes.watching(io.onLoop(then));
-        Consumer<Leader> search = leader -> new ProducerSearch(connections, offsets, timers, leader, producerId, answer)
-                .start(floor, clock::earliestMillis);
+        Consumer<Leader> search =
+                leader -> new ProducerSearch(connections, offsets, guards, timers, leader, producerId, answer)
+                        .start(floor, clock::earliestMillis);
         io.submit(() -> routes.find(partition, Answers.onOk(answer, search)));
     }
 

@@ -58,6 +58,9 @@ final class OutputGuards {
     /** A node knows the brokers' time only to within a second. */
     private static final long LEAST_LIMIT_MILLIS = 2_000;
 
+    /** No job runs on brokers that are known to forget a producer sooner. */
+    static final long LEAST_EXPIRY_MILLIS = LIMITS_PER_EXPIRY * LEAST_LIMIT_MILLIS;
+
     private static final String WHY = "could take a delayed batch twice";
 
     private final Brokers brokers;
@@ -86,6 +89,14 @@ final class OutputGuards {
                                 Answers.onOk(then, found -> judge(broker, found, mayChange, then)))));
     }
 
+    /** The shortest time for which this broker, or another that has told it, remembers a producer. It is empty if none will tell. */
+    void findExpiry(Endpoint broker, Consumer<Result<Optional<Long>>> then) {
+        learnExpiry(
+                broker,
+                result -> then.accept(
+                        result.map(_ -> expiryMillis.values().stream().min(Long::compare))));
+    }
+
     private void judge(
             Endpoint broker, DescribeConfigsResult found, boolean mayChange, Consumer<Result<Optional<String>>> then) {
         String topic = found.resourceName();
@@ -102,8 +113,7 @@ final class OutputGuards {
         } else if (error != Errors.NONE) {
             then.accept(Answers.failure("describe the settings of " + topic, error));
         } else if (mostMillis < LEAST_LIMIT_MILLIS) {
-            then.accept(unguarded(
-                    topic, "raise the brokers' " + EXPIRY + " to at least " + LIMITS_PER_EXPIRY * LEAST_LIMIT_MILLIS));
+            then.accept(unguarded(topic, "raise the brokers' " + EXPIRY + " to at least " + LEAST_EXPIRY_MILLIS));
         } else if (valueOf(found, MESSAGE_TIMESTAMP_TYPE_CONFIG)
                 .equals(Optional.of(TimestampType.LOG_APPEND_TIME.name))) {
             then.accept(unguarded(

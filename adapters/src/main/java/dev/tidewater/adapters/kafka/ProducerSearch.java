@@ -41,12 +41,13 @@ final class ProducerSearch {
 
     /**
      * Kafka's default expiry. A replica that is rebuilt from a compacted log can briefly remember an expired producer by a
-     * batch that was not its last.
+     * batch that was not its last. So state is not believed once it is this old, or past a shorter expiry.
      */
     private static final long MAX_STATE_AGE_MILLIS = Duration.ofDays(1).toMillis();
 
     private final Connections connections;
     private final Offsets offsets;
+    private final OutputGuards guards;
     private final Timers timers;
     private final Leader leader;
     private final Partition partition;
@@ -56,12 +57,14 @@ final class ProducerSearch {
     ProducerSearch(
             Connections connections,
             Offsets offsets,
+            OutputGuards guards,
             Timers timers,
             Leader leader,
             long producerId,
             Consumer<Result<ProducerTrace>> then) {
         this.connections = connections;
         this.offsets = offsets;
+        this.guards = guards;
         this.timers = timers;
         this.leader = leader;
         this.partition = leader.partition();
@@ -74,11 +77,25 @@ final class ProducerSearch {
             Position end = leader.positionAt(offset);
             describe(producers -> producers.stream()
                     .filter(state -> state.producerId() == producerId && state.lastSequence() >= 0)
-                    .filter(state -> brokersMillis.getAsLong() - state.lastTimestamp() < MAX_STATE_AGE_MILLIS)
                     .findFirst()
                     .ifPresentOrElse(
-                            state -> answerOnceReplicated(ProducerTrace.remembered(end, state.lastSequence())),
+                            state -> weigh(state, brokersMillis.getAsLong() - state.lastTimestamp(), floor, end),
                             () -> scan(floor, end)));
+        }));
+    }
+
+    private void weigh(ProducerState state, long ageMillis, Position floor, Position end) {
+        ProducerTrace remembered = ProducerTrace.remembered(end, state.lastSequence());
+        if (ageMillis < OutputGuards.LEAST_EXPIRY_MILLIS) {
+            answerOnceReplicated(remembered);
+            return;
+        }
+        guards.findExpiry(leader.broker(), Answers.onOk(then, expiryMillis -> {
+            if (ageMillis < Math.min(MAX_STATE_AGE_MILLIS, expiryMillis.orElse(MAX_STATE_AGE_MILLIS))) {
+                answerOnceReplicated(remembered);
+            } else {
+                scan(floor, end);
+            }
         }));
     }
 

@@ -5,6 +5,7 @@ import dev.tidewater.engine.port.Moment;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.TopicId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
@@ -24,6 +26,8 @@ import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.ProduceResponse;
 
@@ -38,6 +42,7 @@ final class Writes {
     private static final long LINGER_MILLIS = 50;
 
     private record Write(
+            Partition partition,
             Leader leader,
             int bytes,
             Supplier<MemoryRecords> batch,
@@ -78,7 +83,7 @@ final class Writes {
             BooleanSupplier expired,
             Consumer<Result<Position>> then) {
         routes.find(partition, Answers.onOk(then, leader -> {
-            Write write = new Write(leader, bytes, batch, expired, routes.watching(then));
+            Write write = new Write(partition, leader, bytes, batch, expired, routes.watching(then));
             waiting.computeIfAbsent(leader.broker(), unused -> new ArrayDeque<>())
                     .add(write);
         }));
@@ -165,10 +170,43 @@ final class Writes {
                         answered.addAll(waiting.remove(broker));
                     }
                     for (Write write : answered) {
-                        write.then()
-                                .accept(Answers.derive(result, response -> outcome(write.leader(), response, sent)));
+                        Answers.<ProduceResponse, Position>onOk(write.then(), response -> answer(write, response, sent))
+                                .accept(result);
                     }
                 });
+    }
+
+    private void answer(Write write, ProduceResponse response, Moment sent) {
+        Result<Position> outcome = outcome(write.leader(), response, sent);
+        boolean wentByName = response.data().responses().stream()
+                .anyMatch(topic -> !topic.name().isEmpty());
+        if (outcome instanceof Result.Ok
+                && wentByName
+                && !write.partition().topicId().equals(TopicId.UNKNOWN)) {
+            confirmTopic(write, Answers.onOk(write.then(), _ -> write.then().accept(outcome)));
+        } else {
+            write.then().accept(outcome);
+        }
+    }
+
+    /**
+     * Before Kafka 4.1 a write cannot name its topic's id, so one that was held up may reach a new topic of that name. A broker
+     * learns a topic's id before it takes writes for it. So if it still has the old id afterwards, the write went to the old topic.
+     */
+    private void confirmTopic(Write write, Consumer<Result<Result.Done>> then) {
+        Partition partition = write.partition();
+        Consumer<Result<MetadataResponse>> answer = Answers.onOk(then, response -> {
+            MetadataResponseTopic topic = response.data().topics().iterator().next();
+            TopicId found = Leader.idOf(topic.topicId());
+            if (topic.errorCode() != Errors.NONE.code()) {
+                then.accept(Routes.topicFailure(topic));
+            } else {
+                then.accept(partition.topicId().contradicts(found) ? partition.recreatedAs(found) : Answers.DONE);
+            }
+        });
+        MetadataRequest.Builder request = MetadataRequest.Builder.forTopicNames(List.of(partition.topic()), false);
+        connections.send(
+                write.leader().broker(), lane, request, Connections.TIMEOUT_MILLIS, MetadataResponse.class, answer);
     }
 
     private Result<Position> outcome(Leader leader, ProduceResponse response, Moment sent) {

@@ -26,9 +26,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -237,6 +240,46 @@ class KafkaLogIT extends LogContract {
                         .extracting(Seen::offset, Seen::key)
                         .containsExactly(tuple(0L, "a"), tuple(4L, "b"), tuple(5L, "c")));
         assertThat(readToEnd(partition, 2)).extracting(Seen::offset).containsExactly(4L, 5L);
+    }
+
+    @Test
+    void anAppendOfAClientThatSleptWhileItsTopicWasReplacedIsNotAcknowledged() {
+        String topic = newPartition().topic();
+        Partition original = new Partition(topic, 0, idOf(topic));
+        AtomicBoolean sleeps = new AtomicBoolean();
+        // The client reads its clock once it has found the leader, and before the request leaves.
+        LongSupplier wallMillis = () -> {
+            if (sleeps.getAndSet(false)) {
+                replaceByOneWithARecord(topic);
+            }
+            return System.currentTimeMillis();
+        };
+
+        try (KafkaLog log = KafkaLog.connect(kafka.config, kafka.loop, wallMillis)) {
+            valueOf(this.<Long>settle(then -> log.append(original, new byte[1], then)));
+            sleeps.set(true);
+            CompletableFuture<Result<Long>> answer = new CompletableFuture<>();
+            log.append(original, new byte[1], answer::complete);
+
+            assertThat(answer.orTimeout(60, TimeUnit.SECONDS).join()).isInstanceOf(Result.Failed.class);
+            assertThat(sleeps).isFalse();
+        }
+    }
+
+    private static void replaceByOneWithARecord(String topic) {
+        KafkaFixture.await(kafka.admin
+                .deleteTopics(List.of(topic))
+                .all()
+                .toCompletionStage()
+                .toCompletableFuture());
+        KafkaFixture.await(kafka.admin
+                .createTopics(List.of(new NewTopic(topic, 1, (short) 1)))
+                .all()
+                .toCompletionStage()
+                .toCompletableFuture());
+        try (KafkaProducer<String, String> producer = kafka.producer(Map.of())) {
+            var _ = producer.send(new ProducerRecord<>(topic, "new"));
+        }
     }
 
     @Test
