@@ -17,3 +17,7 @@ A job that upserts under other keys now publishes every value, where it could le
 
 ## Test
 `LateEncodingTest.anUpsertNeverPassesARecordThatAnotherKeyWroteUnderTheSameKey`, whose four cases fail without the fix. When the first reproduction was run again, the topic had `1 2 3`.
+
+## Attacked
+It held for 5,000 random commits, in which three keys upserted and appended to one topic, mostly under their own keys and sometimes under each other's, with hot and cold keys.
+Each output key kept its order, all its appends and its last value. `LateEncodingTest.anyMixOfKeysLeavesEachOutputKeyInOrderAndOnItsLastValue` keeps that check.

@@ -27,10 +27,10 @@ What it cost:
 - Each worker makes up to four more small requests for each output in ten failure timeouts. No stored format changed. A result's timestamp is that of its commit, and no longer that of its sending.
 
 What it does not cover:
-- A broker also loses a producer when the topic is re-created, or is emptied and then reassigned. A copy that arrives after that, and within the limit, is still taken.
-- Without DescribeConfigs on the cluster the job cannot read the expiry, and relies on its being at least 20 minutes.
+- A broker also loses a producer when the topic is re-created, or is emptied and then reassigned. A copy that arrives after that, and within the limit, is still taken ([K23](bug-K23-wiped-topic-and-a-late-batch.md)).
+- Without DescribeConfigs on the cluster the job cannot read the expiry, and relies on its being at least 20 minutes ([O1](bug-O1-expiry-that-cannot-be-read.md)).
 - A topic that is re-created, or whose limit is removed, is unguarded until a worker next looks.
-- A record that an operator skipped can still come late, though now only within the limit (K24).
+- A record that an operator skipped can still come late, though now only within the limit ([K24](bug-K24-skipped-record-comes-late.md)).
 
 ## Test
 `HeldBackOutputTest.aBatchThatACutHeldBackIsNotTakenTwice` stages it. The simulator's `OUTPUTS` job now holds requests back, and freezes workers with their clocks, until producers are forgotten.
@@ -41,3 +41,15 @@ The first reproduction was run again, with real processes. Nothing came twice.
 
 `SlowKafkaTest` now gives its outputs the real limit of five minutes. Its writes take 10 s and the simulator's day is 45 s, so no limit that is safe for so short a day would let a batch in.
 Its producers are still forgotten after 45 s, and it still checks every result.
+
+## Attacked
+These held. On a real broker with ACLs, a job that is denied AlterConfigs or DescribeConfigs on an output waits and says what to do (`ShortExpiryIT`).
+The metering job of an earlier build, whose outputs had no limit, got one from its new workers and went on.
+A job of two stages, on brokers whose default is `LogAppendTime`, was killed under load and started with this build. It waited until each of its three topics had been given `CreateTime`, and then had all 60,000 results once.
+`status` names those topics one at a time, and meanwhile also gives the useless advice to rescale.
+
+These did not hold, and have pages of their own: a wiped topic (K23), a skipped record (K24), an expiry that may not be read (O1),
+and a compacted output under a short expiry ([K26](bug-K26-compacted-output-and-short-expiry.md)).
+
+These were only read. A finisher's old evidence gives an old stamp, which is refused, and its next search starts where the last one ended. A clock that is ahead is lowered by the answer that makes the evidence count.
+A limit that was lowered for a short expiry stays low, and the error of a stalled output names the setting.

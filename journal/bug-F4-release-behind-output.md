@@ -19,3 +19,8 @@ The ranges that an operator's own rescale moves still wait for the output. A par
 ## Test
 `StuckOutputTest.aReleaseThatWaitsForAnOutputGetsNobodyFenced`, with an offline output and with a refused record. Without the report, both workers were fenced behind the offline output.
 When the first reproduction was run again, nobody was fenced.
+
+## Attacked
+It held when releases waited behind an offline output until a commit had carried their outputs, and the workers and controllers then lost power.
+One cost was found by reading. Any refusal counts as one that a finisher would meet too. So a worker that alone is refused, as when only its Kafka user has lost a right, is no longer fenced for a stuck release.
+Its moving ranges wait, and `status` shows the error, until the right is given back or the worker is stopped.

@@ -11,5 +11,8 @@ On real processes, the journal's segment lost its last commits while all was dow
 ## Fix
 Nothing has been tried yet. When a term is closed, ask each output for that term's producer. A sequence past the journal's last proves the loss, so block and offer a remedy.
 
+That needs three things. A restatement must hold each partition's last sequence, since a closer reads the journal only from the recovery point. The question must not hold up a failover
+for an output that is offline and has nothing waiting, or it must be accepted that it does. And `resume-output` cannot be the remedy, since it is the successor that would repeat the records.
+
 ## Test
 `KafkaLossesTest.aJournalThatLosesItsTailDoublesNoResult`, in the simulator, is expected to fail. A healthy job has published the count 3 twice.

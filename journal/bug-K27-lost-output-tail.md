@@ -11,5 +11,7 @@ Only a publisher's next batch under the same producer id can show the loss.
 ## Fix
 Nothing has been tried yet. The records cannot be brought back, but the loss can always be seen. Keep the offset and leader epoch of the last acknowledgement in commits, and ask `OffsetsForLeaderEpoch` at each change of leader and at a term's end.
 
+The position must outlive the term, so the control log needs it too, and an operator needs a way to acknowledge the loss. A check in the live worker alone was weighed, but its report would end with the term, which is the case at hand.
+
 ## Test
 `KafkaLossesTest.anOutputThatLosesItsTailIsReported`, in the simulator, is expected to fail. The output of a healthy job has the counts 1 and 3.

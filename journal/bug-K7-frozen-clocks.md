@@ -16,3 +16,7 @@ searches, and finds that it has been fenced. A clock that runs ahead is correcte
 ## Test
 `HeldBackOutputTest.aWorkerThatWasFrozenWithItsClocksRepeatsNothing`, which fails if outputs are left unguarded, and `aWorkerThatWasFrozenWithItsClocksButNotFencedGoesOn`.
 When the first reproduction was run again, all 20 events had one result each, in order.
+
+## Attacked
+See [B3](bug-B3-held-back-batch.md#attacked). A worker that is suspended, and learns the brokers' time again before it looks at its outputs, does not send on its old evidence. `LateOutputTest` now has that case.
+A freeze that is shorter than the limit can still bring a skipped record late ([K24](bug-K24-skipped-record-comes-late.md)).

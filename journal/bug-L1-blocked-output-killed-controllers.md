@@ -29,5 +29,14 @@ It does not change that a worker stops once it has four commits' worth of unpubl
 `FinisherTest` finishes a journal as an earlier version left it. Without the limit it held 3 MB where 23 KB are allowed. `StuckOutputTest` keeps a dead letter waiting for five simulated minutes.
 Without carrying, the journal had 7,655 records where 1,500 are allowed. The simulator's small commits bring about both paths, and it catches `finish-only-the-outputs-that-fit`.
 
-When the first reproduction was run again, the journal had 138 records of 5,058, the controller lived, and the job went on after the remedy. It also went on when the earlier build
-had run until the block was minutes old, and only the controller was then upgraded.
+When the first reproduction was run again, the journal had 138 records of 5,058, the controller lived, and the job went on after the remedy. A job that an earlier build has left stuck gets out
+once all its nodes have been stopped and started with this build, since the two builds do not talk to each other.
+
+## Attacked
+The earlier build ran 3.6 million readings past a refused dead letter, and its controller, with a heap of 256 MiB, died of the remedy. All nodes were then started with this build and the same heap.
+The failover ended after the usual 30 s, no result came again, and 1,000 more readings gave 1,000 results.
+
+In the simulator, all workers lost power 0 to 5,000 ms after a commit that carried, with and without a move whose releases were waiting, and the controllers lost power while they finished. Nothing was lost or repeated.
+`StuckOutputTest.aCrashAfterACommitThatCarriesOutputsAgainLosesAndRepeatsNothing` keeps two of the five cases. A resumption after a carry was only read.
+
+The bound on memory did not hold for many terms that had each carried a backlog. That is [O2](bug-O2-many-carried-backlogs.md), which is fixed.

@@ -15,3 +15,6 @@ So there is no moment at which a freeze goes unseen.
 ## Test
 `HeldBackOutputTest.aWorkerThatWasFrozenAsItHandedABatchToItsClientRepeatsNothing`, which fails if outputs are left unguarded.
 When the first reproduction was run again, it had 40,000 results for 40,000 events, and none was repeated.
+
+## Attacked
+See [B3](bug-B3-held-back-batch.md#attacked). A reading of the path from the evidence to the socket found no place where a batch gets a new stamp without a new commit or search.

@@ -13,7 +13,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.LongSupplier;
 
 /**
  * Gives a publisher the outputs that a fenced term's journal does not show to be published, in bounded memory.
@@ -23,6 +22,15 @@ import java.util.function.LongSupplier;
  * gets rid of them.
  */
 public final class Finisher {
+    /** The memory that a controller's finishers share. */
+    public interface Budget {
+        /** How much one may hold just now, besides one commit's outputs. */
+        long roomBytes();
+
+        /** Whether all together hold too much. One commit each can come to that, since a commit may carry a whole backlog. */
+        boolean isExhausted();
+    }
+
     /** What a commit or a batch takes in memory besides its records. */
     private static final int OVERHEAD_BYTES = 256;
 
@@ -30,35 +38,30 @@ public final class Finisher {
     private static final long MOST_UNPUBLISHED_RECORDS = 1 << 29;
 
     private static final Duration ROOM_INTERVAL = Duration.ofMillis(20);
+    private static final Duration TURN_INTERVAL = Duration.ofMillis(250);
 
     private final Ports ports;
     private final Partition journal;
     private final Term term;
     private final RecoveryPoint from;
     private final Publisher publisher;
-    private final LongSupplier roomBytes;
+    private final Budget budget;
     private final Deque<Commit> kept = new ArrayDeque<>();
     private final Map<Partition, Long> endSequences = new LinkedHashMap<>();
     private long keptBytes;
     private long publishedThrough;
     private long forgottenThrough;
     private List<Partition> silentOutputs = List.of();
+    private boolean awaitsTurn;
     private Optional<String> readProblem = Optional.empty();
 
-    /** @param roomBytes how much it may hold just now, besides one commit's outputs */
-    public Finisher(
-            Ports ports,
-            Partition journal,
-            Term term,
-            RecoveryPoint from,
-            Publisher publisher,
-            LongSupplier roomBytes) {
+    public Finisher(Ports ports, Partition journal, Term term, RecoveryPoint from, Publisher publisher, Budget budget) {
         this.ports = ports;
         this.journal = journal;
         this.term = term;
         this.from = from;
         this.publisher = publisher;
-        this.roomBytes = roomBytes;
+        this.budget = budget;
     }
 
     /** Takes each commit that counted, from the recovery point on. */
@@ -68,7 +71,7 @@ public final class Finisher {
         commit.outputs().forEach(batch -> endSequences.put(batch.partition(), batch.endSequence()));
         kept.add(outputsOf(commit, commit.outputs()));
         keptBytes += bytesOf(commit);
-        while (!kept.isEmpty() && (kept.getFirst().number() <= publishedThrough || keptBytes > roomBytes.getAsLong())) {
+        while (!kept.isEmpty() && (kept.getFirst().number() <= publishedThrough || keptBytes > budget.roomBytes())) {
             Commit oldest = kept.removeFirst();
             keptBytes -= bytesOf(oldest);
             forgottenThrough = oldest.number();
@@ -104,7 +107,9 @@ public final class Finisher {
     }
 
     public Optional<String> problem() {
-        return readProblem.map(why -> "cannot read " + journal + ": " + why);
+        return awaitsTurn
+                ? Optional.of("has no memory for more unpublished outputs until other failovers have got on")
+                : readProblem.map(why -> "cannot read " + journal + ": " + why);
     }
 
     private static Commit outputsOf(Commit commit, List<OutputBatch> outputs) {
@@ -130,8 +135,10 @@ public final class Finisher {
 
         /** It waits until half is free, or each read would be for one commit. */
         void readOnceThereIsRoom(long offset) {
-            if (heldBytes() > roomBytes.getAsLong() / 2) {
-                ports.loop().schedule(ROOM_INTERVAL, () -> readOnceThereIsRoom(offset));
+            boolean hasRoom = heldBytes() <= budget.roomBytes() / 2;
+            awaitsTurn = hasRoom && budget.isExhausted();
+            if (!hasRoom || awaitsTurn) {
+                ports.loop().schedule(awaitsTurn ? TURN_INTERVAL : ROOM_INTERVAL, () -> readOnceThereIsRoom(offset));
             } else {
                 LogScan.start(ports, journal, JournalRecord.FORMAT, offset, this);
             }
@@ -144,6 +151,10 @@ public final class Finisher {
                 publisher.whenPublished(onPublished);
                 return false;
             }
+            if (budget.isExhausted()) {
+                ports.loop().schedule(0, () -> readOnceThereIsRoom(offset));
+                return false;
+            }
             commits.accept(record)
                     .filter(commit -> commit.number() > publishedThrough)
                     .ifPresent(commit -> publisher.add(outputsOf(
@@ -151,7 +162,7 @@ public final class Finisher {
                             commit.outputs().stream()
                                     .filter(this::mayBeUnpublished)
                                     .toList())));
-            if (heldBytes() > roomBytes.getAsLong()) {
+            if (heldBytes() > budget.roomBytes()) {
                 ports.loop().schedule(0, () -> readOnceThereIsRoom(offset + 1));
                 return false;
             }

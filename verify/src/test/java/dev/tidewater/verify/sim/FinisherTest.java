@@ -43,6 +43,7 @@ class FinisherTest {
     private static final int COMMITS = 2_000;
     private static final int RECORD_BYTES = 1_000;
     private static final long ROOM_BYTES = 20_000;
+    private static final long SHARED_BYTES = 300_000;
 
     private final World world = World.create(new Dice(1));
     private final SimKafka kafka = new SimKafka(world, 0);
@@ -51,8 +52,19 @@ class FinisherTest {
     private final Ports ports =
             new Ports(loop, log, null, null, null, null, world.dice().generator(), _ -> {});
     private final Publisher publisher = Publisher.ofFencedTerm(ports, JOURNAL, PRODUCER, Runnable::run);
-    private final Finisher finisher =
-            new Finisher(ports, JOURNAL, TERM, new RecoveryPoint(1, 0), publisher, () -> ROOM_BYTES);
+    private final List<Finisher> others = new ArrayList<>();
+    private final Finisher.Budget budget = new Finisher.Budget() {
+        @Override
+        public long roomBytes() {
+            return ROOM_BYTES;
+        }
+
+        @Override
+        public boolean isExhausted() {
+            return heldByOthers() > SHARED_BYTES;
+        }
+    };
+    private final Finisher finisher = new Finisher(ports, JOURNAL, TERM, new RecoveryPoint(1, 0), publisher, budget);
     private final List<Long> stuck = new ArrayList<>();
     private final List<Long> flowing = new ArrayList<>();
     private long mostHeldBytes;
@@ -110,6 +122,37 @@ class FinisherTest {
 
         assertThat(finished).isTrue();
         assertThat(flowing).isEqualTo(upTo(COMMITS));
+    }
+
+    @Test
+    void manyTermsThatEachCarriedABacklogTakeTurnsAtTheMemory() {
+        int terms = 40;
+        int backlog = 100;
+        Runnable mend = kafka.takeOffline(STUCK.topic());
+        List<Term> ended = new ArrayList<>();
+        for (int i = 0; i < terms; i++) {
+            Term term = new Term(i + 1);
+            OutputBatch carried =
+                    new OutputBatch(STUCK, 0, backlog, records((long) i * backlog, backlog), Position.BEGINNING);
+            Commit commit = new Commit(term, 1, 0, Optional.empty(), List.of(), List.of(carried), List.of());
+            Publisher own = Publisher.ofFencedTerm(ports, JOURNAL, i + 1, Runnable::run);
+            others.add(new Finisher(ports, JOURNAL, term, new RecoveryPoint(1, append(commit)), own, budget));
+            others.getLast().onCommit(commit);
+            others.getLast().finish(append(new JournalRecord.Fence(term)), true, () -> ended.add(term));
+        }
+        world.timeline().runFor(10 * SECONDS);
+        assertThat(heldByOthers()).isLessThan(SHARED_BYTES + 2 * backlog * RECORD_BYTES);
+        assertThat(others).anyMatch(each -> each.problem().orElse("").contains("until other failovers have got on"));
+
+        mend.run();
+        world.timeline().runFor(30 * SECONDS);
+
+        assertThat(ended).hasSize(terms);
+        assertThat(stuck.stream().sorted().toList()).isEqualTo(upTo(terms * backlog));
+    }
+
+    private long heldByOthers() {
+        return others.stream().mapToLong(Finisher::heldBytes).sum();
     }
 
     private void publishAsTheWorker(long first, int count) {

@@ -5,6 +5,7 @@ import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.commit.Evidence;
 import dev.tidewater.engine.commit.FenceCheck;
 import dev.tidewater.engine.commit.JournalRecord.Commit;
@@ -82,6 +83,83 @@ class LateOutputTest {
         world.timeline().runFor(90 * SECONDS);
 
         assertThat(written).endsWith("successor's").doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aWorkerThatWasSuspendedWritesNoSkippedRecordThoughItHasLearntTheTimeAgain() {
+        SimLoop zombieLoop = new SimLoop(world, "zombie");
+        Ports zombiePorts = ports(zombieLoop);
+        Commit commit = commitAt(end());
+        Publisher zombie = ownPublisher(zombiePorts, Evidence.now(zombiePorts), FENCED);
+        Runnable wake = zombieLoop.suspend();
+
+        skipAndPublishTheSuccessors(commit);
+        wake.run();
+        zombiePorts.log().append(JOURNAL, new byte[1], _ -> zombie.add(commit));
+        world.timeline().runFor(5 * SECONDS);
+
+        assertThat(zombie.backlogBytes()).isPositive();
+        assertThat(written).containsExactly("foreign", "successor's");
+    }
+
+    @Test
+    void aSkippedRecordThatACutHeldBackDoesNotComeAfterItsSuccessors() {
+        SimLoop zombieLoop = new SimLoop(world, "zombie");
+        Ports zombiePorts = ports(zombieLoop);
+        // The limit that a real output gets.
+        kafka.setMostStampAgeMillis(300_000);
+        zombiePorts.log().guardOutput(OUTPUT.topic(), true, _ -> {});
+        Commit commit = commitAt(end());
+        Runnable mend = world.weather().holdBackRequests(zombieLoop.host());
+        ownPublisher(zombiePorts, Evidence.now(zombiePorts), FENCED).add(commit);
+
+        skipAndPublishTheSuccessors(commit);
+        mend.run();
+        world.timeline().runFor(5 * SECONDS);
+
+        KnownBug.expectFailure(
+                "K24",
+                "successor's, term's]",
+                () -> assertThat(written.toString()).endsWith("successor's]"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aBatchThatACutHeldBackIsNotRepeatedInATopicThatWasWipedMeanwhile(boolean recreated) {
+        SimLoop zombieLoop = new SimLoop(world, "zombie");
+        Ports zombiePorts = ports(zombieLoop);
+        zombiePorts.log().guardOutput(OUTPUT.topic(), true, _ -> {});
+        Commit commit = commitAt(end());
+        Runnable mend = world.weather().holdBackRequests(zombieLoop.host());
+        ownPublisher(zombiePorts, Evidence.now(zombiePorts), FENCED).add(commit);
+        Publisher.ofFencedTerm(ports(new SimLoop(world, "finisher")), JOURNAL, PRODUCER, UNFENCED)
+                .add(commit);
+        world.timeline().runFor(5 * SECONDS);
+        assertThat(written).containsExactly("term's");
+
+        if (recreated) {
+            kafka.empty(OUTPUT.topic());
+        } else {
+            partition().trim(1);
+            partition().rebuildFromRecords();
+        }
+        mend.run();
+        world.timeline().runFor(5 * SECONDS);
+
+        KnownBug.expectFailure("K23", "duplicate", () -> assertThat(written).doesNotHaveDuplicates());
+    }
+
+    private void skipAndPublishTheSuccessors(Commit commit) {
+        produce("foreign");
+        partition().trim(1);
+        Publisher finisher = Publisher.ofFencedTerm(ports(new SimLoop(world, "finisher")), JOURNAL, PRODUCER, UNFENCED);
+        finisher.add(commit);
+        finisher.whenPublished(() -> produce("successor's"));
+        world.timeline().runFor(100 * MILLIS);
+        OutputDoubt doubt = finisher.doubts().getFirst();
+        finisher.resume(new Resumption(OUTPUT, PRODUCER, doubt.firstSequence() + doubt.records(), doubt.end()));
+        world.timeline().runUntil(() -> written.contains("successor's"), 600 * SECONDS);
+        assertThat(written).containsExactly("foreign", "successor's");
     }
 
     @Test

@@ -57,6 +57,13 @@ class SlowKafkaTest extends StagedJob {
         liveThroughMovesAndFailures();
     }
 
+    @Test
+    void aJobLivesWithALateFollowerUnderALimitOnOldStampsThatIsSafeForTheSimulatorsShortDay() {
+        slowness.delayFollowers(2_400 * MILLIS);
+        cluster.start();
+        liveThroughMovesAndFailures();
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {250, 1_000, 4_000})
     void aJobLivesWithARoundTripOf(long millis) {

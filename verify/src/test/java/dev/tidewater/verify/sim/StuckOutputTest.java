@@ -4,7 +4,9 @@ import static dev.tidewater.verify.sim.world.Timeline.MILLIS;
 import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.engine.commit.JournalRecord;
 import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Settings;
@@ -14,8 +16,10 @@ import dev.tidewater.verify.sim.cluster.Scenario;
 import dev.tidewater.verify.sim.jobs.Ledger;
 import dev.tidewater.verify.sim.ports.SimPartition;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A few dead letters wait for their topic, while the job's other outputs flow on. */
@@ -58,6 +62,52 @@ class StuckOutputTest extends StagedJob {
                 .map(JobStatus.Worker::term)
                 .sorted()
                 .toList();
+    }
+
+    /** The move's releases wait for the dead letters, so their last commits lie before the one that carries those again. */
+    @ParameterizedTest
+    @CsvSource({"0, true", "5000, false"})
+    void aCrashAfterACommitThatCarriesOutputsAgainLosesAndRepeatsNothing(long millisLater, boolean inAMove) {
+        startAndServeEveryKey();
+        Runnable mend = cluster.kafka().takeOffline(Ledger.DEAD_LETTERS);
+        for (int i = 0; i < 30; i++) {
+            senders.sendLargeRubbish();
+        }
+        world.timeline().runFor(SECONDS);
+        if (inAMove) {
+            operator.client().command(new Command.Rescale(scenario.workers() + 1), _ -> {});
+        }
+        AtomicBoolean carried = new AtomicBoolean();
+        world.timeline().runFor(SECONDS);
+        cluster.kafka()
+                .observe((partition, _, entry) ->
+                        carried.compareAndSet(false, carriesDeadLetters(partition, entry.value())));
+        for (int round = 0; round < 6_000 && !carried.get(); round++) {
+            senders.touchEveryKey();
+            world.timeline().runUntil(carried::get, 100 * MILLIS);
+        }
+        assertThat(carried).isTrue();
+
+        world.timeline().runFor(millisLater * MILLIS);
+        restart(cluster.workers());
+        world.timeline().runFor(20 * SECONDS);
+        restart(cluster.controllers());
+        mend.run();
+        serveEveryKey();
+    }
+
+    private static boolean carriesDeadLetters(Partition partition, byte[] record) {
+        return partition.topic().equals(Cluster.TOPICS.journal())
+                && JournalRecord.FORMAT.decodeIfOurs(record, 0, record.length).orElseThrow()
+                        instanceof JournalRecord.Commit commit
+                && commit.publishedThrough() == commit.number() - 1
+                && commit.outputs().stream()
+                        .anyMatch(batch -> batch.partition().topic().equals(Ledger.DEAD_LETTERS));
+    }
+
+    private void restart(List<Machine> machines) {
+        machines.forEach(Machine::losePower);
+        machines.forEach(cluster::boot);
     }
 
     @Test

@@ -1,6 +1,7 @@
 package dev.tidewater.engine.control.membership;
 
 import dev.tidewater.engine.checkpoint.RecoveryPoint;
+import dev.tidewater.engine.commit.Finisher;
 import dev.tidewater.engine.control.log.LeaderContext;
 import dev.tidewater.engine.control.log.Member;
 import dev.tidewater.engine.keyspace.Term;
@@ -28,6 +29,7 @@ public final class ClosingTerms {
 
     private final LeaderContext context;
     private final Map<Term, TermCloser> closers = new TreeMap<>();
+    private final Finisher.Budget budget = new SharedBudget();
     private final Map<Term, String> logged = new HashMap<>();
 
     public ClosingTerms(LeaderContext context) {
@@ -37,19 +39,12 @@ public final class ClosingTerms {
     /** All that has been decided about the member must be durable. */
     public void close(Member member, RecoveryPoint from, TermCloser.Sequel sequel) {
         Term term = member.term();
-        closers.put(
-                term, TermCloser.close(context, member.admission(), from, this::roomBytes, (closings, fenceOffset) -> {
-                    if (forget(term)) {
-                        sequel.onClosed(closings, fenceOffset);
-                    }
-                }));
+        closers.put(term, TermCloser.close(context, member.admission(), from, budget, (closings, fenceOffset) -> {
+            if (forget(term)) {
+                sequel.onClosed(closings, fenceOffset);
+            }
+        }));
         Objects.requireNonNull(closers.get(term)).resume(member.resumptions());
-    }
-
-    /** A blocked output can have every worker fenced at once, so their closers share one budget. */
-    private long roomBytes() {
-        long enoughBytes = (long) COMMITS_TO_HOLD * context.settings().commitBytes();
-        return Math.min(enoughBytes, MOST_OUTPUT_BYTES / Math.max(1, closers.size()));
     }
 
     /** For a term that has ended. Returns whether it was being closed. */
@@ -92,5 +87,19 @@ public final class ClosingTerms {
 
     private String idOf(Term term) {
         return context.state().member(term).id();
+    }
+
+    /** A blocked output can have every worker fenced at once, so their closers share one budget. */
+    private final class SharedBudget implements Finisher.Budget {
+        @Override
+        public long roomBytes() {
+            long enoughBytes = (long) COMMITS_TO_HOLD * context.settings().commitBytes();
+            return Math.min(enoughBytes, MOST_OUTPUT_BYTES / Math.max(1, closers.size()));
+        }
+
+        @Override
+        public boolean isExhausted() {
+            return closers.values().stream().mapToLong(TermCloser::heldBytes).sum() > 2 * MOST_OUTPUT_BYTES;
+        }
     }
 }

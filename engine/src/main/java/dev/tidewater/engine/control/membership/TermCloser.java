@@ -24,7 +24,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.LongSupplier;
 
 /** Ends a term: fence first, then read what counted, then publish what it had not. */
 public final class TermCloser implements LogScan.Visitor<JournalRecord> {
@@ -48,7 +47,7 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
     private Optional<String> readProblem = Optional.empty();
 
     private TermCloser(
-            LeaderContext context, Admission admission, RecoveryPoint from, LongSupplier roomBytes, Sequel sequel) {
+            LeaderContext context, Admission admission, RecoveryPoint from, Finisher.Budget budget, Sequel sequel) {
         this.ports = context.ports();
         this.journal = context.journal(admission.journal());
         this.admission = admission;
@@ -57,13 +56,13 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
         this.commits = new CommitSequence(admission.term(), from.commit(), ports.witness());
         this.publisher =
                 Publisher.ofFencedTerm(ports, journal, admission.producerId(), context.decisions()::whenConfirmed);
-        this.finisher = new Finisher(ports, journal, admission.term(), from, publisher, roomBytes);
+        this.finisher = new Finisher(ports, journal, admission.term(), from, publisher, budget);
         this.fencing = new Backoff(ports.loop());
     }
 
     static TermCloser close(
-            LeaderContext context, Admission admission, RecoveryPoint from, LongSupplier roomBytes, Sequel sequel) {
-        TermCloser closer = new TermCloser(context, admission, from, roomBytes, sequel);
+            LeaderContext context, Admission admission, RecoveryPoint from, Finisher.Budget budget, Sequel sequel) {
+        TermCloser closer = new TermCloser(context, admission, from, budget, sequel);
         closer.appendFence(from);
         return closer;
     }
@@ -73,8 +72,12 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
         return fencing.problem()
                 .map(why -> "cannot write a fence to " + journal + ": " + why)
                 .or(() -> readProblem)
-                .or(finisher::problem)
-                .or(publisher::problem);
+                .or(publisher::problem)
+                .or(finisher::problem);
+    }
+
+    long heldBytes() {
+        return finisher.heldBytes();
     }
 
     /** @param durable all of the term's resumptions so far */

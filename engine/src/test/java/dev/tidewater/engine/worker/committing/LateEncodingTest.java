@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Random;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -137,6 +138,43 @@ class LateEncodingTest {
         commit.accept(one, context -> context.emit(upserts, shared, text("3")));
 
         assertThat(published()).containsExactly(shared + "=1", shared + "=2", shared + "=3");
+    }
+
+    @Test
+    void anyMixOfKeysLeavesEachOutputKeyInOrderAndOnItsLastValue() {
+        Random random = new Random(1);
+        List<String> names = List.of("a", "b", "c");
+        List<CachedKey> keys = names.stream().map(commit::newKey).toList();
+        for (int round = 0; round < 5_000; round++) {
+            List<String> emitted = new ArrayList<>();
+            List<String> appended = new ArrayList<>();
+            for (int event = 0; event < 8; event++) {
+                int own = random.nextInt(keys.size());
+                commit.accept(keys.get(own), context -> {
+                    for (int left = random.nextInt(3); left > 0; left--) {
+                        String name = names.get(random.nextInt(8) == 0 ? random.nextInt(names.size()) : own);
+                        boolean upsert = random.nextInt(4) > 0;
+                        context.emit(upsert ? upserts : appends, name, text("" + emitted.size()));
+                        emitted.add(name + "=" + emitted.size());
+                        appended.addAll(upsert ? List.of() : List.of(emitted.getLast()));
+                    }
+                });
+            }
+            commit.changes.drain();
+            List<String> published = published();
+
+            assertThat(published).containsAll(appended).doesNotHaveDuplicates();
+            for (String name : names) {
+                List<String> wanted =
+                        emitted.stream().filter(it -> it.startsWith(name)).toList();
+                List<String> found =
+                        published.stream().filter(it -> it.startsWith(name)).toList();
+                if (!wanted.isEmpty()) {
+                    assertThat(found).as("of %s", emitted).endsWith(wanted.getLast());
+                    assertThat(wanted).containsSubsequence(found);
+                }
+            }
+        }
     }
 
     @Test
