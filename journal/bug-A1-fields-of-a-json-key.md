@@ -23,3 +23,7 @@ build, or of a jar with an earlier `tidewater-codecs`, has no list to compare wi
 ## Test
 `FieldChangesTest.theFieldsOfAKeyCannotChangeEvenInTheirOrder`, `theTrialFindsAKeyThatIsNowEncodedDifferentlyAlthoughItsStateIsNotDeclared` and `aPartThatNamesNoFormatDoesNotSwitchOffTheCheckOfTheOthers` each fail
 without their part of the fix. `DescribedFieldsTest` holds the real codecs' lists. Run again on real processes, the upgrade was refused, and the counts were 1, 2, 3, 4.
+
+## Attacked
+The trial of keys refused a sound job with a set in its key, with no way out, which is [U1](bug-U1-sound-keys-refused.md). A JSON list could become a set, which is [U2](bug-U2-changes-that-descriptions-missed.md).
+State with no description remains open as [U4](bug-U4-code-that-described-no-fields.md). A savepoint of the earlier build with JSON state and JSON records between stages restored with right answers.

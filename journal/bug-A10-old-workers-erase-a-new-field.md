@@ -21,3 +21,7 @@ Nor does it hold for JSON, Protobuf or Avro on a worker that runs an earlier bui
 ## Test
 `UpgradeFailoverTest.oldWorkersDoNotGetTheKeysAndEraseTheField` and `FieldChangesTest.oldCodeCannotReadAWriterThatAddedAFieldUnlessThatIsGivenUp` fail without `LostFields`.
 Run again on real processes, the keys waited for the next new worker, and kept their values.
+
+## Attacked
+The run under kills in [C1](bug-C1-failover-in-mid-upgrade.md) mixed workers and controllers of both builds, and held. So did a savepoint of the earlier build with some 2,700 entries held in its joins and time orders, and a job of that build
+which was killed in mid-input and carried on by this one. What an earlier build's controller or codecs leave unchecked is now listed as [U4](bug-U4-code-that-described-no-fields.md).

@@ -16,3 +16,7 @@ Two branches of one stage with one type differ only in the job's logic, which an
 
 ## Test
 `PipelineTest.anUpgradeThatSwapsTheSidesOfAJoinIsRefused` swaps two sides of strings, and fails without the fix. Run again on real processes, the upgrade was refused, and only the real pair was made.
+
+## Attacked
+Three joins of the earlier build, which have no `sides`, were carried on from a savepoint, after a kill and by a rolling upgrade, and none was refused or gave a wrong pair.
+A swap in that very step remains open as [U4](bug-U4-code-that-described-no-fields.md).

@@ -21,3 +21,7 @@ too many for a moment. While no worker with the new code is there, the ranges of
 ## Test
 `UpgradeFailoverTest.aSpareWithTheNewCodeTakesOverAlthoughTheOldWorkersCouldShare` and `...AlthoughAnOldWorkerIsIdle` are the two ways in. Without the fix
 both wait for the failover in vain. Run again on real processes, the first case failed over by itself, and every answer was right.
+
+## Attacked
+A job with joins and windows was moved from the earlier build to this one, on real processes. The only new worker was killed just after a drain, the controller twice, once in the middle of a drain, and then the last old worker.
+Every failover went through, and all 109,000 results were those of an undisturbed run. The wait with no new worker at all is [K36](bug-K36-one-way-upgrades.md).

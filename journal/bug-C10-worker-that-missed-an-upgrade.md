@@ -13,3 +13,6 @@ A job ran on code that read two formats of its internal records. A spare that wr
 
 ## Test
 `OtherCodeTest.aWorkerThatMissedAnUpgradeIsRefusedBesideASpareWhoseRecordsItCannotRead` fails without the fix. Run again on real processes, the oldest worker was refused, and no event went to the dead letters.
+
+## Attacked
+Run again on real processes, the oldest worker was refused beside the spare, all 5,000 results were right, and none was a dead letter. No other way in was found, by reading only.

@@ -21,3 +21,7 @@ The cost is availability. If every controller has the wrong code, the workers go
 ## Test
 `OtherCodeTest.aControllerWithOtherCodeSaysWhyItDoesNotLeadAndTheRightCodeThenDoes`, with five kinds of other code, and `CatalogTest.aSavepointIsCompleteOnlyIfItCoversEveryKeyOfEveryStage` fail without the fix.
 Run again on real processes, the controller refused in all three cases, `status` gave the reason, and no savepoint was taken.
+
+## Attacked
+On real processes a controller with another job's code did not lead, but said that it was ready until it had read the log, which is [U5](bug-U5-wrong-controller-ready-at-first.md).
+Sound controllers of this build took over from the earlier build's, with old workers, new workers and both.

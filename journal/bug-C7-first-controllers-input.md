@@ -18,3 +18,6 @@ on another topic than its code names can be led by no controller of this build.
 ## Test
 `OtherCodeTest.aJobThatHasNeverRunIsNotLedByCodeThatDiffersFromItsFirstControllers` and `theFirstWorkerIsRefusedIfItsCodeDiffersFromTheControllers` fail without the fix.
 Run again on real processes, with another topic and with other timers, the controller refused and said why, and nothing was published.
+
+## Attacked
+Run again on real processes with another topic, nothing was published, and both `status` and a rescale gave the reason. Such a controller was ready for a moment, which is [U5](bug-U5-wrong-controller-ready-at-first.md).

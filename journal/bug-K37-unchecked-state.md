@@ -13,5 +13,8 @@ The part that concerns the built-in codecs is fixed: the fields of declared JSON
 Nothing has been tried for the rest. The direction is to have the trial refuse new code when it meets a cell of a state that is neither declared nor abandoned. That would refuse every upgrade of such a job once, and the first
 declaration would still have nothing to be compared with. The same bytes with another meaning cannot be detected at all.
 
+Refusing was weighed again, and left. A savepoint of an earlier release with undeclared state would no longer restore, and an operator could only wave the refusal through, since nothing is there to compare.
+A real fix has workers report each undeclared state's format when they first write it, before that is committed, so that the control log has it.
+
 ## Test
 `RecordUpgradeTest.aFieldOfUndeclaredStateIsNotErasedByAnUpgrade` is expected to fail.

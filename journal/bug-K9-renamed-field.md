@@ -22,3 +22,6 @@ needs the option once. State that is not declared is still not checked. The test
 ## Test
 `FieldChangesTest.aFieldIsRenamedOnlyIfTheOldNameIsGivenUp` and its neighbours, and `RecordUpgradeTest.aNewWorkerThatWouldEraseAFieldIsRefused`, fail without `LostFields`.
 Run again on real processes, the upgrade was refused with the option to give, and the next total was 11.
+
+## Attacked
+A field that was given up could come back where its type was used a second time, which is [U3](bug-U3-field-returns-by-another-path.md). A whole state could too, which is [A16](bug-A16-abandoned-state-comes-back.md). Both are fixed.

@@ -14,9 +14,12 @@ to another number, or removes a field that has not been given up.
 
 State of an earlier build has no description. So `decode` now also refuses a message, at any depth, that has an unknown field whose number it declares. The trial finds that, and a value that the trial missed blocks its range and is not overwritten.
 
-The cost is that each decoded message's fields are walked once more, inputs included, and that such an input is now a bad record. Not covered: `protobuf-javalite`, which has no descriptors; moving stored fields into
-a `oneof`; and, against state of an earlier build only, two types of one wire type, such as `int64` and `sint64`.
+The cost is that each decoded message's fields are walked once more, inputs included, and that such an input is now a bad record. Not covered: `protobuf-javalite`, which has no descriptors;
+and, against state of an earlier build only, two types of one wire type, such as `int64` and `sint64`.
 
 ## Test
 `DescribedFieldsTest.aProtobufFieldMayWidenButNotChangeItsType`, `aProtobufFieldMayBeRenamedButNotRenumbered` and `aProtobufFieldOfAnotherTypeIsNotReadAsZero`, and
 `FieldChangesTest.describedFieldsAreComparedThroughATimeToLive`, fail without the fix. Run again on real processes, the upgrade was refused, and the totals were 100, 200, 300, 400.
+
+## Attacked
+A move into a `oneof` and a renumbered enum were both accepted, and are now refused: see [U2](bug-U2-changes-that-descriptions-missed.md). The lite runtime and state of an earlier build remain open as [U4](bug-U4-code-that-described-no-fields.md).

@@ -14,3 +14,6 @@ The cost is that a field which was added there cannot be taken back, except from
 
 ## Test
 `FieldChangesTest.aFieldThatTellsASetsElementsApartCannotBeGivenUp` fails without the fix. Run again on real processes, the upgrade was refused.
+
+## Attacked
+The refusal did not cover a `Set` in JSON, whose elements would have merged without an error. It now does: see [U2](bug-U2-changes-that-descriptions-missed.md).

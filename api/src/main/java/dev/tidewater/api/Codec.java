@@ -25,6 +25,14 @@ public interface Codec<T> {
         return "";
     }
 
+    /**
+     * As {@link #format}, for the keys of an internal topic or of a map. A key is found by its bytes, so this must also change
+     * when a value gets other bytes, although any reader could decode them.
+     */
+    default String keyFormat() {
+        return format();
+    }
+
     /** The other formats that {@link #decode} reads. It is not told which it is given, so the bytes must show that. */
     default Set<String> olderFormats() {
         return Set.of();

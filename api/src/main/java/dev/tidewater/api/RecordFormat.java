@@ -21,14 +21,17 @@ import java.util.stream.Stream;
  * record/1[record(id:long,tags:1);list(element:String)]}, the number is the place of another type in the list.
  *
  * <p>Other codecs {@linkplain Codec#describeFields describe their fields} in the same notation. An {@code object} knows its
- * fields by their names, and a {@code message} by their numbers, as in {@code message(1=id:long)}. The type {@code any} is not
- * checked.
+ * fields by their names, and a {@code message} by their numbers, as in {@code message(1=id:long)}. A field in a oneof has that
+ * one's name after its own, as in {@code 1=card=payment:long}. The {@code constants} of an enum that is stored by number may come and
+ * go, but keep their numbers. The type {@code any} is not checked.
  */
 public final class RecordFormat {
     private static final String START = "record/1[";
     private static final Pattern DESCRIPTION = Pattern.compile(Pattern.quote(START) + "([^]]*)]");
     private static final String ROOT = "value";
     private static final String ANY = "any";
+    private static final String CONSTANTS = "constants";
+    private static final Pattern ALL_CONSTANTS = Pattern.compile("(?<=[\\[;]" + CONSTANTS + "\\()[^)]*");
     private static final Set<String> WITH_FIELDS = Set.of("record", "object", "message");
 
     /** In each list, a type reads those before it. All but the first are of JSON and Protobuf. */
@@ -49,8 +52,16 @@ public final class RecordFormat {
      */
     public record LostField(String path, boolean tellsApart) {}
 
-    /** @param numbers for a message, the number of each field by its name; its members are known by their numbers */
-    private record Definition(String label, Map<String, String> members, Map<String, String> numbers) {}
+    /**
+     * @param numbers for a message, the number of each field by its name; its members are known by their numbers
+     * @param oneofs the name of the oneof that a field is in, by its number
+     */
+    private record Definition(
+            String label, Map<String, String> members, Map<String, String> numbers, Map<String, String> oneofs) {
+        boolean holdsOnlyOneOf(String number, String other) {
+            return oneofs.containsKey(number) && oneofs.get(number).equals(oneofs.get(other));
+        }
+    }
 
     private record Pair(String readerType, String storedType, boolean tellsApart) {}
 
@@ -86,6 +97,27 @@ public final class RecordFormat {
         return comparisons(readerFormat, storedFormat)
                 .flatMap(comparison -> comparison.lost.stream())
                 .toList();
+    }
+
+    /** Whether two lists are those of one key. An enum that is stored by number may gain and lose constants even there. */
+    public static boolean describeOneKey(String one, String other) {
+        return ALL_CONSTANTS
+                        .matcher(one)
+                        .replaceAll("")
+                        .equals(ALL_CONSTANTS.matcher(other).replaceAll(""))
+                && obstacle(one, other).isEmpty();
+    }
+
+    /** Whether a format has a field at a path, such as that of a {@link LostField}. */
+    public static boolean hasField(String format, String path) {
+        return DESCRIPTION.matcher(format).results().anyMatch(description -> {
+            String[] listed = description.group(1).split(";", -1);
+            Optional<String> type = Optional.of("0");
+            for (String name : path.substring(1).split("[.]", -1)) {
+                type = type.map(outer -> define(outer, listed).members().get(name));
+            }
+            return type.isPresent();
+        });
     }
 
     private static Stream<RecordFormat> comparisons(String readerFormat, String storedFormat) {
@@ -140,6 +172,10 @@ public final class RecordFormat {
                         .formatted(where, name, now.numbers().get(name), number));
             }
         });
+        if (now.label().equals(CONSTANTS)) {
+            return;
+        }
+        exclusion(now, then, where).ifPresent(obstacles::add);
         then.members().forEach((name, storedType) -> {
             if (now.label().equals("record")) {
                 confusion(name, now, then, where).ifPresent(obstacles::add);
@@ -156,6 +192,22 @@ public final class RecordFormat {
                 obstacles.add("%s may be stored as %s, which is gone; put it back".formatted(where, name));
             }
         });
+    }
+
+    /** A reader keeps only the last field of a oneof that it finds. */
+    private static Optional<String> exclusion(Definition now, Definition then, String where) {
+        List<Map.Entry<String, String>> moved = then.numbers().entrySet().stream()
+                .filter(field -> now.oneofs().containsKey(field.getValue()))
+                .toList();
+        return moved.stream()
+                .flatMap(one -> moved.stream()
+                        .filter(other -> !other.equals(one)
+                                && now.holdsOnlyOneOf(one.getValue(), other.getValue())
+                                && !then.holdsOnlyOneOf(one.getValue(), other.getValue()))
+                        .map(other ->
+                                "%s.%s and %s.%s may both be stored, and a oneof would erase the first; leave them as they were"
+                                        .formatted(where, one.getKey(), where, other.getKey())))
+                .findFirst();
     }
 
     private static boolean isWider(String now, String then) {
@@ -180,11 +232,12 @@ public final class RecordFormat {
 
     private static Definition define(String type, String[] listed) {
         if (type.isEmpty() || !Character.isDigit(type.charAt(0))) {
-            return new Definition(type, Map.of(), Map.of());
+            return new Definition(type, Map.of(), Map.of(), Map.of());
         }
         String[] words = listed[Integer.parseInt(type)].split("[(,)]", -1);
         Map<String, String> members = new TreeMap<>();
         Map<String, String> numbers = new TreeMap<>();
+        Map<String, String> oneofs = new TreeMap<>();
         for (int i = 1; i < words.length; i++) {
             String[] nameAndType = (words[i] + ":").split(":", -1);
             String[] numberAndName = nameAndType[0].split("=", -1);
@@ -194,7 +247,10 @@ public final class RecordFormat {
             if (numberAndName.length > 1) {
                 numbers.put(numberAndName[1], numberAndName[0]);
             }
+            if (numberAndName.length > 2) {
+                oneofs.put(numberAndName[0], numberAndName[2]);
+            }
         }
-        return new Definition(words[0], members, numbers);
+        return new Definition(words[0], members, numbers, oneofs);
     }
 }

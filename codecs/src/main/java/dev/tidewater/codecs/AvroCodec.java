@@ -38,19 +38,20 @@ public final class AvroCodec<T> implements Codec<T> {
     private final Schema schema;
     private final DatumWriter<T> writer;
     private final byte[] header;
+    private final boolean sortsMaps;
     private final Map<ByteBuffer, Version<T>> versions = new HashMap<>();
 
-    @SuppressWarnings("unchecked")
-    private AvroCodec(GenericData model, Schema schema, byte[] header) {
+    private AvroCodec(GenericData model, Schema schema, byte[] header, boolean sortsMaps) {
         this.model = model;
         this.schema = schema;
-        this.writer = model.createDatumWriter(schema);
+        this.sortsMaps = sortsMaps;
+        this.writer = sortsMaps ? AvroMaps.sortingWriter(model, schema) : plainWriter(model, schema);
         this.header = header;
         accept(header, schema);
     }
 
     public static AvroCodec<GenericRecord> of(Schema schema) {
-        return new AvroCodec<>(GenericData.get(), schema, new byte[0]);
+        return new AvroCodec<>(GenericData.get(), schema, new byte[0], AvroMaps.areIn(schema));
     }
 
     /** For a class that Avro's compiler has generated. Avro is told to trust it and the types that it is made of. */
@@ -58,12 +59,12 @@ public final class AvroCodec<T> implements Codec<T> {
         SpecificData model = SpecificData.getForClass(type);
         Schema schema = model.getSchema(type);
         trust(schema);
-        return new AvroCodec<>(model, schema, new byte[0]);
+        return new AvroCodec<>(model, schema, new byte[0], AvroMaps.areIn(schema));
     }
 
     /** Avro's single-object encoding. It also reads what the other schemas wrote, so it is the one to keep state in. */
     public AvroCodec<T> fingerprinted(Schema... others) {
-        AvroCodec<T> codec = new AvroCodec<>(model, schema, fingerprintHeader(schema));
+        AvroCodec<T> codec = new AvroCodec<>(model, schema, fingerprintHeader(schema), sortsMaps);
         for (Schema other : others) {
             codec.accept(fingerprintHeader(other), other);
         }
@@ -72,14 +73,29 @@ public final class AvroCodec<T> implements Codec<T> {
 
     /** The framing of schema registries: a zero byte and a schema's id. No registry is asked, so name the ids here. */
     public AvroCodec<T> registered(int id, Map<Integer, Schema> others) {
-        AvroCodec<T> codec = new AvroCodec<>(model, schema, idHeader(id));
+        AvroCodec<T> codec = new AvroCodec<>(model, schema, idHeader(id), sortsMaps);
         others.forEach((otherId, other) -> codec.accept(idHeader(otherId), other));
+        return codec;
+    }
+
+    /**
+     * Writes each map in its own order, as earlier releases did, so equal values may give different bytes. It is only for keys
+     * with a map in them that such a release has stored.
+     */
+    public AvroCodec<T> withUnsortedMaps() {
+        AvroCodec<T> codec = new AvroCodec<>(model, schema, header, false);
+        codec.versions.putAll(versions);
         return codec;
     }
 
     @Override
     public String format() {
         return formatOf(header, schema);
+    }
+
+    @Override
+    public String keyFormat() {
+        return sortsMaps ? format() + "/sorted-maps" : format();
     }
 
     @Override
@@ -105,7 +121,13 @@ public final class AvroCodec<T> implements Codec<T> {
         } catch (IOException e) {
             throw new IllegalArgumentException("cannot write a " + schema.getFullName() + " as Avro", e);
         }
-        return out.toByteArray();
+        byte[] bytes = out.toByteArray();
+        try {
+            AvroBounds.check(schema, bytes, header.length, bytes.length - header.length);
+        } catch (IOException e) {
+            throw bad("it could not be read again, since " + e.getMessage());
+        }
+        return bytes;
     }
 
     @Override
@@ -142,6 +164,11 @@ public final class AvroCodec<T> implements Codec<T> {
         }
         versions.putIfAbsent(
                 ByteBuffer.wrap(itsHeader), new Version<T>(written, model.createDatumReader(written, schema)));
+    }
+
+    @SuppressWarnings("unchecked")
+    private static <T> DatumWriter<T> plainWriter(GenericData model, Schema schema) {
+        return model.createDatumWriter(schema);
     }
 
     private BadRecordException bad(String why) {

@@ -1,6 +1,8 @@
 package dev.tidewater.codecs;
 
 import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.MapperFeature;
@@ -69,11 +71,20 @@ public final class JsonCodec<T> implements Codec<T> {
 
     @Override
     public byte[] encode(T value) {
+        byte[] bytes;
         try {
-            return writer.writeValueAsBytes(value);
+            bytes = writer.writeValueAsBytes(value);
         } catch (IOException e) {
             throw new IllegalArgumentException("cannot write a " + type.getName() + " as JSON", e);
         }
+        // Jackson writes what it does not read: very long numbers and names, and names with half a surrogate pair.
+        try {
+            readTokens(bytes);
+        } catch (IOException e) {
+            throw bad("it could not be read again: "
+                    + (e instanceof JacksonException known ? known.getOriginalMessage() : e));
+        }
+        return bytes;
     }
 
     @Override
@@ -93,6 +104,17 @@ public final class JsonCodec<T> implements Codec<T> {
             throw bad("it is null");
         }
         return value;
+    }
+
+    /** It builds no value, since a type that is only published need not be readable. */
+    private void readTokens(byte[] bytes) throws IOException {
+        try (JsonParser parser = reader.createParser(bytes)) {
+            for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+                if (token == JsonToken.VALUE_STRING) {
+                    parser.streamReadConstraints().validateStringLength(parser.getTextLength());
+                }
+            }
+        }
     }
 
     private BadRecordException bad(String why) {

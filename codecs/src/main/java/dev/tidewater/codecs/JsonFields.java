@@ -91,7 +91,7 @@ final class JsonFields extends JsonFormatVisitorWrapper.Base {
 
     @Override
     public JsonArrayFormatVisitor expectArrayFormat(JavaType type) {
-        label = "list";
+        label = type != null && type.isTypeOrSubTypeOf(Set.class) ? "set" : "list";
         add("element", type == null ? null : type.getContentType());
         return new JsonArrayFormatVisitor.Base(getProvider());
     }

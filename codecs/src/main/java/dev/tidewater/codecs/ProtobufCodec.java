@@ -15,6 +15,9 @@ import java.io.IOException;
 public final class ProtobufCodec<T extends MessageLite> implements Codec<T> {
     private static final boolean HAS_DESCRIPTORS = hasDescriptors();
 
+    /** The parser refuses what is nested more than 100 deep, and each level takes two bytes. */
+    private static final int FEWEST_BYTES_TOO_DEEP = 200;
+
     private final Parser<T> parser;
 
     private ProtobufCodec(Parser<T> parser) {
@@ -51,6 +54,9 @@ public final class ProtobufCodec<T extends MessageLite> implements Codec<T> {
             value.writeTo(out);
         } catch (IOException e) {
             throw new IllegalStateException("a " + value.getClass().getName() + " outgrew its own size", e);
+        }
+        if (bytes.length >= FEWEST_BYTES_TOO_DEEP || !value.isInitialized()) {
+            decode(bytes, 0, bytes.length);
         }
         return bytes;
     }

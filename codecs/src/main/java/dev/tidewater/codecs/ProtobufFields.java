@@ -1,7 +1,10 @@
 package dev.tidewater.codecs;
 
 import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.EnumDescriptor;
+import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Descriptors.OneofDescriptor;
 import com.google.protobuf.Message;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.UnknownFieldSet;
@@ -20,6 +23,8 @@ final class ProtobufFields {
     private record Whole(Descriptor message) implements Type {}
 
     private record Repeated(Type element) implements Type {}
+
+    private record Constants(EnumDescriptor type) implements Type {}
 
     private record Scalar(String label) implements Type {}
 
@@ -70,18 +75,30 @@ final class ProtobufFields {
             return new Shape<>("list", Map.of("element", repeated.element()));
         }
         Map<String, Type> members = new LinkedHashMap<>();
+        if (type instanceof Constants constants) {
+            constants.type().getValues().stream()
+                    .sorted(Comparator.comparingInt(EnumValueDescriptor::getNumber))
+                    .forEach(value -> members.put(value.getNumber() + "=" + value.getName(), new Scalar("any")));
+            return new Shape<>("constants", members);
+        }
         ((Whole) type)
                 .message().getFields().stream()
                         .sorted(Comparator.comparingInt(FieldDescriptor::getNumber))
                         .forEach(field -> members.put(
-                                field.getNumber() + "=" + field.getName(),
+                                field.getNumber() + "=" + field.getName() + oneofOf(field),
                                 field.isRepeated() ? new Repeated(elementOf(field)) : elementOf(field)));
         return new Shape<>("message", members);
+    }
+
+    private static String oneofOf(FieldDescriptor field) {
+        OneofDescriptor oneof = field.getRealContainingOneof();
+        return oneof == null ? "" : "=" + oneof.getName();
     }
 
     private static Type elementOf(FieldDescriptor field) {
         return switch (field.getType()) {
             case MESSAGE, GROUP -> new Whole(field.getMessageType());
+            case ENUM -> new Constants(field.getEnumType());
             case INT32 -> new Scalar("int");
             case INT64 -> new Scalar("long");
             default -> new Scalar(field.getType().name().toLowerCase(Locale.ROOT));

@@ -3,12 +3,15 @@ package dev.tidewater.codecs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidewater.api.BadRecordException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaBuilder;
 import org.apache.avro.generic.GenericData;
@@ -86,6 +89,54 @@ class AvroCodecTest {
         CodecChecks.assertBad(codec, HexFormat.of().parseHex("0a008080808004"), "536870912 items");
         CodecChecks.assertBad(codec, HexFormat.of().parseHex("0a0000000002".repeat(50_000)), "nested");
         CodecChecks.assertBad(AvroCodec.of(OLD), new byte[] {10, 10}, "stray bytes");
+    }
+
+    @Test
+    void writesEqualMapsAsEqualBytes() {
+        AvroCodec<GenericRecord> codec = AvroCodec.of(NEW).fingerprinted();
+        byte[] bytes = codec.encode(tagged("app", "zone", "env"));
+
+        assertThat(codec.encode(tagged("zone", "env", "app"))).isEqualTo(bytes);
+        assertThat(codec.encode(CodecChecks.decode(codec, bytes))).isEqualTo(bytes);
+    }
+
+    /** Sorting would orphan the state of keys that are stored already, while any reader takes values in either order. */
+    @Test
+    void sortedMapsAreAnotherFormatOnlyForKeys() {
+        AvroCodec<GenericRecord> sorted = AvroCodec.of(NEW).fingerprinted(OLD);
+        AvroCodec<GenericRecord> asBefore = sorted.withUnsortedMaps();
+
+        assertThat(sorted.format()).isEqualTo(asBefore.format()).isEqualTo(asBefore.keyFormat());
+        assertThat(sorted.keyFormat()).isNotEqualTo(asBefore.keyFormat());
+        assertThat(asBefore.olderFormats()).isEqualTo(sorted.olderFormats());
+        assertThat(asBefore.encode(tagged("b", "a"))).isNotEqualTo(sorted.encode(tagged("b", "a")));
+        assertThat(AvroCodec.of(OLD).keyFormat()).isEqualTo(AvroCodec.of(OLD).format());
+    }
+
+    @Test
+    void writesNothingThatIsTooDeepToRead() {
+        Schema chain = new Schema.Parser().parse("""
+                {"type": "record", "name": "Link", "fields": [{"name": "next", "type": ["null", "Link"]}]}""");
+        AvroCodec<GenericRecord> codec = AvroCodec.of(chain).fingerprinted();
+        GenericRecord deepest = Stream.iterate(
+                        new GenericRecordBuilder(chain).set("next", null).build(),
+                        link -> new GenericRecordBuilder(chain)
+                                .set("next", link)
+                                .build())
+                .skip(199)
+                .findFirst()
+                .orElseThrow();
+
+        assertThat(CodecChecks.decode(codec, codec.encode(deepest))).isEqualTo(deepest);
+        assertThatThrownBy(() -> codec.encode(
+                        new GenericRecordBuilder(chain).set("next", deepest).build()))
+                .isInstanceOf(BadRecordException.class);
+    }
+
+    private static GenericRecord tagged(String... names) {
+        Map<String, Double> tags = new LinkedHashMap<>();
+        Stream.of(names).forEach(name -> tags.put(name, 1.0));
+        return new GenericRecordBuilder(NEW).set("cents", 5L).set("tags", tags).build();
     }
 
     @Test

@@ -16,6 +16,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.jsonFormatVisitors.JsonFormatVisitorWrapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.google.protobuf.DescriptorProtos.DescriptorProto;
+import com.google.protobuf.DescriptorProtos.EnumDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.google.protobuf.Descriptors;
@@ -35,6 +36,7 @@ import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
@@ -81,8 +83,8 @@ class DescribedFieldsTest {
                                 + "object(cents:int);object(cents:long)]");
         assertThat(ProtobufCodec.of(Struct.parser()).describeFields())
                 .isEqualTo("record/1[message(1=fields:1);list(element:2);message(1=key:string,2=value:3);"
-                        + "message(1=null_value:enum,2=number_value:double,3=string_value:string,4=bool_value:bool,5=struct_value:0,6=list_value:4);"
-                        + "message(1=values:5);list(element:3)]");
+                        + "message(1=null_value=kind:4,2=number_value=kind:double,3=string_value=kind:string,4=bool_value=kind:bool,5=struct_value=kind:0,6=list_value=kind:5);"
+                        + "constants(0=NULL_VALUE:any);message(1=values:6);list(element:3)]");
         assertThat(priced(2).describeFields()).isEqualTo("record/1[object(amount:avro-decimal-of-scale-2,note:any)]");
     }
 
@@ -150,6 +152,49 @@ class DescribedFieldsTest {
                 .contains("value.cents has the number 3, but is stored under 2");
     }
 
+    /** The parser keeps only the last field of a oneof. */
+    @Test
+    void storedProtobufFieldsCannotBePutIntoOneOneof() throws Descriptors.DescriptorValidationException {
+        Codec<?> apart = longs("net", "tax");
+
+        assertThat(obstacle(withOneof(2, "net", "tax"), apart)).contains("value.net and value.tax");
+        assertThat(obstacle(withOneof(1, "net", "tax"), apart)).isEmpty();
+        assertThat(obstacle(withOneof(3, "net", "tax", "tip"), withOneof(2, "net", "tax")))
+                .isEmpty();
+        assertThat(obstacle(apart, withOneof(2, "net", "tax"))).isEmpty();
+    }
+
+    @Test
+    void aProtobufEnumMayGainAndLoseConstantsButNotRenumberThem() throws Descriptors.DescriptorValidationException {
+        Codec<?> stored = tariffs("DAY", "NIGHT");
+
+        assertThat(obstacle(tariffs("DAY", "PEAK", "NIGHT"), stored)).contains("value.1.NIGHT has the number 2");
+        assertThat(obstacle(tariffs("DAY", "NIGHT", "PEAK"), stored)).isEmpty();
+        assertThat(obstacle(tariffs("DAY"), stored)).isEmpty();
+        assertThat(lost(tariffs("DAY"), stored)).isEmpty();
+    }
+
+    @Test
+    void aJsonListCannotBecomeASetWhichWouldDropItsRepeats() {
+        record Stored(List<Long> charges) {}
+        record Reader(Set<Long> charges) {}
+
+        assertThat(obstacle(JsonCodec.of(Reader.class), JsonCodec.of(Stored.class)))
+                .contains("value.charges is declared as set, but stored as list");
+    }
+
+    @Test
+    void aFieldOfAJsonSetsElementsTellsThemApart() {
+        record Start(String from) {}
+        record Stored(Set<Route> routes) {}
+        record Reader(Set<Start> routes) {}
+
+        assertThat(RecordFormat.lostFields(
+                        JsonCodec.of(Reader.class).describeFields(),
+                        JsonCodec.of(Stored.class).describeFields()))
+                .containsExactly(new RecordFormat.LostField(".routes.element.to", true));
+    }
+
     /** State that an earlier build wrote has no description, so this is all that the trial of its cells can go by. */
     @Test
     void aProtobufFieldOfAnotherTypeIsNotReadAsZero() {
@@ -191,6 +236,29 @@ class DescribedFieldsTest {
 
     /** A message whose fields are numbered from 1. */
     private static Codec<?> longs(String... names) throws Descriptors.DescriptorValidationException {
+        return codecOf(sums(names));
+    }
+
+    /** The same, with its first few fields in a oneof. */
+    private static Codec<?> withOneof(int members, String... names) throws Descriptors.DescriptorValidationException {
+        DescriptorProto.Builder message = sums(names);
+        message.addOneofDeclBuilder().setName("amount");
+        message.getFieldBuilderList().subList(0, members).forEach(field -> field.setOneofIndex(0));
+        return codecOf(message);
+    }
+
+    /** A message with one field, of an enum whose constants are numbered from 0. */
+    private static Codec<?> tariffs(String... constants) throws Descriptors.DescriptorValidationException {
+        DescriptorProto.Builder message = sums("tariff");
+        EnumDescriptorProto.Builder type = message.addEnumTypeBuilder().setName("Tariff");
+        for (int i = 0; i < constants.length; i++) {
+            type.addValueBuilder().setName(constants[i]).setNumber(i);
+        }
+        message.getFieldBuilder(0).setType(FieldDescriptorProto.Type.TYPE_ENUM).setTypeName("Tariff");
+        return codecOf(message);
+    }
+
+    private static DescriptorProto.Builder sums(String... names) {
         DescriptorProto.Builder message = DescriptorProto.newBuilder().setName("Sums");
         for (String name : names) {
             message.addField(FieldDescriptorProto.newBuilder()
@@ -198,6 +266,10 @@ class DescribedFieldsTest {
                     .setNumber(message.getFieldCount() + 1)
                     .setType(FieldDescriptorProto.Type.TYPE_INT64));
         }
+        return message;
+    }
+
+    private static Codec<?> codecOf(DescriptorProto.Builder message) throws Descriptors.DescriptorValidationException {
         Descriptors.FileDescriptor file = Descriptors.FileDescriptor.buildFrom(
                 FileDescriptorProto.newBuilder().addMessageType(message).build(), new Descriptors.FileDescriptor[0]);
         return ProtobufCodec.of(

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidewater.api.BadRecordException;
+import java.math.BigDecimal;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +61,27 @@ class JsonCodecTest {
             })
     void rejectsWhatIsNotTheRecord(String json) {
         CodecChecks.assertBad(codec, json.getBytes(UTF_8), "not a valid Order in JSON");
+    }
+
+    @Test
+    void writesNoMapWhoseKeyEndsInHalfAnEmoji() {
+        Order whole = new Order(5, List.of(new Line("shoes\ud83d", 1)), Map.of("shoes\ud83d\udc5f", 1));
+
+        assertThat(CodecChecks.decode(codec, codec.encode(whole))).isEqualTo(whole);
+        assertThatThrownBy(() -> codec.encode(new Order(5, List.of(), Map.of("shoes\ud83d", 1))))
+                .isInstanceOf(BadRecordException.class);
+    }
+
+    @Test
+    void writesNothingThatItsParserWouldRefuse() {
+        record Sum(BigDecimal total) {}
+        Sum tooLong = new Sum(BigDecimal.ONE.add(new BigDecimal("1e-1500")));
+
+        assertThatThrownBy(() -> JsonCodec.of(Sum.class).encode(tooLong)).isInstanceOf(BadRecordException.class);
+        assertThatThrownBy(() -> codec.encode(new Order(5, List.of(), Map.of("x".repeat(60_000), 1))))
+                .isInstanceOf(BadRecordException.class);
+        assertThatThrownBy(() -> codec.encode(new Order(5, List.of(new Line("x".repeat(20_000_001), 1)), Map.of())))
+                .isInstanceOf(BadRecordException.class);
     }
 
     @Test

@@ -1,11 +1,15 @@
 package dev.tidewater.codecs;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
+import com.google.protobuf.DescriptorProtos.DescriptorProto;
 import com.google.protobuf.Struct;
 import com.google.protobuf.Value;
+import dev.tidewater.api.BadRecordException;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ProtobufCodecTest {
@@ -21,6 +25,22 @@ class ProtobufCodecTest {
         BytesValue value = BytesValue.of(ByteString.copyFromUtf8("tea"));
         assertThat(CodecChecks.decode(ProtobufCodec.of(BytesValue.parser()), value.toByteArray()))
                 .isEqualTo(value);
+    }
+
+    @Test
+    void writesNothingThatIsTooDeepToRead() {
+        ProtobufCodec<DescriptorProto> chains = ProtobufCodec.of(DescriptorProto.parser());
+        DescriptorProto deepest = Stream.iterate(
+                        DescriptorProto.getDefaultInstance(),
+                        link -> DescriptorProto.newBuilder().addNestedType(link).build())
+                .skip(100)
+                .findFirst()
+                .orElseThrow();
+
+        assertThat(CodecChecks.decode(chains, chains.encode(deepest))).isEqualTo(deepest);
+        assertThatThrownBy(() -> chains.encode(
+                        DescriptorProto.newBuilder().addNestedType(deepest).build()))
+                .isInstanceOf(BadRecordException.class);
     }
 
     @Test

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The test kit cannot park a call, so here every call that waits is unwound and run again. */
@@ -23,6 +24,7 @@ class ServicesTest {
     private static final ValueSpec<Long> COUNT = new ValueSpec<>("count", Codecs.LONG);
 
     private final List<String> requests = new ArrayList<>();
+    private final Map<String, String> known = new HashMap<>();
     private final Service<String, String> service = Service.of("echo", request -> {
         requests.add(request);
         return "answer to " + request;
@@ -40,6 +42,49 @@ class ServicesTest {
 
         assertThat(results).containsExactly("answer to a", "answer to b", "answer to c");
         assertThat(requests).containsExactly("a", "b", "c");
+    }
+
+    @Test
+    void aCallThatIsRunAgainIsNotGivenTheAnswerThatItChanged() {
+        Service<String, List<String>> queue = Service.of("queue", _ -> new ArrayList<>(List.of("a", "b", "c")));
+
+        List<String> results = run(List.of("x"), (key, word, context) -> {
+            String first = context.call(queue, word).removeFirst();
+            context.emit(OUT, key, context.call(service, first));
+        });
+
+        assertThat(results).containsExactly("answer to a");
+        assertThat(requests).containsExactly("a");
+    }
+
+    @Test
+    void aRequestThatWasChangedAfterwardsIsNotTakenForTheOneThatWasAnswered() {
+        Service<List<String>, String> joining = Service.of("joining", words -> String.join("+", words));
+        List<String> reused = new ArrayList<>();
+
+        List<String> results = run(List.of("a b"), (key, words, context) -> {
+            for (String word : words.split(" ", -1)) {
+                reused.clear();
+                reused.add(word);
+                context.emit(OUT, key, known.computeIfAbsent(word, _ -> context.call(joining, reused)));
+            }
+        });
+
+        assertThat(results).containsExactly("a", "b");
+    }
+
+    @Test
+    void servicesThatShareANameDoNotShareAnswers() {
+        List<Service<String, String>> both = Stream.of("price", "stock")
+                .map(what -> Service.<String, String>of("shop", item -> what + " of " + item))
+                .toList();
+
+        List<String> results = run(List.of("tea"), (key, item, context) -> {
+            context.emit(OUT, key, known.computeIfAbsent(item, _ -> context.call(both.get(0), item)));
+            context.emit(OUT, key, context.call(both.get(1), item));
+        });
+
+        assertThat(results).containsExactly("price of tea", "stock of tea");
     }
 
     @Test

@@ -61,6 +61,10 @@ final class Processing<K, V, R> implements Operator<K, V> {
 
     @Override
     public void onTimer(K key, Timer timer, Context context) {
+        if (Name.isOperators(timer)) {
+            // It was set by an operator of this name that an upgrade has removed.
+            return;
+        }
         try {
             function.onTimer(key, timer, own(context), result -> next.accept(key, result, context));
         } catch (Exception e) {

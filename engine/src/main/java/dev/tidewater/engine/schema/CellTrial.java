@@ -15,21 +15,34 @@ import dev.tidewater.engine.port.JobFailure;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Tries one stage's codecs on stored cells. It finds what a schema cannot: a format that changed under the same name. */
 public final class CellTrial {
     private static final int ENOUGH_CELLS = 5000;
 
+    /** After a stage's name, it stands for its keys. A stage is often named as one of its states is. */
+    private static final String KEYS = ":keys";
+
     private final Stage<?, ?> stage;
     private final Map<String, StateSpec> states;
+    private final boolean triesKeys;
     private final CellReader cell = new CellReader();
     private Optional<String> obstacle = Optional.empty();
     private int cellsTried;
 
     public CellTrial(Stage<?, ?> stage) {
+        this(stage, Set.of());
+    }
+
+    /** @param skipped the states whose cells, and the stages whose keys, an operator vouches for */
+    public CellTrial(Stage<?, ?> stage, Set<String> skipped) {
         this.stage = stage;
-        this.states = stage.states().stream().collect(Collectors.toMap(StateSpec::name, spec -> spec));
+        this.triesKeys = stage.isInternal() && !skipped.contains(stage.name() + KEYS);
+        this.states = stage.states().stream()
+                .filter(spec -> !skipped.contains(spec.name()))
+                .collect(Collectors.toMap(StateSpec::name, spec -> spec));
     }
 
     /** The first cell that could not be read, in words that speak of the code as "it". */
@@ -38,12 +51,12 @@ public final class CellTrial {
     }
 
     public boolean hasSeenEnough() {
-        return (states.isEmpty() && !stage.isInternal()) || cellsTried >= ENOUGH_CELLS;
+        return (states.isEmpty() && !triesKeys) || cellsTried >= ENOUGH_CELLS;
     }
 
     /** Tries the group that a cursor stands on. */
     public void run(Groups group) {
-        if (stage.isInternal() && obstacle.isEmpty()) {
+        if (triesKeys && obstacle.isEmpty()) {
             tryKey(group);
         }
         cell.reset(group);
@@ -55,8 +68,9 @@ public final class CellTrial {
                     stage.keyCodec().decode(group.array(), group.keyStart(), group.keyLength());
                     decode(spec);
                 } catch (Throwable e) {
-                    obstacle = Optional.of("its stage %s cannot decode a stored sample of the state '%s': %s"
-                            .formatted(stage.name(), spec.name(), JobFailure.of(e)));
+                    obstacle = Optional.of(
+                            "its stage %s cannot decode a stored sample of the state '%s': %s. If the code before it could not either, give --skip-trial %s"
+                                    .formatted(stage.name(), spec.name(), JobFailure.of(e), spec.name()));
                 }
             }
         }
@@ -74,8 +88,9 @@ public final class CellTrial {
         try {
             requireSameKey(stage.keyCodec(), key, "it is now encoded differently, so its state would not be found");
         } catch (Throwable e) {
-            obstacle = Optional.of("its stage %s cannot use a stored sample of its keys: %s"
-                    .formatted(stage.name(), JobFailure.of(e)));
+            obstacle = Optional.of(
+                    "its stage %s cannot use a stored sample of its keys: %s. If their type and codec are as they were, and only decode to another form, as a set in JSON does, give --skip-trial %s"
+                            .formatted(stage.name(), JobFailure.of(e), stage.name() + KEYS));
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.schema;
 
+import dev.tidewater.api.RecordFormat;
 import dev.tidewater.engine.schema.JobSchema.Formats;
 import dev.tidewater.engine.schema.JobSchema.StageSchema;
 import dev.tidewater.engine.schema.JobSchema.StateSchema;
@@ -15,7 +16,9 @@ public final class Compatibility {
 
     /** Why some code cannot carry on from the state that these have written, if it cannot. */
     public static Optional<String> ofState(JobSchema reader, List<JobSchema> writers) {
-        return ofDecoding(reader, writers).or(() -> LostFields.obstacle(reader, writers));
+        return ofDecoding(reader, writers)
+                .or(() -> first(writers.stream().map(writer -> revival(reader, writer))))
+                .or(() -> LostFields.obstacle(reader, writers));
     }
 
     /** As {@link #ofState}, for code that only looks at the state, and so erases no field that it skips. */
@@ -55,6 +58,26 @@ public final class Compatibility {
         return ofEachStage(reader, writer, (now, then) -> ofStage(now, then, reader.abandoned()));
     }
 
+    /**
+     * An abandoned state's cells stay as they were, and would pass for current. An earlier build let such a state be declared
+     * again, and its list of writers does not show whether that was done, so what it abandoned counts only once this build has too.
+     */
+    private static Optional<String> revival(JobSchema reader, JobSchema writer) {
+        return ofEachStage(
+                reader,
+                writer,
+                (now, then) -> now.states().stream()
+                        .map(StateSchema::name)
+                        .filter(name ->
+                                writer.namesLostFields() && writer.abandoned().contains(name))
+                        .filter(name -> then.states().stream()
+                                .noneMatch(state -> state.name().equals(name)))
+                        .findFirst()
+                        .map(
+                                "declares the state '%s', which was given up with --abandon-state, so that its stored values are out of date; give the state or its operator a new name"
+                                        ::formatted));
+    }
+
     private static Optional<String> ofEachStage(
             JobSchema reader, JobSchema writer, BiFunction<StageSchema, StageSchema, Optional<String>> check) {
         List<String> names = reader.stageNames();
@@ -90,12 +113,16 @@ public final class Compatibility {
             return Optional.of("has keys of format '%s', but those in the state are '%s'"
                     .formatted(reader.keyFormat(), writer.keyFormat()));
         }
-        if (!JobSchema.areAlike(reader.keyFields(), writer.keyFields())) {
+        if (!haveTheSameKeys(reader.keyFields(), writer.keyFields())) {
             return Optional.of(
                     "has keys with the fields %s, but those in the state have %s, and would not be found; put the key's type back as it was"
                             .formatted(reader.keyFields(), writer.keyFields()));
         }
         return Optional.empty();
+    }
+
+    private static boolean haveTheSameKeys(String fields, String otherFields) {
+        return JobSchema.areAlike(fields, otherFields) || RecordFormat.describeOneKey(fields, otherFields);
     }
 
     private static Optional<String> ofStage(StageSchema reader, StageSchema writer, List<String> abandoned) {
@@ -127,7 +154,7 @@ public final class Compatibility {
             return Optional.of("gives %s keys of format '%s', but the stored ones are '%s'; use a new name"
                     .formatted(state, read.keyFormat(), written.keyFormat()));
         }
-        if (!JobSchema.areAlike(read.keyFields(), written.keyFields())) {
+        if (!haveTheSameKeys(read.keyFields(), written.keyFields())) {
             return Optional.of("gives %s keys with the fields %s, but the stored ones have %s; use a new name"
                     .formatted(state, read.keyFields(), written.keyFields()));
         }

@@ -139,6 +139,11 @@ public record JobSchema(
                     .distinct();
         }
 
+        boolean hasField(String path) {
+            return RecordFormat.hasField(written, path)
+                    || parts.stream().anyMatch(part -> RecordFormat.hasField(part.written() + part.fields(), path));
+        }
+
         /** Whether it claims the very format of something whose fields were described, and describes none itself. */
         boolean isSilentAbout(Formats stored) {
             if (parts.isEmpty()) {
@@ -264,7 +269,9 @@ public record JobSchema(
                 stage.name(),
                 source + (job.hasEventTime(stage) ? ", with" : ", without") + " event time"
                         + (stage.onTimer() == null ? WITHOUT_TIMERS : WITH_TIMERS),
-                stage.keyCodec().format(),
+                stage.isInternal()
+                        ? stage.keyCodec().keyFormat()
+                        : stage.keyCodec().format(),
                 stage.isInternal() ? Optional.of(Formats.of(stage.valueCodec())) : Optional.empty(),
                 stage.states().stream()
                         .map(JobSchema::describe)
@@ -292,7 +299,7 @@ public record JobSchema(
                 new StateSchema(
                         spec.name(),
                         Kind.MAP,
-                        map.keyCodec().format(),
+                        map.keyCodec().keyFormat(),
                         Formats.of(map.valueCodec()),
                         fieldsOf(map.keyCodec()));
         };

@@ -17,8 +17,15 @@ final class LostFields {
     /** A state that two schemas have, or a stage's internal topic, which goes by the stage's name. */
     private record Holder(String stage, String name, Formats declared, Formats stored) {}
 
-    /** @param name that of its holder, and then its path */
-    private record Loss(String stage, String name, boolean tellsApart) {}
+    private record Loss(String stage, String holder, String path, boolean tellsApart) {
+        String name() {
+            return holder + path;
+        }
+
+        String field() {
+            return path.substring(path.lastIndexOf('.'));
+        }
+    }
 
     private LostFields() {}
 
@@ -50,7 +57,7 @@ final class LostFields {
                 }
             }
             for (Loss loss : between(writer, reader)) {
-                if (writer.abandoned().contains(loss.name())) {
+                if (writer.abandoned().contains(loss.name()) || wasGivenUpByAnotherPath(loss, writer, writers)) {
                     return Optional.of(
                             "its stage %s has the field %s, which was given up with --abandon-state, so that only some values still have it; give it a new name, or in Protobuf a new number"
                                     .formatted(loss.stage(), loss.name()));
@@ -58,6 +65,20 @@ final class LostFields {
             }
         }
         return Optional.empty();
+    }
+
+    /** Where one type is used in several places, its field is given up in all of them by the name of the first. */
+    private static boolean wasGivenUpByAnotherPath(Loss loss, JobSchema writer, List<JobSchema> writers) {
+        return !writer.abandoned().isEmpty()
+                && writers.stream()
+                        .filter(other -> holders(writer, other).stream()
+                                .anyMatch(holder -> holder.stage().equals(loss.stage())
+                                        && holder.name().equals(loss.holder())
+                                        && holder.stored().hasField(loss.path())))
+                        .flatMap(other -> between(writer, other).stream())
+                        .anyMatch(given -> given.holder().equals(loss.holder())
+                                && given.field().equals(loss.field())
+                                && writer.abandoned().contains(given.name()));
     }
 
     /** Whether other code has been allowed to drop a field of one of the writers: by name, or later on by a build that did not ask. */
@@ -79,7 +100,7 @@ final class LostFields {
         return holders(reader, writer).stream()
                 .flatMap(holder -> holder.declared()
                         .lostFields(holder.stored())
-                        .map(field -> new Loss(holder.stage(), holder.name() + field.path(), field.tellsApart())))
+                        .map(field -> new Loss(holder.stage(), holder.name(), field.path(), field.tellsApart())))
                 .toList();
     }
 

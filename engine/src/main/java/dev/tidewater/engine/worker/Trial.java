@@ -18,6 +18,7 @@ import dev.tidewater.engine.schema.CellTrial;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -30,10 +31,12 @@ final class Trial {
 
     private final Ports ports;
     private final Job job;
+    private final Set<String> skipped;
     private final RunFiles files;
     private final JournalReplay replay;
 
-    Trial(Ports ports, Settings settings, Topics topics, Job job) {
+    Trial(Ports ports, Settings settings, Topics topics, Job job, Set<String> skipped) {
+        this.skipped = skipped;
         this.ports = ports;
         this.job = job;
         this.files = new RunFiles(ports.disk(), ports.store(), settings.blockBytes(), settings.cacheBytes() / 16);
@@ -46,7 +49,13 @@ final class Trial {
      * @param onProgress runs as each sample is begun
      */
     void run(List<Message.Sample> samples, Runnable onProgress, Consumer<Result<Optional<String>>> then) {
-        run(samples, job.stages().stream().map(CellTrial::new).toList(), onProgress, then);
+        run(
+                samples,
+                job.stages().stream()
+                        .map(stage -> new CellTrial(stage, skipped))
+                        .toList(),
+                onProgress,
+                then);
     }
 
     private void run(

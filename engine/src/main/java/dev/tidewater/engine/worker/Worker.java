@@ -20,6 +20,7 @@ import dev.tidewater.engine.protocol.StoreCheck;
 import dev.tidewater.engine.protocol.TermFigures;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.protocol.WorkerInfo;
+import dev.tidewater.engine.schema.AbandonedTimers;
 import dev.tidewater.engine.schema.Code;
 import dev.tidewater.engine.store.StoreGuard;
 import dev.tidewater.engine.worker.call.RunningCall;
@@ -27,6 +28,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -52,6 +54,7 @@ public final class Worker {
     private Runnable onGranted = () -> {};
     private Consumer<String> onRefused = _ -> {};
     private Code code;
+    private Set<String> untried = Set.of();
     private BooleanSupplier warm = () -> true;
     private @Nullable Farewell farewell;
 
@@ -97,6 +100,11 @@ public final class Worker {
     public void introduce(Code exactCode, Consumer<String> onUnfit) {
         code = exactCode;
         onRefused = onUnfit;
+    }
+
+    /** Names what its code is not to be tried on. It must be called in the same turn of the loop as {@link #start}. */
+    public void skipTrialOf(List<String> names) {
+        untried = Set.copyOf(names);
     }
 
     public Client client() {
@@ -227,7 +235,7 @@ public final class Worker {
                         leftovers,
                         settings,
                         topics,
-                        job,
+                        AbandonedTimers.ignoredBy(job, code.schema().abandoned()),
                         exchange,
                         controllers,
                         assignment,
@@ -251,7 +259,14 @@ public final class Worker {
                 }
             }
         };
-        new Applicant(life, settings, exchange, controllers, join, new Trial(ports, settings, topics, job), outcome)
+        new Applicant(
+                        life,
+                        settings,
+                        exchange,
+                        controllers,
+                        join,
+                        new Trial(ports, settings, topics, job, untried),
+                        outcome)
                 .apply();
     }
 }

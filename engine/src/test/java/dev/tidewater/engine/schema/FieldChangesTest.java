@@ -7,9 +7,11 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.Output;
+import dev.tidewater.api.Stage;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Ttl;
 import dev.tidewater.api.ValueSpec;
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.cell.CellNames;
 import dev.tidewater.engine.cell.CellWriter;
 import dev.tidewater.engine.cell.Groups;
@@ -20,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
@@ -148,6 +151,18 @@ class FieldChangesTest {
     }
 
     @Test
+    void aKeysEnumThatIsStoredByNumberMayGainAConstantButNotRenumberOne() {
+        Function<String, JobSchema> keyedBy = constants -> schemaOf(
+                sending(new Described("record/1[message(1=tariff:1);constants(" + constants + ")]"), Codecs.LONG));
+        JobSchema stored = keyedBy.apply("0=DAY:any,1=NIGHT:any");
+
+        assertThat(obstacle(keyedBy.apply("0=DAY:any,1=NIGHT:any,2=PEAK:any"), stored))
+                .isEmpty();
+        assertThat(obstacle(keyedBy.apply("0=DAY:any,1=PEAK:any,2=NIGHT:any"), stored))
+                .contains("would not be found");
+    }
+
+    @Test
     void whatHasNoDescriptionOfItsFieldsIsLeftToTheTrial() {
         assertThat(obstacle(
                         schemaOf(sending(new Described(FROM_TO), new Described(FROM_TO))),
@@ -173,6 +188,86 @@ class FieldChangesTest {
         assertThat(tryKey(Codecs.STRING, Grains.keyOf(5))).isEmpty();
     }
 
+    /** As a set in JSON does, which is written in the job's order and decoded into a hash table's. */
+    @Test
+    void anOperatorCanVouchForKeysThatDecodeToAnotherForm() {
+        Codec<String> shouting = new Described("json", "", text -> text.toUpperCase(Locale.ROOT));
+        byte[] key = Codecs.STRING.encode("ann");
+
+        assertThat(tryKey(shouting, key, "between")).contains("--skip-trial between:keys");
+        assertThat(tryKey(shouting, key, "between:keys")).isEmpty();
+    }
+
+    @Test
+    void anOperatorCanAcceptCellsThatCannotBeRead() {
+        Stage<?, ?> stage = Job.reading("in", Codecs.STRING, Codecs.BYTES)
+                .keeping(new ValueSpec<>("stored", Codecs.LONG))
+                .process((_, _, _) -> {})
+                .stages()
+                .getFirst();
+        byte[] key = Codecs.STRING.encode("ann");
+
+        assertThat(tryOneByte(stage, key)).contains("--skip-trial stored");
+        assertThat(tryOneByte(stage, key, "stored")).isEmpty();
+    }
+
+    @Test
+    void aKeyThatGetsOtherBytesIsRefusedAlthoughItsFormatAsAValueIsTheSame() {
+        record Sorting(String format, String keyFormat) implements Codec<String> {
+            @Override
+            public byte[] encode(String value) {
+                throw new UnsupportedOperationException();
+            }
+
+            @Override
+            public String decode(byte[] bytes, int offset, int length) {
+                throw new UnsupportedOperationException();
+            }
+        }
+        Codec<String> before = new Sorting("labels", "labels");
+        Codec<String> after = new Sorting("labels", "labels/sorted");
+
+        assertThat(obstacle(schemaOf(sending(before, after)), schemaOf(sending(before, before))))
+                .isEmpty();
+        assertThat(obstacle(schemaOf(sending(after, before)), schemaOf(sending(before, before))))
+                .contains("labels/sorted");
+        assertThat(obstacle(keeping(new MapSpec<>("m", after, before)), keeping(new MapSpec<>("m", before, before))))
+                .contains("labels/sorted");
+    }
+
+    @Test
+    void aStateThatAnEarlierBuildAbandonedMayBeInUseAgainUntilThisBuildAbandonsIt() {
+        JobSchema with = account(Plain.class);
+        JobSchema without = keeping(new ValueSpec<>("other", Codecs.LONG), "account");
+        JobSchema again = account(Plain.class, "other");
+
+        assertThat(obstacle(again, ofEarlierBuild(with), ofEarlierBuild(without)))
+                .isEmpty();
+        assertThat(obstacle(again, ofEarlierBuild(with), without)).contains("was given up");
+    }
+
+    @Test
+    void aFieldThatWasGivenUpCannotComeBackWhereItsTypeWasUsedASecondTime() {
+        record Before(Credited first, Credited second) {}
+        record Between(Plain first, Plain second) {}
+        record After(Plain first, Credited second) {}
+        JobSchema between = account(Between.class, "account.first.credit");
+        assertThat(obstacle(between, account(Before.class))).isEmpty();
+
+        assertThat(obstacle(account(After.class), account(Before.class), between))
+                .contains("account.second.credit");
+    }
+
+    @Test
+    void aFieldIsNotErasedInTheStepFromCodeThatDescribedNone() {
+        String refusal = obstacle(expiring("record/1[object(sum:long)]"), ofEarlierBuild(expiring("")));
+
+        KnownBug.expectFailure(
+                "U4",
+                "Expecting actual not to be empty",
+                () -> assertThat(refusal).isNotEmpty());
+    }
+
     @Test
     void describedFieldsAreComparedThroughATimeToLive() {
         JobSchema stored = expiring("record/1[message(1=sum:long,2=count:long)]");
@@ -190,15 +285,19 @@ class FieldChangesTest {
         assertThat(obstacle(besideBytes(Codecs.LONG), stored)).contains("a part of it is declared as 'long'");
     }
 
-    private static String tryKey(Codec<String> codec, byte[] key) {
+    private static String tryKey(Codec<String> codec, byte[] key, String... skipped) {
+        return tryOneByte(sending(codec, Codecs.LONG).stages().getLast(), key, skipped);
+    }
+
+    private static String tryOneByte(Stage<?, ?> stage, byte[] key, String... skipped) {
         CellWriter cells = new CellWriter();
-        byte[] name = CellNames.startOf("undeclared");
+        byte[] name = CellNames.startOf("stored");
         cells.add(name, name.length, new byte[1], 0, 1);
         ByteWriter out = new ByteWriter(64);
         Groups.write(out, Keys.hash(key), key, cells);
         byte[] bytes = out.toArray();
         Groups group = new Groups().reset(bytes, 0, bytes.length);
-        CellTrial trial = new CellTrial(sending(codec, Codecs.LONG).stages().getLast());
+        CellTrial trial = new CellTrial(stage, Set.of(skipped));
         while (!trial.hasSeenEnough() && group.next()) {
             trial.run(group);
         }

@@ -15,6 +15,9 @@ final class JobOptions {
     static final String ABANDON_STATE =
             "Accepts that this code leaves a state of earlier code unread, or erases a field, as STATE.FIELD.";
 
+    static final String SKIP_TRIAL =
+            "Does not try this code on the stored cells of a state, or on a stage's keys, as STAGE:keys.";
+
     @Mixin
     private CodeOptions code;
 
@@ -48,6 +51,9 @@ final class JobOptions {
     @Option(names = "--abandon-state", paramLabel = "NAME", description = ABANDON_STATE)
     private List<String> abandoned = List.of();
 
+    @Option(names = "--skip-trial", paramLabel = "NAME", description = SKIP_TRIAL)
+    private List<String> untried = List.of();
+
     @Option(
             names = "--abandon-job",
             paramLabel = "INSTANCE",
@@ -74,7 +80,8 @@ final class JobOptions {
                         skipLostInput,
                         Optional.of(allowRepeats),
                         abandoned,
-                        abandonedJobs));
+                        abandonedJobs,
+                        Optional.of(untried)));
     }
 
     private void requireSavepointIf(boolean given, String option) {

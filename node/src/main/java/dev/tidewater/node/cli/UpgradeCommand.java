@@ -28,6 +28,9 @@ final class UpgradeCommand implements Runnable {
     @Option(names = "--abandon-state", paramLabel = "NAME", description = JobOptions.ABANDON_STATE)
     private List<String> abandoned = List.of();
 
+    @Option(names = "--skip-trial", paramLabel = "NAME", description = JobOptions.SKIP_TRIAL)
+    private List<String> untried = List.of();
+
     @Mixin
     private Output output;
 
@@ -36,7 +39,8 @@ final class UpgradeCommand implements Runnable {
         long startNanos = System.nanoTime();
         JobChoice choice = code.toChoice(
                 Optional.empty(),
-                new Inheritance(Optional.empty(), false, false, Optional.empty(), abandoned, List.of()));
+                new Inheritance(
+                        Optional.empty(), false, false, Optional.empty(), abandoned, List.of(), Optional.of(untried)));
         new LocalCluster(directory).upgrade(choice, output.remarks()::println);
         long millis = (System.nanoTime() - startNanos) / 1_000_000;
         output.print(

@@ -38,6 +38,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.SplittableRandom;
@@ -134,6 +135,7 @@ public final class Node {
                     config.controllerAddresses(),
                     () -> dismissed.complete(true));
             worker.introduce(config.loaded().code(), why -> refuse("the job has refused this code: " + why));
+            worker.skipTrialOf(config.loaded().choice().inheritance().untried().orElse(List.of()));
             monitor.watchWorker(config.stagesWithLateTopics(), worker::figures);
             new Watchdog(Thread.currentThread(), monitor::stall, worker::runningCall, worker::reportStuck).start();
             CallWatch calls = CallWatchThread.start(worker, config.settings().heartbeatInterval());
@@ -172,8 +174,9 @@ public final class Node {
         Ports ports = ports(log, network, new ScratchDisk());
         LOG.info(
                 "A controller of {} listens at {}, with its API at {}", config.jobName(), network.address(), api.url());
-        // A rolling restart with the wrong code must stop at the first controller.
-        AtomicBoolean couldLead = new AtomicBoolean(true);
+        // A rolling restart with the wrong code must stop at the first controller, so none is ready until it has been
+        // vetted.
+        AtomicBoolean couldLead = new AtomicBoolean();
         run(couldLead::get, () -> {
             Controller controller = Controller.start(
                     ports,

@@ -90,7 +90,7 @@ final class JobRoutes {
                 ? new Response(HTTP_OK, Map.of(), "{}".getBytes(UTF_8))
                 : Response.error(
                         HTTP_UNAVAILABLE,
-                        "this worker is warming up or has not joined the job, or this controller has other code than the job; its log says which");
+                        "this worker is warming up or has not joined the job, or this controller has not yet read the control log, or has other code than the job; its log says which");
     }
 
     private Response rescale(Request request) {

@@ -14,6 +14,8 @@ import java.util.stream.Stream;
  * @param allowRepeats whether that job may publish results again; a file of an earlier build does not say
  * @param abandoned the names of state that earlier code declared and this does not
  * @param abandonedJobs the instances of earlier jobs of this name whose control log is gone
+ * @param untried what this code is not tried on. Later code is, unless the operator says so again. The
+ *     {@code cluster.json} of an earlier build has no such list
  */
 public record Inheritance(
         Optional<String> savepoint,
@@ -21,9 +23,10 @@ public record Inheritance(
         boolean skipLostInput,
         Optional<Boolean> allowRepeats,
         List<String> abandoned,
-        List<String> abandonedJobs) {
+        List<String> abandonedJobs,
+        Optional<List<String>> untried) {
     public static final Inheritance NONE =
-            new Inheritance(Optional.empty(), false, false, Optional.empty(), List.of(), List.of());
+            new Inheritance(Optional.empty(), false, false, Optional.empty(), List.of(), List.of(), Optional.empty());
 
     Inheritance over(Inheritance before) {
         Inheritance origin = savepoint.isPresent() ? this : before;
@@ -37,7 +40,8 @@ public record Inheritance(
                         .toList(),
                 Stream.concat(before.abandonedJobs.stream(), abandonedJobs.stream())
                         .distinct()
-                        .toList());
+                        .toList(),
+                untried);
     }
 
     List<String> toArguments() {
@@ -54,6 +58,7 @@ public record Inheritance(
         }
         abandoned.forEach(name -> arguments.add("--abandon-state=" + name));
         abandonedJobs.forEach(instance -> arguments.add("--abandon-job=" + instance));
+        untried.orElse(List.of()).forEach(name -> arguments.add("--skip-trial=" + name));
         return arguments;
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.ValueSpec;
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus.Role;
 import dev.tidewater.engine.protocol.Settings;
@@ -85,6 +86,21 @@ class UpgradeFailoverTest {
             await("the failover", () -> having(Role.ACTIVE).contains("second"));
             serveEveryKey();
             assertThat(having(Role.ACTIVE)).hasSize(scenario.workers());
+        }
+
+        @Test
+        void everyRangeHasAnOwnerAgainAlthoughNoWorkerWithTheNewCodeIsLeft() {
+            startAndServeEveryKey();
+            deploy("new", ledgerWith(ADDED, state -> state.state(ADDED).set(1L)));
+
+            upgradeOneWorker().retire();
+            world.timeline().runFor(120 * Timeline.SECONDS);
+
+            assertThat(having(Role.ACTIVE)).isNotEmpty().doesNotContain("first");
+            KnownBug.expectFailure(
+                    "K36",
+                    "Expecting empty",
+                    () -> assertThat(status().unowned()).isEmpty());
         }
 
         @Test

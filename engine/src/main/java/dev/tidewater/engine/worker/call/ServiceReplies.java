@@ -3,29 +3,38 @@ package dev.tidewater.engine.worker.call;
 import dev.tidewater.api.Service;
 import dev.tidewater.engine.port.ServiceReply;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedList;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What services have answered one call. A call that is unwound and started again is given these, and does not ask twice.
  *
  * <p>A reply is found by its request, not by its position: a job that caches answers, or reads the clock, makes other requests
- * when it is run again.
+ * when it is run again. Neither can be copied, and the job may have changed them, so their hashes are kept to notice that.
  */
 final class ServiceReplies {
     /** A call that has not come back for this many replies in a row never will. */
     private static final int MAX_UNCLAIMED = 16;
 
-    private record Question(String service, @Nullable Object request) {
+    /** Each answer that a call changes doubles its requests. */
+    private static final int MAX_ASKED_AGAIN = 256;
+
+    private record Question(Service<?, ?> service, @Nullable Object request, int requestHash) {
         boolean is(Service<?, ?> otherService, @Nullable Object otherRequest) {
-            return service.equals(otherService.name()) && Objects.deepEquals(request, otherRequest);
+            return service.name().equals(otherService.name())
+                    && service.handler().equals(otherService.handler())
+                    && Objects.deepEquals(request, otherRequest)
+                    && hashOf(request) == requestHash;
         }
     }
 
-    private record Answered(Question question, ServiceReply reply) {}
+    /** @param answerHash as it was when the job first got it, if it has */
+    private record Answered(Question question, ServiceReply reply, OptionalInt answerHash) {}
 
     private final List<Answered> taken = new ArrayList<>(0);
 
@@ -34,6 +43,7 @@ final class ServiceReplies {
 
     private @Nullable Question asked;
     private int unclaimed;
+    private int askedAgain;
 
     /** Says that the call starts from its beginning. */
     void rewind() {
@@ -51,21 +61,31 @@ final class ServiceReplies {
             if (answered.question().is(service, request)) {
                 unclaimed = each.hasNext() ? unclaimed : 0;
                 each.remove();
-                taken.add(answered);
+                int hash = hashOf(answered.reply().answer());
+                if (answered.answerHash().orElse(hash) != hash) {
+                    askedAgain++;
+                    break;
+                }
+                taken.add(new Answered(answered.question(), answered.reply(), OptionalInt.of(hash)));
                 return answered.reply();
             }
         }
         if (unclaimed == MAX_UNCLAIMED) {
             throw new IllegalStateException("the function makes another request to service '" + service.name()
-                    + "' each time it is run for the same event. Give the request an equals method, and put nothing"
-                    + " random in it");
+                    + "' each time it is run for the same event. Give the request an equals method, put nothing"
+                    + " random in it, and make the service once, outside the function");
         }
-        asked = new Question(service.name(), request);
+        if (askedAgain > MAX_ASKED_AGAIN) {
+            throw new IllegalStateException(
+                    "the function changes the answers of service '" + service.name()
+                            + "', so they have to be asked for again each time it is run for the same event. Change copies instead");
+        }
+        asked = new Question(service, request, hashOf(request));
         return null;
     }
 
     void add(ServiceReply reply) {
-        untaken.add(new Answered(Objects.requireNonNull(asked), reply));
+        untaken.add(new Answered(Objects.requireNonNull(asked), reply, OptionalInt.empty()));
         unclaimed++;
     }
 
@@ -74,5 +94,15 @@ final class ServiceReplies {
         untaken.clear();
         asked = null;
         unclaimed = 0;
+        askedAgain = 0;
+    }
+
+    private static int hashOf(@Nullable Object value) {
+        try {
+            return Arrays.deepHashCode(new Object[] {value});
+        } catch (RuntimeException | StackOverflowError e) {
+            // A value with a cycle, say, is still a sound answer.
+            return 0;
+        }
     }
 }

@@ -1,0 +1,17 @@
+# U2. An upgrade could still lose or misread values through a oneof, a Protobuf enum or a JSON set
+
+**Fixed.** Rank 2, lost data.
+
+## How it showed
+Four changes were accepted. Two stored Protobuf fields were put into one `oneof`, whose parser keeps only the last. A constant was inserted into a Protobuf enum, so that stored numbers meant other constants.
+A JSON `List` became a `Set`, which drops repeats. A field was given up that told the elements of a JSON `Set` apart, which merges them.
+
+## Cause
+The [descriptions](bug-A1-fields-of-a-json-key.md) had no oneofs and no constants, and called every collection a list.
+
+## Fix
+They now have all three, and `RecordFormat` compares them. An enum may still gain and lose constants, in a key too. The cost is longer descriptions, and that a JSON set cannot become a list under the same name, although that is harmless.
+
+## Test
+In `DescribedFieldsTest`, `storedProtobufFieldsCannotBePutIntoOneOneof`, `aProtobufEnumMayGainAndLoseConstantsButNotRenumberThem`, `aJsonListCannotBecomeASetWhichWouldDropItsRepeats` and
+`aFieldOfAJsonSetsElementsTellsThemApart` fail without the fix.
