@@ -24,4 +24,4 @@ Run again on real processes, the keys waited for the next new worker, and kept t
 
 ## Attacked
 The run under kills in [C1](bug-C1-failover-in-mid-upgrade.md) mixed workers and controllers of both builds, and held. So did a savepoint of the earlier build with some 2,700 entries held in its joins and time orders, and a job of that build
-which was killed in mid-input and carried on by this one. What an earlier build's controller or codecs leave unchecked is now listed as [U4](bug-U4-code-that-described-no-fields.md).
+which was killed in mid-input and carried on by this one. What an earlier build's codecs leave unchecked is now listed as [U4](bug-U4-code-that-described-no-fields.md).

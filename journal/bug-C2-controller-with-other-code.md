@@ -24,4 +24,4 @@ Run again on real processes, the controller refused in all three cases, `status`
 
 ## Attacked
 On real processes a controller with another job's code did not lead, but said that it was ready until it had read the log, which is [U5](bug-U5-wrong-controller-ready-at-first.md).
-Sound controllers of this build took over from the earlier build's, with old workers, new workers and both.
+Sound controllers of this build took over from the earlier build's, after all its nodes were killed.

@@ -21,6 +21,12 @@ final class ServiceReplies {
     /** A call that has not come back for this many replies in a row never will. */
     private static final int MAX_UNCLAIMED = 16;
 
+    /** A call that is parked has no need of them, unless it is unwound later, and it may go on asking for ever. */
+    private static final int MOST_KEPT_WHILE_PARKED = 1000;
+
+    /** Stands for an answer whose size cannot be told, and for a failure with its stack. */
+    private static final int NOMINAL_BYTES = 16 << 10;
+
     /** Each answer that a call changes doubles its requests. */
     private static final int MAX_ASKED_AGAIN = 256;
 
@@ -34,7 +40,7 @@ final class ServiceReplies {
     }
 
     /** @param answerHash as it was when the job first got it, if it has */
-    private record Answered(Question question, ServiceReply reply, OptionalInt answerHash) {}
+    private record Answered(Question question, ServiceReply reply, boolean isKept, OptionalInt answerHash) {}
 
     private final List<Answered> taken = new ArrayList<>(0);
 
@@ -44,9 +50,15 @@ final class ServiceReplies {
     private @Nullable Question asked;
     private int unclaimed;
     private int askedAgain;
+    private long bytes;
+    private boolean hasDropped;
+
+    /** Set when a call has had to ask again, so that it does so only once. */
+    private boolean keepsAll;
 
     /** Says that the call starts from its beginning. */
     void rewind() {
+        keepsAll = hasDropped;
         if (!taken.isEmpty()) {
             untaken.addAll(0, taken);
             taken.clear();
@@ -64,9 +76,15 @@ final class ServiceReplies {
                 int hash = hashOf(answered.reply().answer());
                 if (answered.answerHash().orElse(hash) != hash) {
                     askedAgain++;
+                    bytes -= sizeOf(answered.reply());
                     break;
                 }
-                taken.add(new Answered(answered.question(), answered.reply(), OptionalInt.of(hash)));
+                if (answered.isKept()) {
+                    taken.add(new Answered(answered.question(), answered.reply(), true, OptionalInt.of(hash)));
+                } else {
+                    hasDropped = true;
+                    bytes -= sizeOf(answered.reply());
+                }
                 return answered.reply();
             }
         }
@@ -84,9 +102,25 @@ final class ServiceReplies {
         return null;
     }
 
-    void add(ServiceReply reply) {
-        untaken.add(new Answered(Objects.requireNonNull(asked), reply, OptionalInt.empty()));
+    void add(ServiceReply reply, boolean isParked) {
+        boolean isKept = !isParked || keepsAll || taken.size() < MOST_KEPT_WHILE_PARKED;
+        untaken.add(new Answered(Objects.requireNonNull(asked), reply, isKept, OptionalInt.empty()));
         unclaimed++;
+        bytes += sizeOf(reply);
+    }
+
+    /** About how much memory they take. */
+    long bytes() {
+        return bytes;
+    }
+
+    private static long sizeOf(ServiceReply reply) {
+        return switch (reply.answer()) {
+            case byte[] array -> array.length;
+            case String text -> 2L * text.length();
+            case Number _, Boolean _ -> 0;
+            case null, default -> NOMINAL_BYTES;
+        };
     }
 
     void clear() {
@@ -94,6 +128,9 @@ final class ServiceReplies {
         untaken.clear();
         asked = null;
         unclaimed = 0;
+        bytes = 0;
+        hasDropped = false;
+        keepsAll = false;
         askedAgain = 0;
     }
 
