@@ -3,17 +3,19 @@ package dev.tidewater.engine.worker.call;
 import dev.tidewater.api.Service;
 import dev.tidewater.engine.port.ServiceReply;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedList;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What services have answered one call. A call that is unwound and started again is given these, and does not ask twice.
  *
  * <p>A reply is found by its request, not by its position: a job that caches answers, or reads the clock, makes other requests
- * when it is run again.
+ * when it is run again. Neither can be copied, and the job may have changed them, so their hashes are kept to notice that.
  */
 final class ServiceReplies {
     /** A call that has not come back for this many replies in a row never will. */
@@ -25,13 +27,20 @@ final class ServiceReplies {
     /** Stands for an answer whose size cannot be told, and for a failure with its stack. */
     private static final int NOMINAL_BYTES = 16 << 10;
 
-    private record Question(String service, @Nullable Object request) {
+    /** Each answer that a call changes doubles its requests. */
+    private static final int MAX_ASKED_AGAIN = 256;
+
+    private record Question(Service<?, ?> service, @Nullable Object request, int requestHash) {
         boolean is(Service<?, ?> otherService, @Nullable Object otherRequest) {
-            return service.equals(otherService.name()) && Objects.deepEquals(request, otherRequest);
+            return service.name().equals(otherService.name())
+                    && service.handler().equals(otherService.handler())
+                    && Objects.deepEquals(request, otherRequest)
+                    && hashOf(request) == requestHash;
         }
     }
 
-    private record Answered(Question question, ServiceReply reply, boolean isKept) {}
+    /** @param answerHash as it was when the job first got it, if it has */
+    private record Answered(Question question, ServiceReply reply, boolean isKept, OptionalInt answerHash) {}
 
     private final List<Answered> taken = new ArrayList<>(0);
 
@@ -40,6 +49,7 @@ final class ServiceReplies {
 
     private @Nullable Question asked;
     private int unclaimed;
+    private int askedAgain;
     private long bytes;
     private boolean hasDropped;
 
@@ -63,8 +73,14 @@ final class ServiceReplies {
             if (answered.question().is(service, request)) {
                 unclaimed = each.hasNext() ? unclaimed : 0;
                 each.remove();
+                int hash = hashOf(answered.reply().answer());
+                if (answered.answerHash().orElse(hash) != hash) {
+                    askedAgain++;
+                    bytes -= sizeOf(answered.reply());
+                    break;
+                }
                 if (answered.isKept()) {
-                    taken.add(answered);
+                    taken.add(new Answered(answered.question(), answered.reply(), true, OptionalInt.of(hash)));
                 } else {
                     hasDropped = true;
                     bytes -= sizeOf(answered.reply());
@@ -74,16 +90,21 @@ final class ServiceReplies {
         }
         if (unclaimed == MAX_UNCLAIMED) {
             throw new IllegalStateException("the function makes another request to service '" + service.name()
-                    + "' each time it is run for the same event. Give the request an equals method, and put nothing"
-                    + " random in it");
+                    + "' each time it is run for the same event. Give the request an equals method, put nothing"
+                    + " random in it, and make the service once, outside the function");
         }
-        asked = new Question(service.name(), request);
+        if (askedAgain > MAX_ASKED_AGAIN) {
+            throw new IllegalStateException(
+                    "the function changes the answers of service '" + service.name()
+                            + "', so they have to be asked for again each time it is run for the same event. Change copies instead");
+        }
+        asked = new Question(service, request, hashOf(request));
         return null;
     }
 
     void add(ServiceReply reply, boolean isParked) {
         boolean isKept = !isParked || keepsAll || taken.size() < MOST_KEPT_WHILE_PARKED;
-        untaken.add(new Answered(Objects.requireNonNull(asked), reply, isKept));
+        untaken.add(new Answered(Objects.requireNonNull(asked), reply, isKept, OptionalInt.empty()));
         unclaimed++;
         bytes += sizeOf(reply);
     }
@@ -110,5 +131,15 @@ final class ServiceReplies {
         bytes = 0;
         hasDropped = false;
         keepsAll = false;
+        askedAgain = 0;
+    }
+
+    private static int hashOf(@Nullable Object value) {
+        try {
+            return Arrays.deepHashCode(new Object[] {value});
+        } catch (RuntimeException | StackOverflowError e) {
+            // A value with a cycle, say, is still a sound answer.
+            return 0;
+        }
     }
 }
