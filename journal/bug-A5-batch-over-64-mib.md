@@ -19,7 +19,9 @@ A batch was unpacked whole, and one of over 64 MiB failed the read, below the le
 
 What it cost: a valid record of 20 to 64 MiB, or a larger uncompressed one, used to reach the job, and is now a dead letter.
 
-What it does not cover: an event whose *result* fits no topic, as with a key of 2.2 MB, still blocks its range. `status` names it, and `skip-record` passes it.
+An event whose own key is over 1 MiB is a bad record too, if what it emits fits no topic or it writes more than a call may. With a smaller key that is the job's fault, and blocks as before.
+
+What it does not cover: a result that fits only a larger `max.message.bytes` blocks its range until that is raised.
 A sender of batches that unpack to gigabytes still delays its partition for as long as unpacking takes.
 
 ## Test

@@ -13,12 +13,18 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.TreeMap;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.EndTransactionMarker;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -149,6 +155,91 @@ class FetchedRecordsTest {
         }
 
         assertThat(seen).containsExactly("1+1", "1+1024 of 1+20971520", "1024+-1 of 20971520+-1", "1+1 of 1+1", "1+1");
+    }
+
+    @ParameterizedTest
+    @EnumSource(CompressionType.class)
+    void readsThatStopAnywhereGiveEachCommittedRecordOnceAndUnchanged(CompressionType type) {
+        Random random = new Random(1);
+        Transactions log = new Transactions(Compression.of(type).build(), random);
+
+        for (boolean keepsItsPlace : new boolean[] {false, true}) {
+            List<String> seen = new ArrayList<>();
+            try (OpenBatches open = new OpenBatches()) {
+                for (long offset = 0; offset < log.end; ) {
+                    Wanted wanted = new Wanted(PARTITION, offset, 1 << random.nextInt(6, 17), true);
+                    PartitionData share = log.fetch(offset);
+                    Records read = keepsItsPlace
+                            ? records(FetchedRecords.decodePatiently(wanted, share, open)
+                                    .result())
+                            : quickly(wanted, share);
+                    for (int i = 0; i < read.count(); i++) {
+                        int start = read.valueStarts()[i];
+                        byte[] value = Arrays.copyOfRange(read.data(), start, start + read.valueLengths()[i]);
+                        seen.add(read.offsets()[i] + " " + Arrays.hashCode(value));
+                    }
+                    offset = read.nextOffset();
+                }
+            }
+            assertThat(seen).isEqualTo(log.committed);
+        }
+    }
+
+    /** One producer's transactions, of a batch each, with gaps in their offsets as after compaction. */
+    private static final class Transactions {
+        private static final long PRODUCER = 7;
+
+        final List<String> committed = new ArrayList<>();
+        long end;
+        private final NavigableMap<Long, ByteBuffer> batchesByLastOffset = new TreeMap<>();
+        private final NavigableMap<Long, AbortedTransaction> abortedByMarker = new TreeMap<>();
+
+        Transactions(Compression compression, Random random) {
+            for (int transaction = 0; transaction < 30; transaction++) {
+                boolean aborts = random.nextBoolean();
+                long first = end;
+                MemoryRecordsBuilder builder = MemoryRecords.builder(
+                        ByteBuffer.allocate(1024), compression, first, PRODUCER, (short) 0, 0, true);
+                for (int left = 1 + random.nextInt(20); left > 0; left--) {
+                    end += random.nextInt(3);
+                    byte[] value = new byte[random.nextInt(random.nextInt(10) == 0 ? 40_000 : 200)];
+                    random.nextBytes(value);
+                    builder.appendWithOffset(end, new SimpleRecord(1, value));
+                    if (!aborts) {
+                        committed.add(end + " " + Arrays.hashCode(value));
+                    }
+                    end++;
+                }
+                end += random.nextInt(3);
+                builder.overrideLastOffset(end - 1);
+                batchesByLastOffset.put(end - 1, builder.build().buffer());
+                EndTransactionMarker marker =
+                        new EndTransactionMarker(aborts ? ControlRecordType.ABORT : ControlRecordType.COMMIT, 0);
+                batchesByLastOffset.put(
+                        end,
+                        MemoryRecords.withEndTransactionMarker(end, 1, -1, PRODUCER, (short) 0, marker)
+                                .buffer());
+                if (aborts) {
+                    abortedByMarker.put(
+                            end,
+                            new AbortedTransaction().setProducerId(PRODUCER).setFirstOffset(first));
+                }
+                end++;
+            }
+        }
+
+        /** As a broker would answer. */
+        PartitionData fetch(long offset) {
+            List<ByteBuffer> batches = batchesByLastOffset.tailMap(offset).values().stream()
+                    .limit(5)
+                    .toList();
+            ByteBuffer bytes = ByteBuffer.allocate(
+                    batches.stream().mapToInt(ByteBuffer::remaining).sum());
+            batches.forEach(batch -> bytes.put(batch.duplicate()));
+            return shareOf(bytes.flip())
+                    .setAbortedTransactions(
+                            List.copyOf(abortedByMarker.tailMap(offset).values()));
+        }
     }
 
     /** Zeros are as far as Snappy can shrink anything, and librdkafka frames it differently from Java. */

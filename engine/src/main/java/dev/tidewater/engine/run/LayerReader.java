@@ -1,5 +1,6 @@
 package dev.tidewater.engine.run;
 
+import dev.tidewater.engine.cell.HeapBytes;
 import dev.tidewater.engine.run.BlockCache.Place;
 import dev.tidewater.engine.run.Directory.Parts;
 import dev.tidewater.engine.run.RunFiles.Extent;
@@ -129,7 +130,7 @@ final class LayerReader {
             cache.put(
                     placeOf(directory.position(batch.from() + i), Batch.class),
                     new Batch(List.of(block)),
-                    block.length());
+                    HeapBytes.ofArray(block.length()));
         }
         return new Batch(blocks);
     }

@@ -1,6 +1,7 @@
 package dev.tidewater.engine.state;
 
 import dev.tidewater.engine.cell.CellNames;
+import dev.tidewater.engine.cell.HeapBytes;
 import dev.tidewater.engine.cell.Page;
 
 /** A page in memory. Its cells belong to it alone, and a value may be overwritten in place. */
@@ -66,7 +67,10 @@ final class CachedPage {
     }
 
     int footprint() {
-        return OVERHEAD_BYTES + cells.length + SharedNames.unsharedBytes(from) + SharedNames.unsharedBytes(until);
+        return OVERHEAD_BYTES
+                + HeapBytes.ofArray(cells.length)
+                + SharedNames.unsharedBytes(from)
+                + SharedNames.unsharedBytes(until);
     }
 
     Page toPage() {

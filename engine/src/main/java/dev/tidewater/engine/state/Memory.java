@@ -28,6 +28,7 @@ public final class Memory {
     private int sweepsToSkip;
 
     private final RunAheadBudget runAhead;
+    private final ParkedCopies parkedCopies;
 
     final PageEditor editor = new PageEditor();
     final PageExport export = new PageExport();
@@ -35,6 +36,11 @@ public final class Memory {
     public Memory(long budgetBytes) {
         this.budgetBytes = budgetBytes;
         this.runAhead = new RunAheadBudget(Math.min(budgetBytes / 2, MAX_RUN_AHEAD_BYTES));
+        this.parkedCopies = new ParkedCopies(budgetBytes / 4);
+    }
+
+    public ParkedCopies parkedCopies() {
+        return parkedCopies;
     }
 
     public RunAheadBudget runAhead() {

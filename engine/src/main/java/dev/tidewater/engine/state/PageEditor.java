@@ -167,8 +167,9 @@ final class PageEditor {
         if (cells.length > LARGEST_PAGE_BYTES) {
             return split(key, page, cells);
         }
-        int growth = cells.length - page.cells.length;
+        int before = page.footprint();
         page.cells = cells;
+        int growth = page.footprint() - before;
         return cells.length == 0 ? growth + joinEmpty(key, page) : growth;
     }
 

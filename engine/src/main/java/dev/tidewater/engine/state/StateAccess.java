@@ -72,6 +72,7 @@ public final class StateAccess implements KeyState {
     private @Nullable PinnedPages pins;
     private int callNumber;
     private long bytesRead;
+    private long copiedBytes;
     private long walkedBytes;
     private boolean keyIsHot;
 
@@ -87,6 +88,7 @@ public final class StateAccess implements KeyState {
         keyIsHot = hot;
         callNumber = ++shared.calls;
         bytesRead = 0;
+        copiedBytes = 0;
         walkedBytes = 0;
         dropLoaded();
         prefetches.clear();
@@ -113,6 +115,11 @@ public final class StateAccess implements KeyState {
     /** No less than a parked call can have made of what it has read. */
     public long bytesRead() {
         return bytesRead + loaded.bytes();
+    }
+
+    /** The part of that which it has asked for whole. What a lazy walk has passed is seldom kept. */
+    public long copiedBytes() {
+        return copiedBytes;
     }
 
     /** The names at which the key is likely to miss in one of its next calls. */
@@ -215,6 +222,10 @@ public final class StateAccess implements KeyState {
     /** @param toItsEnd whether the caller will read all of it, so that loads should be large from the first */
     CellCursor cursor(byte[] from, byte[] until, boolean descending, boolean toItsEnd) {
         return CellCursor.of(this, from, until, descending, toItsEnd ? SCAN_BYTES : FIRST_LAZY_SCAN_BYTES);
+    }
+
+    void onCellCopied(long bytes) {
+        copiedBytes += bytes;
     }
 
     void onCellRead(int valueBytes) {

@@ -89,7 +89,9 @@ record StoredMap<K, V>(StateAccess access, byte[] start, Codec<K> keyCodec, Code
         List<Map.Entry<K, V>> entries = new ArrayList<>();
         long bytes = 0;
         for (CellCursor cursor = access.cursor(from, until, false, true); cursor.next(); ) {
-            bytes += cursor.nameLength + cursor.valueLength + StateAccess.OBJECT_BYTES_PER_CELL;
+            int cellBytes = cursor.nameLength + cursor.valueLength + StateAccess.OBJECT_BYTES_PER_CELL;
+            access.onCellCopied(cellBytes);
+            bytes += cellBytes;
             if (bytes > StateAccess.MAX_READ_BYTES) {
                 throw new IllegalStateException("one read of state '" + CellNames.stateOf(start, start.length)
                         + "' would take over " + (StateAccess.MAX_READ_BYTES >> 20) + " MiB of memory; use scan()");

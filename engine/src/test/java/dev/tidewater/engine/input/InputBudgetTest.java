@@ -16,6 +16,7 @@ import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Topics;
+import dev.tidewater.engine.time.WatermarkRule;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -130,6 +131,30 @@ class InputBudgetTest {
 
         assertThat(waiting.position()).isPositive();
         assertThat(waiting.problem()).isEmpty();
+    }
+
+    @Test
+    void rangesThatAreHeldBeforeLargeRecordsKeepNoLoansAndGoOnAfterwards() {
+        valueBytes = _ -> LARGE;
+        long[] heldAt = {1};
+        WatermarkRule holds = (records, index) -> records.offsets()[index] == heldAt[0] ? WatermarkRule.HOLD : 0;
+        for (int partition = 0; partition < 10; partition++) {
+            Range range = Range.whole(partition);
+            queues.add(inputs.open(range, 0));
+            queues.getLast().start(Checkpoint.empty(new Epoch(1), range, 0), Optional.of(holds));
+        }
+        List<InputQueue> held = List.copyOf(queues);
+        open(10, 11);
+
+        run(100, queues);
+
+        assertThat(held).allMatch(queue -> queue.position() == 1);
+        assertThat(queues.getLast().position()).isGreaterThan(10);
+
+        heldAt[0] = -1;
+        run(50, queues);
+
+        assertThat(held).allMatch(queue -> queue.position() > 2);
     }
 
     @Test

@@ -123,6 +123,19 @@ class RangeCacheTest {
     }
 
     @Test
+    void aValueOfJustOverAMebibyteCountsAsTheWholeHeapRegionThatItTakes() {
+        call(0, state -> set(state, "x"));
+        long small = memory.usedBytes();
+
+        call(0, state -> set(state, "x".repeat(1_000_000)));
+        assertThat(memory.usedBytes()).isBetween(1_000_000L, 1_001_000L);
+        call(0, state -> set(state, "x".repeat(1_100_000)));
+        assertThat(memory.usedBytes()).isBetween(2L << 20, (2L << 20) + 1000);
+        call(0, state -> set(state, "x"));
+        assertThat(memory.usedBytes()).isEqualTo(small);
+    }
+
+    @Test
     void anInheritedPageNeverReplacesAWriteOrADeletion() {
         call(0, state -> set(state, "old"));
         List<Page> old = cache.answer(

@@ -9,6 +9,7 @@ import dev.tidewater.engine.state.Unencoded;
 import dev.tidewater.engine.time.Envelope;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntUnaryOperator;
 
 /** The records that one call emitted, kept apart until it has returned. */
@@ -22,10 +23,12 @@ final class Emissions {
     /** By an output's place among the job's. */
     private final IntUnaryOperator maxRecordBytes;
 
+    private final BooleanSupplier hasHugeKey;
     private final List<Emitted> emitted = new ArrayList<>();
     private long emittedBytes;
 
-    Emissions(Job job, Stage<?, ?> stage, IntUnaryOperator maxRecordBytes) {
+    Emissions(Job job, Stage<?, ?> stage, IntUnaryOperator maxRecordBytes, BooleanSupplier hasHugeKey) {
+        this.hasHugeKey = hasHugeKey;
         this.maxRecordBytes = maxRecordBytes;
         this.stage = stage;
         this.outputs = stage.outputs();
@@ -69,15 +72,17 @@ final class Emissions {
         }
     }
 
-    /** A record that no setting would let pass between stages is a bad one, since any sender can cause it. */
-    private static RuntimeException tooLarge(Output<?, ?> output, int bytes, int maxBytes) {
+    /** A record that no setting would let pass is a bad one between stages or for a huge key, since any sender can cause it. */
+    private RuntimeException tooLarge(Output<?, ?> output, int bytes, int maxBytes) {
         String what = "a record of " + bytes + " bytes is too large for " + output.topic();
         if (bytes <= OutputTopic.MAX_RECORD_BYTES) {
             return new IllegalArgumentException(
                     what + ", whose max.message.bytes leaves room for " + maxBytes + "; raise that setting");
         }
         String why = what + ": no output record may have more than " + OutputTopic.MAX_RECORD_BYTES;
-        return output.isInternal() ? new BadRecordException(why) : new IllegalArgumentException(why);
+        return output.isInternal() || hasHugeKey.getAsBoolean()
+                ? new BadRecordException(why)
+                : new IllegalArgumentException(why);
     }
 
     private void keep(Emitted record, int bytes) {

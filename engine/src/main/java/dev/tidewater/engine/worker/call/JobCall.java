@@ -52,6 +52,8 @@ import org.jspecify.annotations.Nullable;
  * are under way together each have one of these; afterwards it is used again.
  */
 public final class JobCall<K, V> implements Context {
+    private static final int HUGE_KEY_BYTES = 1 << 20;
+
     private final Stage<K, V> stage;
     private final int firstPartition;
     private final int partitions;
@@ -97,7 +99,7 @@ public final class JobCall<K, V> implements Context {
         this.stage = stage;
         this.access = new StateAccess(shared, this::await);
         this.parking = new Parking(coroutines);
-        this.emissions = new Emissions(job, stage, maxRecordBytes);
+        this.emissions = new Emissions(job, stage, maxRecordBytes, this::hasHugeKey);
         this.firstPartition = layout.firstPartitionOf(number);
         this.partitions = layout.inputs().get(number).partitions();
         this.hasEventTime = job.hasEventTime(stage);
@@ -180,6 +182,11 @@ public final class JobCall<K, V> implements Context {
     public long heldBytes() {
         long read = isParked() ? access.bytesRead() + loaded.bytes() : 0;
         return read + pins.bytes() + access.writes().bytes() + emissions.bytes();
+    }
+
+    /** What it holds, while it is parked, of maps and lists that it has asked for whole. */
+    public long copiedBytes() {
+        return isParked() ? access.copiedBytes() : 0;
     }
 
     /** Ends this attempt at the call. */
@@ -398,9 +405,14 @@ public final class JobCall<K, V> implements Context {
                 > Settings.MOST_EVENT_BYTES;
     }
 
-    private static IllegalStateException tooLarge() {
-        return new IllegalStateException(
-                "one event wrote and emitted more than " + Settings.MOST_EVENT_BYTES + " bytes");
+    /** Any sender can choose such a key, so what fails for its size is a bad record and no fault of the job. */
+    private boolean hasHugeKey() {
+        return Objects.requireNonNull(key).bytes().length > HUGE_KEY_BYTES;
+    }
+
+    private RuntimeException tooLarge() {
+        String why = "one event wrote and emitted more than " + Settings.MOST_EVENT_BYTES + " bytes";
+        return hasHugeKey() ? new BadRecordException(why) : new IllegalStateException(why);
     }
 
     private Outcome outcomeOf(Throwable thrown) {

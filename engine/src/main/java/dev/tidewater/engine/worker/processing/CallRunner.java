@@ -1,9 +1,11 @@
 package dev.tidewater.engine.worker.processing;
 
 import dev.tidewater.engine.cell.PageQuery;
+import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.port.Witness;
 import dev.tidewater.engine.protocol.CallSite;
+import dev.tidewater.engine.state.ParkedCopies;
 import dev.tidewater.engine.state.RangeCache;
 import dev.tidewater.engine.worker.call.JobCall;
 import dev.tidewater.engine.worker.call.Outcome;
@@ -11,17 +13,22 @@ import dev.tidewater.engine.worker.call.Stages;
 import dev.tidewater.engine.worker.processing.PendingCall.OfEvent;
 import dev.tidewater.engine.worker.processing.PendingCall.OfTimer;
 import dev.tidewater.engine.worker.processing.PendingCall.Phase;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Takes one {@link PendingCall} at a time as far as it can go, and starts whatever it then waits for. */
 final class CallRunner {
+    private static final long ASK_AGAIN_NANOS = Duration.ofMillis(20).toNanos();
+
     private final Workshop workshop;
     private final Stages stages;
     private final Witness witness;
     private final RangeCache cache;
+    private final ParkedCopies copies;
     private final int partition;
+    private final Predicate<PendingCall> isHead;
     private final Predicate<PendingCall> isNextOfItsKey;
     private final Consumer<PendingCall> onWoken;
 
@@ -30,13 +37,16 @@ final class CallRunner {
             Workshop workshop,
             RangeCache cache,
             int partition,
+            Predicate<PendingCall> isHead,
             Predicate<PendingCall> isNextOfItsKey,
             Consumer<PendingCall> onWoken) {
         this.workshop = workshop;
         this.stages = workshop.stages();
         this.witness = workshop.facilities().ports().witness();
         this.cache = cache;
+        this.copies = workshop.facilities().memory().parkedCopies();
         this.partition = partition;
+        this.isHead = isHead;
         this.isNextOfItsKey = isNextOfItsKey;
         this.onWoken = onWoken;
     }
@@ -67,6 +77,7 @@ final class CallRunner {
     private void abandon(PendingCall pending, JobCall<?, ?> call) {
         enter(pending);
         call.abandon();
+        copies.release(pending);
         workshop.running().leave();
     }
 
@@ -139,8 +150,20 @@ final class CallRunner {
     }
 
     private void load(PendingCall pending, JobCall<?, ?> call, PageQuery query) {
-        workshop.facilities().tally().misses++;
         int attempt = pending.attempts;
+        Loop loop = workshop.facilities().ports().loop();
+        // Calls that run ahead have a budget of their own, and a head must never wait for one of them.
+        if (call.copiedBytes() > ParkedCopies.LARGE_BYTES
+                && isHead.test(pending)
+                && !copies.mayGrow(pending, call.copiedBytes(), loop.nanos())) {
+            loop.schedule(ASK_AGAIN_NANOS, () -> {
+                if (isStillWaiting(pending, attempt)) {
+                    load(pending, call, query);
+                }
+            });
+            return;
+        }
+        workshop.facilities().tally().misses++;
         boolean runsOnce = call.isParked() && pending.key.calls == 1;
         cache.load(pending.key.cached, query, !runsOnce, pages -> {
             if (isStillWaiting(pending, attempt)) {

@@ -74,7 +74,8 @@ final class CallWindow {
         this.timers = timers;
         this.keys = keys;
         this.calls = new PendingCalls(workshop, input, timers);
-        this.runner = new CallRunner(workshop, cache, partition, this::isNextOfItsKey, this::onWoken);
+        this.runner = new CallRunner(
+                workshop, cache, partition, pending -> pending == head, this::isNextOfItsKey, this::onWoken);
         this.spare = workshop.stages().borrow(partition);
     }
 

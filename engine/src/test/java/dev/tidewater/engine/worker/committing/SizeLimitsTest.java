@@ -73,6 +73,22 @@ class SizeLimitsTest {
     }
 
     @Test
+    void anEventWhoseOwnKeyFitsNoOutputOrCommitIsABadRecord() {
+        String name = "k".repeat(2_200_000);
+        CachedKey large = commit.newKey(name);
+        CachedKey larger = commit.newKey("k".repeat(9_000_000));
+        Consumer<Context> emit = context -> context.emit(upserts, name, new byte[1]);
+        Consumer<Context> write = context -> context.state(value).set(new byte[1]);
+
+        for (boolean hot : new boolean[] {false, true}) {
+            assertThat(commit.run(large, hot, emit)).isInstanceOf(Outcome.Rejected.class);
+            assertThat(commit.run(large, hot, write)).isInstanceOf(Outcome.Done.class);
+            assertThat(commit.run(larger, hot, write)).isInstanceOf(Outcome.Rejected.class);
+        }
+        requireHotAndCold(Outcome.Failed.class, emit);
+    }
+
+    @Test
     void tooManyLargeWritesFailHotOrCold() {
         requireHotAndCold(Outcome.Failed.class, context -> {
             for (int i = 0; i < 2_100; i++) {
