@@ -13,14 +13,19 @@ import dev.tidewater.engine.worker.call.Stages;
 import dev.tidewater.engine.worker.processing.PendingCall.OfEvent;
 import dev.tidewater.engine.worker.processing.PendingCall.OfTimer;
 import dev.tidewater.engine.worker.processing.PendingCall.Phase;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Takes one {@link PendingCall} at a time as far as it can go, and starts whatever it then waits for. */
 final class CallRunner {
     private static final long ASK_AGAIN_NANOS = Duration.ofMillis(20).toNanos();
+
+    /** A key, whichever of the worker's ranges has it. */
+    private record Asker(int partition, ByteBuffer key) {}
 
     private final Workshop workshop;
     private final Stages stages;
@@ -144,7 +149,10 @@ final class CallRunner {
             case Outcome.Asks asks when isNextOfItsKey.test(pending) -> ask(pending, call, asks);
             // The request may rest on state that an earlier call is about to change, and it cannot be taken back.
             case Outcome.Asks _ -> reset(pending);
-            case Outcome.Done _, Outcome.Late _, Outcome.Rejected _, Outcome.Failed _ -> pending.hasEnded = true;
+            case Outcome.Done _, Outcome.Late _, Outcome.Rejected _, Outcome.Failed _ -> {
+                pending.hasEnded = true;
+                call.dropReplies();
+            }
         }
         charge(pending, call);
     }
@@ -176,12 +184,24 @@ final class CallRunner {
     private void ask(PendingCall pending, JobCall<?, ?> call, Outcome.Asks asks) {
         pending.hasAsked = true;
         int attempt = pending.attempts;
-        workshop.services().send(asks, pending.rank, () -> isStillWaiting(pending, attempt), reply -> {
+        // Events with no key have no order to keep.
+        Object asker = call.isKeyed() ? new Asker(partition, ByteBuffer.wrap(pending.key.cached.bytes())) : pending;
+        BooleanSupplier isWanted = () -> isStillWaiting(pending, attempt) && !putOffIfFull(pending, call);
+        workshop.services().send(asks, asker, pending.rank, isWanted, reply -> {
             if (isStillWaiting(pending, attempt)) {
                 call.onReply(reply);
                 wake(pending, call);
             }
         });
+    }
+
+    /** A reply would only wait in memory. The call asks again when it is resumed, which needs room or its turn. */
+    private boolean putOffIfFull(PendingCall pending, JobCall<?, ?> call) {
+        boolean isFull = !isHead.test(pending) && !pending.share.hasRoomToResume();
+        if (isFull) {
+            wake(pending, call);
+        }
+        return isFull;
     }
 
     private static boolean isStillWaiting(PendingCall pending, int attempt) {
