@@ -27,3 +27,10 @@ A sender of batches that unpack to gigabytes still delays its partition for as l
 ## Test
 `FetchedRecordsTest.aRecordOverTheLimitIsCutShortAndItsNeighboursAreWhole` and `aBatchOfAGigabyteIsReadInPiecesAndUnpackedOnce`, which replace a test that expected the refusal.
 `SmallHeapIT` has a record of 70 MiB, and fails without the fix. In the first reproductions, run again, the record was rejected once and all the others had their results.
+
+## Attacked
+- Keys of 2.2, 9 and 19 MB still blocked their range. `skip-record` passed each, but any sender could do it again. They are now rejected, as described above.
+  `SizeLimitsTest.anEventWhoseOwnKeyFitsNoOutputOrCommitIsABadRecord` fails without that. On real processes each went once to `rejects`, and a key of 2 MB still had its result.
+- More than four partitions with very large batches took quadratic time, which is [M1](bug-M1-fifth-large-batch.md).
+- A byte of a batch was changed on the broker's disk. The batch before it had its results, `status` named the offsets, and after `reset-input` so had the batch behind it.
+- The inputs of the two unit tests were given to the old decoder. It refused the gigabyte, and handed on the record of 20 MiB whole, so both tests would fail.

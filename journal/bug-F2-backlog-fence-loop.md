@@ -18,3 +18,7 @@ It cost up to four more threads in a node, and two more hand-overs between threa
 ## Test
 `KafkaLogIT.aBacklogOfSmallCompressedBatchesHoldsUpNeitherTheJournalNorANewOwnersFirstRead`. Without the fix, an append and two reads are answered only after all 50 reads of the backlog. With it, they were after 2.
 In the first reproduction, run again, the worker was never fenced, and caught up.
+
+## Attacked
+Backlogs of batches that unpack to 500 and 900 MB, on 4 to 16 partitions, and of large uncompressed batches on 320, were read on a crowded machine with a failure timeout of 3 s. The worker kept committing.
+For the decoding itself see [L2](bug-L2-input-budget.md#attacked).

@@ -27,3 +27,14 @@ Inherited spans are another matter, which is S1.
 ## Test
 `InputBudgetTest`, and `SmallHeapIT` with a real worker of 256 MiB, which without the fix dies of `OutOfMemoryError`.
 Both first reproductions were run again. The worker of 512 MiB lived and gave results. The one with 320 partitions caught up on 3.8 million records in 45 s, in its first life.
+
+## Attacked
+No record was lost, repeated or altered.
+- Reads with soft and hard limits from 1 byte to 1 MiB, from random offsets, gave what Kafka's consumer gives. The topics had interleaved transactions in all five codecs, with aborts, and one was compacted.
+  `FetchedRecordsTest.readsThatStopAnywhereGiveEachCommittedRecordOnceAndUnchanged` keeps a small form of that.
+- Real workers of 512 MiB got 2,410 records of up to 22 MB on split partitions, through three rescales and a kill. All 2,400 results were in order, and the ten oversized records were each rejected once.
+- One such worker caught up on 640 MB of large uncompressed batches in 320 partitions.
+- The simulator's log has no hard limit, and so never needs a loan. It was given one for an experiment, with one record in 128 too large for a share, and a pool for three. 100 seeds of each of five jobs passed.
+- Ranges that are held before a large record from the future keep no loan, which `InputBudgetTest` now checks. They fetch that record again every second.
+
+Not tried: zstd windows of 128 MiB. Those are outside the heap and in no budget, and up to eight can be open at once.

@@ -25,3 +25,7 @@ A worker that copies a savepoint's parts, or tries new code on the state, reads 
 ## Test
 `UnsavedSpansTest`. Without the fix, the last owner brings 36 MB in each of its two cases, where the limits are 12 and 10 MB.
 In the first reproduction, run again with twelve restarts, no worker ran out of memory, and all 98,000 results came once the store had room.
+
+## Attacked
+The fix was only read, and nothing was found to be wrong. Two cases were not run. A joined range that inherits many large spans is one range, so the budget does not bound it.
+And if the range that began first cannot read its journal while the budget is full, the others wait until it can.

@@ -15,3 +15,7 @@ Such a key's surviving cells are copied once more. Other keys are folded as befo
 ## Test
 `HotKeyFoldTest`. Without the fix, a million groups allocate 280 MB, and the test allows 100 MiB. Its other case holds deletions across stretches against a model, with two keys of one hash.
 In the first reproduction, run again, the worker lived and the total was 6,000,000.
+
+## Attacked
+The stretches were cut to two groups for an experiment, so that nearly every fold merged in stretches. 200 seeds of the simulator passed. So did 130 runs of a job that is checked against a model,
+with maps, lists, range deletions and timers.

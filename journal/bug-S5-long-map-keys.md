@@ -14,3 +14,6 @@ Only names of up to 64 bytes are shared. Longer ones count towards their page. S
 ## Test
 `RangeCacheTest.longNamesThatBoundAPageCountAsItsMemoryAndAreNotKeptForSharing`, which fails without the fix.
 In the first reproduction, run again, all 10,000 records passed and the worker lived.
+
+## Attacked
+The fix was only read, with every place where a page's size changes. A key's own bytes are counted too. What a page still did not count was the rest of a large array's heap regions, which is [S10](bug-S10-values-over-a-mebibyte.md).

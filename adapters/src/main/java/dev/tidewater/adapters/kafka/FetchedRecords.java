@@ -65,6 +65,7 @@ final class FetchedRecords {
     private long batchEnd;
     private int nextRecordBytes;
     private long passedBytes;
+    private long allowedBytes = MOST_PASSED_BYTES;
     private int usedBytes;
     private int largestBatchBytes;
     private boolean stoppedInBatch;
@@ -86,9 +87,19 @@ final class FetchedRecords {
         }
     }
 
-    /** Takes as long as it must to get further. */
+    /** Takes as long as it must to get further, unless that is long and its place could not be kept. */
     static Decoded decodePatiently(Wanted wanted, PartitionData share, OpenBatches open) {
-        return new FetchedRecords(wanted, share, open).decode();
+        try {
+            return new FetchedRecords(wanted, share, open).decode();
+        } catch (TooFar _) {
+            open.onTurnedAway(wanted.partition());
+            return turnedAway(wanted);
+        }
+    }
+
+    static Decoded turnedAway(Wanted wanted) {
+        return new Decoded(
+                Answers.unavailable("it waits for other very large batches to be unpacked"), wanted.maxBytes(), false);
     }
 
     static Records none(long offset, long highWatermark) {
@@ -202,6 +213,9 @@ final class FetchedRecords {
                         ? Optional.<BatchReader>empty()
                         : open.take(wanted.partition(), batch, nextOffset))
                 .orElseGet(() -> new BatchReader(batch, array, start, scratch, buffers));
+        if (open != null) {
+            allowedBytes = open.allowanceOf(wanted.partition());
+        }
         try {
             stoppedInBatch = !readRecords(reader);
             return !stoppedInBatch;
@@ -242,7 +256,7 @@ final class FetchedRecords {
 
     private void pay(int bytes) {
         passedBytes += bytes;
-        if (passedBytes > MOST_PASSED_BYTES && open == null) {
+        if (passedBytes > allowedBytes) {
             throw new TooFar();
         }
     }

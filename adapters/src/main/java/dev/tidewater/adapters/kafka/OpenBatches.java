@@ -3,13 +3,17 @@ package dev.tidewater.adapters.kafka;
 import dev.tidewater.engine.port.Partition;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongSupplier;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 
 /**
  * Keeps the place in a few very large batches from one read to the next. Each read would otherwise unpack its batch from the
- * start, which for thousands of reads of gigabytes is for ever. Only one thread may use it.
+ * start, which for thousands of reads of gigabytes is for ever. So a read that finds no place free goes only so
+ * far, and otherwise waits for one. Only one thread may use it.
  */
 final class OpenBatches implements AutoCloseable {
     /** Each holds its compressed bytes and a decompressor's window. */
@@ -18,10 +22,39 @@ final class OpenBatches implements AutoCloseable {
     /** Until then a place is not given up for another, or many partitions in turn would each lose theirs. */
     private static final long IDLE_NANOS = Duration.ofSeconds(10).toNanos();
 
+    /** What a read may pass over although its place cannot be kept. */
+    private static final long MOST_BYTES_WITHOUT_PLACE = 64 << 20;
+
     private record Place(Partition partition, BatchReader reader, long keptNanos) {}
 
     /** The oldest first. */
     private final List<Place> places = new ArrayList<>();
+
+    /** These have been seen to need a place, which would cost as much to find out again. */
+    private final Set<Partition> waiting = new HashSet<>();
+
+    private final LongSupplier nanos;
+
+    OpenBatches() {
+        this(System::nanoTime);
+    }
+
+    OpenBatches(LongSupplier nanos) {
+        this.nanos = nanos;
+    }
+
+    /** How much a read may pass over. It must have taken its own place, if it has one. */
+    long allowanceOf(Partition partition) {
+        if (places.size() < MOST || isOldestIdle()) {
+            waiting.remove(partition);
+            return Long.MAX_VALUE;
+        }
+        return waiting.contains(partition) ? FetchedRecords.MOST_PASSED_BYTES : MOST_BYTES_WITHOUT_PLACE;
+    }
+
+    void onTurnedAway(Partition partition) {
+        waiting.add(partition);
+    }
 
     Optional<BatchReader> take(Partition partition, DefaultRecordBatch batch, long fromOffset) {
         for (int index = places.size() - 1; index >= 0; index--) {
@@ -35,15 +68,18 @@ final class OpenBatches implements AutoCloseable {
 
     /** Keeps the reader or closes it. */
     void keep(Partition partition, BatchReader reader) {
-        long now = System.nanoTime();
-        if (places.size() == MOST && now - places.getFirst().keptNanos() > IDLE_NANOS) {
+        if (places.size() == MOST && isOldestIdle()) {
             places.removeFirst().reader().close();
         }
         if (places.size() < MOST) {
-            places.add(new Place(partition, reader, now));
+            places.add(new Place(partition, reader, nanos.getAsLong()));
         } else {
             reader.close();
         }
+    }
+
+    private boolean isOldestIdle() {
+        return nanos.getAsLong() - places.getFirst().keptNanos() > IDLE_NANOS;
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.tidewater.adapters.kafka;
 
 import dev.tidewater.adapters.kafka.FetchedRecords.Decoded;
 import dev.tidewater.adapters.kafka.FetchedRecords.Wanted;
+import dev.tidewater.engine.port.Result;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
@@ -96,16 +97,21 @@ final class Unpackers implements AutoCloseable {
 
     private void unpackPatiently(Wanted wanted, PartitionData share, Consumer<Decoded> then) {
         if (!hasRoom(Kind.DEEP)) {
-            Decoded turnedAway = new Decoded(
-                    Answers.unavailable("it waits for other very large batches to be unpacked"),
-                    wanted.maxBytes(),
-                    false);
-            timers.after(TURNED_AWAY_MILLIS, () -> then.accept(turnedAway));
+            answer(FetchedRecords.turnedAway(wanted), then);
             return;
         }
         wentDeep = true;
         PartitionData own = FetchedRecords.detach(share);
-        run(Kind.DEEP, own, () -> FetchedRecords.decodePatiently(wanted, own, open), then);
+        run(Kind.DEEP, own, () -> FetchedRecords.decodePatiently(wanted, own, open), decoded -> answer(decoded, then));
+    }
+
+    /** A read that is turned away would otherwise fetch its batch again at once. */
+    private void answer(Decoded decoded, Consumer<Decoded> then) {
+        if (decoded.result() instanceof Result.Failed<?> failed && failed.fault() == Result.Fault.UNAVAILABLE) {
+            timers.after(TURNED_AWAY_MILLIS, () -> then.accept(decoded));
+        } else {
+            then.accept(decoded);
+        }
     }
 
     private <T> void run(Kind kind, PartitionData share, Supplier<T> work, Consumer<T> then) {

@@ -10,6 +10,7 @@ import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -123,6 +124,49 @@ class FetchedRecordsTest {
         }
         assertThat(FetchedRecords.decodeQuickly(new Wanted(PARTITION, 100, 2 << 20, true), share))
                 .isEmpty();
+    }
+
+    @Test
+    void aFifthPartitionWaitsForAPlaceAndDoesNotUnpackAVeryLargeBatchAgainForEachRead() {
+        SimpleRecord[] records = new SimpleRecord[100];
+        Arrays.fill(records, new SimpleRecord(1, new byte[1 << 20]));
+        PartitionData share = shareOf(batchOf(Compression.zstd().build(), records));
+
+        try (OpenBatches open = new OpenBatches(() -> 0)) {
+            for (int partition = 0; partition < 4; partition++) {
+                assertThat(readDeep(partition, 98, share, open)).isInstanceOf(Result.Ok.class);
+            }
+            assertThat(records(readDeep(4, 20, share, open)).offsets()).containsExactly(20);
+            assertThat(readDeep(4, 90, share, open))
+                    .isInstanceOfSatisfying(
+                            Result.Failed.class,
+                            failed -> assertThat(failed.fault()).isEqualTo(Result.Fault.UNAVAILABLE));
+
+            assertThat(records(readDeep(0, 99, share, open)).nextOffset()).isEqualTo(100);
+            assertThat(records(readDeep(4, 90, share, open)).offsets()).containsExactly(90);
+        }
+    }
+
+    @Test
+    void rangesThatStandStillInVeryLargeBatchesLoseTheirPlaces() {
+        SimpleRecord[] records = new SimpleRecord[100];
+        Arrays.fill(records, new SimpleRecord(1, new byte[1 << 20]));
+        PartitionData share = shareOf(batchOf(Compression.zstd().build(), records));
+        long[] nanos = {0};
+
+        try (OpenBatches open = new OpenBatches(() -> nanos[0])) {
+            for (int partition = 0; partition < 5; partition++) {
+                readDeep(partition, 90, share, open);
+            }
+            nanos[0] = Duration.ofSeconds(11).toNanos();
+
+            assertThat(records(readDeep(4, 90, share, open)).offsets()).containsExactly(90);
+        }
+    }
+
+    private static Result<Records> readDeep(int partition, long offset, PartitionData share, OpenBatches open) {
+        Wanted wanted = new Wanted(new Partition("topic", partition), offset, 2 << 20, true);
+        return FetchedRecords.decodePatiently(wanted, share, open).result();
     }
 
     @ParameterizedTest
