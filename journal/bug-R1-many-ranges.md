@@ -15,3 +15,6 @@ With thousands of ranges steps are therefore longer, and answers wait a few mill
 ## Test
 `SlowStepTest` gives a simulated worker a clock that jumps at the start of each step. Without the fix no result comes.
 In the first reproduction, run again, all 40,000 records were committed within 10 s.
+
+## Attacked
+The first reproduction was run with 4,000 partitions on a crowded machine. All 40,000 records were committed within 10 s.

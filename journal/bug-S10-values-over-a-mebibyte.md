@@ -18,3 +18,4 @@ The size of a region is the launcher's. With another, the count is off as it was
 
 ## Test
 `RangeCacheTest.aValueOfJustOverAMebibyteCountsAsTheWholeHeapRegionThatItTakes`, which fails without the fix.
+In the first reproduction, run again three times, the worker lived. So it did with 200 values of 2,200,000 bytes.
