@@ -16,4 +16,5 @@ Only names of up to 64 bytes are shared. Longer ones count towards their page. S
 In the first reproduction, run again, all 10,000 records passed and the worker lived.
 
 ## Attacked
-The fix was only read, with every place where a page's size changes. A key's own bytes are counted too. What a page still did not count was the rest of a large array's heap regions, which is [S10](bug-S10-values-over-a-mebibyte.md).
+Lookups of 10,000 absent map keys of 100 KB, after a failover, kept the cache at its budget, and the worker lived. So it did with map keys of 2 KB, though it had slowed to about a thousand events a second
+when that run was ended, after 130,000. What a page still did not count was the rest of a large array's heap regions, which is [S10](bug-S10-values-over-a-mebibyte.md).
