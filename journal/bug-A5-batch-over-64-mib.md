@@ -19,9 +19,18 @@ A batch was unpacked whole, and one of over 64 MiB failed the read, below the le
 
 What it cost: a valid record of 20 to 64 MiB, or a larger uncompressed one, used to reach the job, and is now a dead letter.
 
-What it does not cover: an event whose *result* fits no topic, as with a key of 2.2 MB, still blocks its range. `status` names it, and `skip-record` passes it.
+An event whose own key is over 1 MiB is a bad record too, if what it emits fits no topic or it writes more than a call may. With a smaller key that is the job's fault, and blocks as before.
+
+What it does not cover: a result that fits only a larger `max.message.bytes` blocks its range until that is raised.
 A sender of batches that unpack to gigabytes still delays its partition for as long as unpacking takes.
 
 ## Test
 `FetchedRecordsTest.aRecordOverTheLimitIsCutShortAndItsNeighboursAreWhole` and `aBatchOfAGigabyteIsReadInPiecesAndUnpackedOnce`, which replace a test that expected the refusal.
 `SmallHeapIT` has a record of 70 MiB, and fails without the fix. In the first reproductions, run again, the record was rejected once and all the others had their results.
+
+## Attacked
+- Keys of 2.2, 9 and 19 MB still blocked their range. `skip-record` passed each, but any sender could do it again. They are now rejected, as described above.
+  `SizeLimitsTest.anEventWhoseOwnKeyFitsNoOutputOrCommitIsABadRecord` fails without that. On real processes each went once to `rejects`, and a key of 2 MB still had its result.
+- More than four partitions with very large batches took quadratic time, which is [M1](bug-M1-fifth-large-batch.md).
+- A byte of a batch was changed on the broker's disk. The batch before it had its results, `status` named the offsets, and after `reset-input` so had the batch behind it.
+- The inputs of the two unit tests were given to the old decoder. It refused the gigabyte, and handed on the record of 20 MiB whole, so both tests would fail.
