@@ -53,6 +53,7 @@ public final class AbandonedTimers {
                 stage.valueCodec(),
                 stage.partitioner(),
                 stage.takesTombstones(),
+                stage.acceptsCompaction(),
                 stage.eventTime(),
                 stage.states(),
                 stage.outputs(),
