@@ -15,3 +15,6 @@ It costs nothing. In a backfill, such a record is in today's window, and is coun
 
 ## Test
 `TimerBeforeWatermarkTest`, which fails without the fix. On real processes the first reproduction no longer blocks. It closes its window with events that are two minutes ahead, so it now needs `allowingFutureTimes()` to show a result.
+
+## Attacked
+The first reproduction shows no result because its last events are two minutes ahead, and so move no watermark. It was run with those events sent at their true time, a minute later. It then gave the window with the timer's record.

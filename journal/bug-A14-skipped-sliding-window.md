@@ -16,3 +16,6 @@ It costs nothing until a skip. The skipped window's first pane stays in state, a
 
 ## Test
 `SkippedWindowTest`, which fails without the fix. On real processes the first reproduction now gives the nine other windows.
+
+## Attacked
+By reading only. The timer that a skip sets is always later than the skipped one, so no window fires twice, and after a key's last window it finds no pane and sets no other.

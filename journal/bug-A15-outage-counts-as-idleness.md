@@ -17,9 +17,16 @@ The time that an idle watermark follows is now the lower of the worker's and the
 
 It costs time: after such trouble an idle partition's windows close later, and while Kafka stays that slow they do not close.
 
-It does not cover a sender that is cut off while the worker is not, or that takes longer to come back. That is what an idle timeout means. A new owner that has seen no trouble itself
-waits only for the timeout. And if one sender's fresh events arrive before another's old ones, the log says that those are late, with or without `idleAfter`.
+It does not cover a sender that is cut off while the worker is not, or that takes longer to come back. That is what an idle timeout means. And if one sender's fresh events arrive before another's old ones, the log says that those are late, with or without `idleAfter`.
 
 ## Test
 `TimeUnderFaultsTest.whatASenderHeldBackInAnOutageIsNotLate`, with an offline topic and with paused brokers. Both fail without the fix,
 as does `aBrokersClockThatIsAheadMakesNoEventLate`. On real processes, neither first reproduction has a late event now.
+
+## Attacked
+The bug came back if the workers, or all nodes, restarted during the outage: the new owner had seen no trouble, waited only for the timeout, and made a held-back event late.
+
+Now a new owner also waits the 20 s, unless the watermark that it inherits is within three seconds of where idleness would put it. So a planned move of a range that follows the clock costs no more than before.
+After any other change of owner, an idle partition's windows close up to 20 s later. A range that has never had a watermark still waits only for the timeout.
+
+`TimeUnderFaultsTest.whatASenderHeldBackIsNotLateAtAnOwnerThatSawNoOutage` fails without this, and `aPlannedMoveDoesNotLengthenTheWaitForIdleness` guards the cost.

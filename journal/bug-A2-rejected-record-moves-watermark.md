@@ -1,6 +1,6 @@
 # A2. A record that was rejected still moved the watermark
 
-**Fixed.** Rank 1, wrong answer.
+**Open.** Rank 1, wrong answer. A record that the job's function rejects still moves the watermark if its time is at most a minute ahead of its Kafka timestamp, so one record of today makes the rest of a backfill late. Check times in the function that you give to `EventTime.of`, where a `BadRecordException` moves nothing.
 
 ## How it showed
 One record had its time in microseconds. It had no key, or the job's own check threw, so it went to the dead letters. The open window closed at once with a count of 1
@@ -26,3 +26,9 @@ it were accepted. In a backfill, a record with today's time is such a one. A job
 `WrongTimesTest.aRecordWithAMissingOrUndecodableKeyMovesNoWatermark`, `aValueThatCannotBeDecodedMovesNoWatermarkThatGoesByKafkasTimestamps` and
 `aTimeInMicrosecondsThatTheJobRejectsMovesNoWatermark`, and `TimeUnderFaultsTest.aRecordInTheWrongPartitionMovesNoWatermark`. All fail without the fix.
 On real processes, both first reproductions now give a count of 5, one dead letter and no late event.
+
+## Attacked
+The cases above hold. What is not covered is still the bug, so this page is open: `WrongTimesTest.aRecordOfTodayThatTheJobRejectsMakesNoEventOfABackfillLate` is expected to fail.
+
+No fix is possible while the log alone decides the watermark (PR32). The function's verdict needs its key's state, which one range has. If that range alone ignored the record, which events are late
+would depend on where the partition is cut. If every range waited for the verdict, each record would need a round trip between workers, and a blocked range would stop its neighbours.

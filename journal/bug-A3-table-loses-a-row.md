@@ -23,3 +23,7 @@ It does not cover the records between a late change's own time and the watermark
 
 ## Test
 `TableChangesTest`, of which all but `aLateChangeDoesNotReplaceANewerRow` fail without the fix. On real processes the first reproduction now ships all three books to the new address.
+
+## Attacked
+The first reproduction was run again on real processes, and held. `CrowdedInstantsTest` holds `joinAsOf` against a batch computation, with hundreds of changes of one row in a few instants, under moves and crashes.
+That is with Kafka's timestamps; a table with a time field got no new test. The exception to PR32 is now noted beside that promise.

@@ -21,3 +21,11 @@ It does not cover code that makes over 8 MB of 512 small records. A timer that a
 
 ## Test
 `LargeInstantsTest`, whose eight large cases fail without the fix. On real processes the first reproduction now counts all its users.
+
+## Attacked
+`CrowdedInstantsTest` holds `inTimeOrder()` and both joins against a batch computation, on random input whose instants take several calls, with moves and crashes. That held.
+So did an interval join on real processes that began on `6bfbb9f`, with 600 records of one instant kept and 695 waiting, and went on with this build: all 15,840 pairs came once.
+
+The fix had brought a new block. A record was stored under all its own bytes to sort it, so a few records of one instant with 4.5 MB each took a call over its limit.
+Now only the first MiB is used, and a digest for the rest. Records that agree in their first MiB come in the order of that digest, which is still the same in every run.
+`twoRecordsOfOneInstantMayEachBeOverHalfOfWhatACallMayWrite` fails without this. Several records of one instant with over 7 MB each, or 6 MB if they begin with zeros, can still block.

@@ -15,3 +15,6 @@ It costs a refusal: such a job must rename its function's state. A function can 
 
 ## Test
 `NeighboursTest`. Its two refusals fail without the fix. The first reproduction is now refused when the job is built.
+
+## Attacked
+The function was put behind `inTimeOrder()`, and the aggregate's state was given a time to live, in each combination. A function that used the state was refused every time, and one that did not ran as before.

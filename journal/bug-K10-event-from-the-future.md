@@ -1,6 +1,6 @@
 # K10. One event from the future made its partition late for good
 
-**Fixed.** Rank 1, wrong answer.
+**Open.** Rank 1, wrong answer. A record whose Kafka timestamp is from the future is believed if a worker first reads it when that time is near, as after a restart or in a backlog, and the events that were sent in between are then late. Set `message.timestamp.type=LogAppendTime` on inputs whose senders' clocks may be wrong.
 
 ## How it showed
 After one event of the year 2100, all 220 events of 20 other keys went to the late topic, no window came, and the job was healthy.
@@ -29,3 +29,10 @@ Neither can put the watermark more than two minutes in the future. A watermark t
 ## Test
 `WrongTimesTest.anEventFromTheFutureMakesNoOtherLateAndCountsWhenItsTimeComes`, `anEventFromTheFutureExpiresNoState` and `aJobWhoseTimesAllLieAheadIsToldWhyItsWindowsStayOpen`, and
 `TimeUnderFaultsTest.aRecordWhoseKafkaTimestampIsFromTheFutureTooWaitsForAnOperator`. All fail without the fix. On real processes the first reproduction now has no late event and all 200 windows.
+
+## Attacked
+Events up to an hour ahead were sent among crashes, moves and clocks that were up to two hours wrong. No sound event was late or held (`TimeUnderFaultsTest.amongCrashesMovesAndWrongClocksNoSoundEventIsLateOrHeld`).
+
+The wait before a record with a wrong Kafka timestamp does not outlast its owner. If the range moves or its worker restarts once that time is under two minutes away, the record is believed, although `status` had named it.
+`aRecordFromTheFutureMakesNoEventLateThoughItIsReadOnlyWhenItsTimeHasCome` shows that, and is expected to fail. Nothing has been tried. Keeping the held offset in the checkpoint would mend the restart.
+It would not mend a backlog, where such a record looks just like a sound one that old events follow.

@@ -1,6 +1,6 @@
 # K3. A worker's clock that jumped deleted state and fired timers
 
-**Fixed.** Rank 1, lost data.
+**Open.** Rank 1, wrong answer. A jump of a worker's clock no longer does harm, but if the clock has been behind ever since the worker joined, a timer that the job sets from `nowMillis()` fires early once the clock is right. Set such timers from `latestNowMillis()`, or set a machine's clock before you start its worker.
 
 ## How it showed
 A job dropped orders that it had seen in the last hour. Its worker's clock was two hours ahead for five seconds, and all 200 orders then went through a second time.
@@ -22,3 +22,9 @@ It does not cover a timer that a job sets from `nowMillis()` while a clock has b
 ## Test
 `TimeUnderFaultsTest.aClockThatJumpsForAWhileExpiresNoStateAndFiresNoTimer`, in both directions, and `stateThatIsWrittenOnAMachineWhoseClockWasAlwaysWrongLivesItsTime` with a clock that is behind, fail without the fix.
 `JobClockTest` has the brokers' clocks jump too. On real processes the first reproduction now gives the 220 results that are right.
+
+## Attacked
+A new owner whose clock was two hours wrong from its start, in either direction, expired nothing and fired nothing (`TimeUnderFaultsTest.aNewOwnerWhoseClockIsWrongExpiresNoStateAndFiresNoTimer`).
+
+The timer that is not covered does fire early: `aTimerThatIsSetWhileAClockHasAlwaysBeenBehindDoesNotFireEarly` is expected to fail. Nothing has been tried. Two clocks that never agreed need a third,
+such as the controller's, to say which is right.

@@ -17,3 +17,6 @@ An export still has such cells, each with its end, as it must hold the state exa
 
 ## Test
 `ExpiredReadsTest`, for a view and a read by name in both kinds of time. It fails without the fix.
+
+## Attacked
+By reading only, which found no fault. In event time a read goes by the watermark and a call by its own timestamp, so within the lateness a read can still show what a newer event has found expired.

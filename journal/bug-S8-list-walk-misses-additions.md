@@ -15,3 +15,6 @@ It costs a lookup each time that a call opens a list.
 
 ## Test
 `ListWalksTest`, of which five of six cases fail without the fix. The first case is the first reproduction.
+
+## Attacked
+`ListWalksTest.alwaysGoesOnToTheNextElementThatIsLeftWhateverTheCallDoes` holds 300 random mixes of steps, additions and removals against a model, in both directions, with and without a time to live. It found nothing.

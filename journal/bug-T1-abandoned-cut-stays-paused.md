@@ -17,3 +17,7 @@ It does not cover a lone controller that restarts at the same address. If no sav
 
 ## Test
 `AbandonedCutTest`, whose two cases fail without the fix. Seed 13 passes with the fix on the commit that showed it.
+
+## Attacked
+By reading, and by 200 seeds each of `SAVED_ALARMS` and `STOPPED_ALARMS`. Ending a pause cannot make a wrong savepoint, and does not end a stop, which is kept apart.
+The pause of a lone controller that restarts costs time only, and ends by itself. It was left as it is.

@@ -30,5 +30,4 @@ We did not measure these against each other, since only the last is right in eve
   to find the record and use `--force`.
 - A stage with event time decodes each record once more, for the watermark. A skip does not stop that, so it does not help if the codec itself hangs.
 - A savepoint does not carry skips. A job that starts from one before the record is blocked on it again.
-- If a timer's owner dies between the commit and its next heartbeat, that skip is never logged as spent. It keeps one of the 256 places for standing
-  remedies, and would skip one more timer with the same key, time and tag.
+- If a timer's owner died between the commit and its next heartbeat, that skip was never spent. [That is fixed](bug-K38-timer-skip-never-spent.md).

@@ -104,7 +104,17 @@ public final class Codecs {
 
         @Override
         public byte[] encode(String value) {
-            return value.getBytes(StandardCharsets.UTF_8);
+            byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
+            // Java writes half a surrogate pair as a question mark, which would make one key of two.
+            for (byte next : bytes) {
+                if (next == '?') {
+                    if (!new String(bytes, StandardCharsets.UTF_8).equals(value)) {
+                        throw new BadRecordException("a string has half a surrogate pair, which UTF-8 cannot hold");
+                    }
+                    break;
+                }
+            }
+            return bytes;
         }
 
         @Override

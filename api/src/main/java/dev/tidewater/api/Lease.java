@@ -18,14 +18,16 @@ record Lease(Ttl ttl, String tag, @Nullable Context context, long readMillis) {
                 : context.timers().nowMillis();
     }
 
-    /** When something that is written now expires. An event that is out of order never shortens a life. */
+    /** When something that is written now expires. In event time the write may be out of order, and must not shorten a life. */
     long renew(@Nullable Stamped<?> earlier) {
         long lifetime = ttl.lifetime().toMillis();
         long start = context == null || ttl.domain() == Timer.Domain.EVENT_TIME
                 ? nowMillis()
                 : context.timers().latestNowMillis();
         long end = Math.min(start, Long.MAX_VALUE - lifetime) + lifetime;
-        return earlier == null ? end : Math.max(end, earlier.endMillis());
+        return earlier == null || ttl.domain() == Timer.Domain.PROCESSING_TIME
+                ? end
+                : Math.max(end, earlier.endMillis());
     }
 
     long after(long millis) {

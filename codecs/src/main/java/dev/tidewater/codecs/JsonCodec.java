@@ -32,7 +32,7 @@ public final class JsonCodec<T> implements Codec<T> {
 
     /**
      * Unknown fields are ignored, and a missing field is null. A record is bad if a primitive field is missing, a field
-     * is repeated, a number is quoted or would be rounded, text follows the value, or the type's constructor throws.
+     * is repeated, a number is quoted, would be rounded or is too large for its type, text follows the value, or the type's constructor throws.
      */
     public static <T> JsonCodec<T> of(Class<T> type) {
         return of(type, STRICT);
@@ -79,8 +79,8 @@ public final class JsonCodec<T> implements Codec<T> {
     @Override
     public T decode(byte[] bytes, int offset, int length) {
         T value;
-        try {
-            value = reader.readValue(bytes, offset, length);
+        try (FittingNumbers parser = new FittingNumbers(reader.createParser(bytes, offset, length))) {
+            value = reader.readValue(parser);
         } catch (InvalidDefinitionException e) {
             // The fault is the job's, and would send every record to the dead letters.
             throw new IllegalStateException("Jackson cannot build a " + type.getName(), e);

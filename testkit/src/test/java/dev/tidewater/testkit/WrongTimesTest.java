@@ -14,6 +14,7 @@ import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.flow.Aggregate;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.Windows;
+import dev.tidewater.engine.KnownBug;
 import java.time.Duration;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
@@ -113,6 +114,17 @@ class WrongTimesTest {
         assertThat(job.state("in", "ann", count)).isEqualTo(2);
         assertThat(job.state("in", "bob", count)).isEqualTo(2);
         assertThat(job.takeRejects("bad")).hasSize(1);
+    }
+
+    @Test
+    void aRecordOfTodayThatTheJobRejectsMakesNoEventOfABackfillLate() {
+        JobHarness job = counting(BY_FIELD, millis -> millis < NOW, Disruption.NONE);
+
+        in(job).send("eve", NOW).send("ann", NOW - DAY);
+
+        assertThat(job.takeRejects("bad")).hasSize(1);
+        int late = job.takeRejects("late").size();
+        KnownBug.expectFailure("A2", "but was: 1", () -> assertThat(late).isZero());
     }
 
     private static void assertThatGoodEventsCount(JobHarness job) {

@@ -9,6 +9,9 @@ import dev.tidewater.api.Scan;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
 import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -64,6 +67,9 @@ final class TimeOrder<K, V> implements Operator<K, V> {
 
     private static final int MOST_ITEMS_PER_CALL = 512;
     private static final int MOST_BYTES_PER_CALL = 256 << 10;
+
+    /** A record is written under its rank, so a whole large one would take a call over what it may write. */
+    private static final int MOST_RANK_BYTES = 1 << 20;
 
     /** Stands for the count of an instant that takes several calls. No more of its records can arrive. */
     private static final long SORTING = -1;
@@ -217,11 +223,27 @@ final class TimeOrder<K, V> implements Operator<K, V> {
                 : waiting.valueCodec().encode(value);
     }
 
+    /** A digest stands for the rest, so that the order still depends on the records alone. */
+    private static byte[] shortened(byte[] rank) {
+        if (rank.length <= MOST_RANK_BYTES) {
+            return rank;
+        }
+        try {
+            byte[] digest = MessageDigest.getInstance("SHA-256").digest(rank);
+            return ByteBuffer.allocate(MOST_RANK_BYTES + digest.length)
+                    .put(rank, 0, MOST_RANK_BYTES)
+                    .put(digest)
+                    .array();
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("every Java has SHA-256", e);
+        }
+    }
+
     /** Sorts by time, rank and arrival. A rank ends with two zeros, and a zero within it is followed by a one. */
     private byte[] sortKeyOf(Map.Entry<Position, V> entry) {
         ByteArrayOutputStream out = new ByteArrayOutputStream();
         out.writeBytes(Codecs.LONG.encode(entry.getKey().millis()));
-        for (byte next : rankOf(entry.getValue())) {
+        for (byte next : shortened(rankOf(entry.getValue()))) {
             out.write(next);
             if (next == 0) {
                 out.write(1);

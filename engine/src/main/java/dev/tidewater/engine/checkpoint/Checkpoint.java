@@ -24,6 +24,7 @@ import java.util.stream.Stream;
  * @param layers newest first
  * @param spans oldest first
  * @param readEnds what its owners have seen of the partition, at or beyond the offset. There are none until something has been read
+ * @param skippedTimers the nonces of the latest skips of timers that this state reflects, which no owner may use again
  */
 public record Checkpoint(
         @Field(1) Epoch epoch,
@@ -33,7 +34,11 @@ public record Checkpoint(
         @Field(5) List<Lead> leads,
         @Field(6) List<Layer> layers,
         @Field(7) List<Span> spans,
-        @Field(8) List<ReadEnd> readEnds) {
+        @Field(8) List<ReadEnd> readEnds,
+        @Field(30) List<Long> skippedTimers) {
+    /** As many as can stand at once. */
+    private static final int MOST_SKIPPED_TIMERS = 256;
+
     /** At offsets that nobody has read up to. */
     public Checkpoint(
             Epoch epoch,
@@ -43,7 +48,7 @@ public record Checkpoint(
             List<Lead> leads,
             List<Layer> layers,
             List<Span> spans) {
-        this(epoch, range, offset, watermark, leads, layers, spans, List.of());
+        this(epoch, range, offset, watermark, leads, layers, spans, List.of(), List.of());
     }
 
     public static Checkpoint empty(Epoch epoch, Range range, long offset) {
@@ -81,20 +86,44 @@ public record Checkpoint(
                     .forEach(span -> spans.add(span.narrowedTo(bounds)));
         }
         return new Checkpoint(epoch, range, offset, watermark, leads, layers, spans)
-                .withReadEnds(predecessors.stream().flatMap(part -> part.readEnds.stream()));
+                .withReadEnds(predecessors.stream().flatMap(part -> part.readEnds.stream()))
+                .afterSkipping(predecessors.stream()
+                        .flatMap(part -> part.skippedTimers.stream())
+                        .toList());
     }
 
     /** The same state, with more input behind it. */
     public Checkpoint advancedTo(long newOffset, long newWatermark) {
         List<Lead> ahead =
                 leads.stream().filter(lead -> lead.offset() > newOffset).toList();
-        return new Checkpoint(epoch, range, newOffset, newWatermark, ahead, layers, spans)
-                .withReadEnds(readEnds.stream());
+        return new Checkpoint(
+                epoch,
+                range,
+                newOffset,
+                newWatermark,
+                ahead,
+                layers,
+                spans,
+                ReadEnd.from(newOffset, readEnds.stream()),
+                skippedTimers);
     }
 
     /** In place of those that it has. Any that its offset has passed are left out. */
     public Checkpoint withReadEnds(Stream<ReadEnd> ends) {
-        return new Checkpoint(epoch, range, offset, watermark, leads, layers, spans, ReadEnd.from(offset, ends));
+        return new Checkpoint(
+                epoch, range, offset, watermark, leads, layers, spans, ReadEnd.from(offset, ends), skippedTimers);
+    }
+
+    /** @param nonces of skips of timers that have been used */
+    public Checkpoint afterSkipping(List<Long> nonces) {
+        if (nonces.isEmpty()) {
+            return this;
+        }
+        List<Long> all = Stream.concat(skippedTimers.stream(), nonces.stream())
+                .distinct()
+                .toList();
+        List<Long> latest = List.copyOf(all.subList(Math.max(0, all.size() - MOST_SKIPPED_TIMERS), all.size()));
+        return new Checkpoint(epoch, range, offset, watermark, leads, layers, spans, readEnds, latest);
     }
 
     /** Adds commits of this epoch to the lineage. */
@@ -107,7 +136,15 @@ public record Checkpoint(
 
     public Checkpoint withLineage(List<Layer> newLayers, List<Span> newSpans) {
         return new Checkpoint(
-                epoch, range, offset, watermark, leads, List.copyOf(newLayers), List.copyOf(newSpans), readEnds);
+                epoch,
+                range,
+                offset,
+                watermark,
+                leads,
+                List.copyOf(newLayers),
+                List.copyOf(newSpans),
+                readEnds,
+                skippedTimers);
     }
 
     /** Its slice in order, cut wherever the offset or the watermark may differ. */
@@ -140,7 +177,7 @@ public record Checkpoint(
                 .orElseThrow();
         List<Lead> ahead =
                 moved.stream().filter(segment -> segment.offset() > lowest).toList();
-        return new Checkpoint(epoch, range, lowest, highestThere, ahead, layers, spans);
+        return new Checkpoint(epoch, range, lowest, highestThere, ahead, layers, spans).afterSkipping(skippedTimers);
     }
 
     /** The next input offset for one key. */

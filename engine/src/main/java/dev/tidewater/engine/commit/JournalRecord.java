@@ -48,7 +48,8 @@ public sealed interface JournalRecord {
             @Field(2) long offset,
             @Field(3) long watermark,
             @Field(4) byte[] groups,
-            @Field(5) List<ReadEnd> readEnds) {}
+            @Field(5) List<ReadEnd> readEnds,
+            @Field(30) List<Long> skippedTimers) {}
 
     /**
      * Output records for one partition. Sequences here never wrap; Kafka gets their low 31 bits.

@@ -108,6 +108,7 @@ public final class InputQueue {
         clear();
         start = checkpoint;
         rule = watermarkRule.orElse(null);
+        watermarkRule.ifPresent(it -> it.onStart(checkpoint.watermark()));
         readOffset = checkpoint.offset();
         readEnds = new ReadEnds(checkpoint.readEnds());
         readWatermark = checkpoint.watermark();

@@ -19,6 +19,9 @@ public final class BoundedLateness implements WatermarkRule {
     /** After an outage, senders get this long to come back. librdkafka pauses for up to 12 s between attempts. */
     private static final long RECONNECT_NANOS = Duration.ofSeconds(20).toNanos();
 
+    /** A watermark that was this near the time of day when its range moved shows that no outage came just before. */
+    private static final long FRESH_MILLIS = 3_000;
+
     /** So many in a row are more likely the job's usual input than a slip of one clock. */
     private static final int MANY_DOUBTFUL = 10;
 
@@ -26,6 +29,7 @@ public final class BoundedLateness implements WatermarkRule {
     private final long latenessMillis;
     private final Timestamps timestamps;
     private final FutureRecords future;
+    private long inheritedWatermark = NONE;
     private boolean quiet;
     private long quietSinceNanos;
     private boolean interrupted;
@@ -37,6 +41,11 @@ public final class BoundedLateness implements WatermarkRule {
         this.latenessMillis = time.lateness().toMillis();
         this.timestamps = timestamps;
         this.future = future;
+    }
+
+    @Override
+    public void onStart(long watermark) {
+        inheritedWatermark = watermark;
     }
 
     @Override
@@ -56,6 +65,13 @@ public final class BoundedLateness implements WatermarkRule {
 
     @Override
     public long atEnd(long askedMillis, long answeredNanos) {
+        if (inheritedWatermark != NONE && askedMillis >= EventTime.FIRST_REAL_MILLIS) {
+            // A new owner has not seen what became of the last, which an outage of Kafka may have ended.
+            if (inheritedWatermark < behind(askedMillis - FRESH_MILLIS)) {
+                onInterruption(answeredNanos);
+            }
+            inheritedWatermark = NONE;
+        }
         Duration timeout = time.idleTimeout();
         quietSinceNanos = quiet ? quietSinceNanos : answeredNanos;
         quiet = true;

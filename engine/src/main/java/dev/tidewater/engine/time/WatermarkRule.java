@@ -11,6 +11,9 @@ public interface WatermarkRule {
     /** Says that the range must not read past a record for now. {@link #problem} has the reason. */
     long HOLD = Long.MAX_VALUE;
 
+    /** Tells the watermark with which the last owner left the range. */
+    default void onStart(long watermark) {}
+
     /** A watermark that holds after this record, or {@link #HOLD}. */
     long after(Records records, int index);
 

@@ -5,6 +5,7 @@ import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.commit.Evidence;
 import dev.tidewater.engine.commit.FenceCheck;
 import dev.tidewater.engine.commit.JournalRecord.Commit;
@@ -107,6 +108,25 @@ class HeldBackOutputTest {
         assertThat(copies).isOne();
         assertThat(worker.backlogBytes()).isZero();
         assertThat(worker.problem()).isEmpty();
+    }
+
+    @Test
+    void aBatchThatWasStampedByABrokerWhoseClockIsFarAheadIsNotTakenTwice() {
+        Log log = log(workerLoop);
+        long aheadMillis = LongAbsence.DURATION_NANOS / MILLIS;
+        Log misled = (Log) Proxy.newProxyInstance(
+                Log.class.getClassLoader(),
+                new Class<?>[] {Log.class},
+                (_, method, args) -> method.getName().equals("nowMillis")
+                        ? log.nowMillis() + aheadMillis
+                        : method.invoke(log, args));
+        Publisher worker = workerWhoseCommitCounted(ports(workerLoop, misled), FENCED);
+        Runnable mend = world.weather().holdBackRequests(workerLoop.host());
+        worker.add(commit);
+
+        finishAndForgetBefore(mend);
+
+        KnownBug.expectFailure("K29", "but was: 2", () -> assertThat(copies).isOne());
     }
 
     private void finishAndForgetBefore(Runnable release) {

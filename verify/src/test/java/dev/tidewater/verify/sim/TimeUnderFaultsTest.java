@@ -10,6 +10,7 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.Ttl;
 import dev.tidewater.api.ValueSpec;
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
@@ -21,6 +22,7 @@ import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.verify.sim.clients.Operator;
 import dev.tidewater.verify.sim.cluster.Cluster;
+import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.cluster.Scenario;
 import dev.tidewater.verify.sim.world.Dice;
 import dev.tidewater.verify.sim.world.Timeline;
@@ -31,6 +33,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -170,6 +173,122 @@ class TimeUnderFaultsTest {
         assertThat(problems()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whatASenderHeldBackIsNotLateAtAnOwnerThatSawNoOutage(boolean allRestart) {
+        start(() -> timed(byField().idleAfter(Duration.ofSeconds(5))), 0);
+        send("ann", now());
+        runSeconds(10);
+        long madeMillis = now();
+
+        Runnable mend = cluster.kafka().takeOffline("in");
+        List<Machine> dying = allRestart ? cluster.machines() : cluster.workers();
+        dying.forEach(Machine::kill);
+        runSeconds(10);
+        mend.run();
+        dying.forEach(cluster::boot);
+        runSeconds(15);
+        send("ann", madeMillis);
+        runSeconds(5);
+        assertThat(published).containsExactly("out ann", "out ann");
+
+        runSeconds(30);
+        send("ann", madeMillis + 1);
+        runSeconds(2);
+        assertThat(published).as("once the partition is really idle").endsWith("late ann");
+    }
+
+    @Test
+    void aPlannedMoveDoesNotLengthenTheWaitForIdleness() {
+        start(() -> timed(byField().idleAfter(Duration.ofSeconds(2))), 0);
+        cluster.ensureWorkers(2);
+        runSeconds(10);
+        operator.client().command(new Command.Rescale(2), _ -> {});
+        runSeconds(12);
+        assertThat(status().workers().stream().filter(worker -> !worker.ranges().isEmpty()))
+                .hasSize(2);
+
+        IntStream.range(0, 20).forEach(i -> send("k" + i, now() - 6_000));
+        runSeconds(2);
+
+        assertThat(published).hasSize(20).allMatch(result -> result.startsWith("late"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {2 * HOUR, -2 * HOUR})
+    void aNewOwnerWhoseClockIsWrongExpiresNoStateAndFiresNoTimer(long skewMillis) {
+        start(TimeUnderFaultsTest::dropsRepeats, 0);
+        send("ann", now());
+        runSeconds(1);
+
+        cluster.onWorkerStart((machine, _) -> machine.loop().setWallSkewMillis(skewMillis));
+        cluster.workers().forEach(Machine::kill);
+        send("ann", now());
+        cluster.workers().forEach(cluster::boot);
+        runSeconds(20);
+        send("bob", now());
+        runSeconds(2);
+
+        assertThat(published).containsExactly("out ann", "out bob");
+    }
+
+    /** The simulator's own jobs end their time with events from the future, so they cannot run with this default. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void amongCrashesMovesAndWrongClocksNoSoundEventIsLateOrHeld(long seed) {
+        start(() -> timed(byField()), 0);
+        Random random = new Random(seed);
+        List<String> expected = new ArrayList<>();
+        for (int i = 0; i < 60; i++) {
+            cluster.ensureWorkers(2);
+            Machine worker = cluster.workers().get(random.nextInt(2));
+            switch (random.nextInt(6)) {
+                case 0 -> {
+                    worker.kill();
+                    cluster.boot(worker);
+                }
+                case 1 -> operator.client().command(new Command.Rescale(1 + random.nextInt(2)), _ -> {});
+                case 2, 3 -> worker.loop().setWallSkewMillis(random.nextLong(-2 * HOUR, 2 * HOUR));
+                default -> send("k" + i, now() + random.nextLong(61_000, HOUR));
+            }
+            send("sound" + i, now() - random.nextInt(2_000));
+            expected.add("out sound" + i);
+            runSeconds(1 + random.nextInt(3));
+        }
+        runSeconds(30);
+
+        assertThat(published.stream().filter(result -> !result.startsWith("out k")))
+                .containsExactlyInAnyOrderElementsOf(expected);
+    }
+
+    @Test
+    void aRecordFromTheFutureMakesNoEventLateThoughItIsReadOnlyWhenItsTimeHasCome() {
+        start(() -> timed(byField()), 0);
+        produce(scenario.partitionOf("ann"), "ann", now() + 130_000, now() + 130_000);
+        send("ann", now());
+        runSeconds(20);
+        assertThat(published).isEmpty();
+
+        cluster.workers().forEach(Machine::kill);
+        cluster.workers().forEach(cluster::boot);
+        runSeconds(20);
+
+        KnownBug.expectFailure("K10", "late ann", () -> assertThat(published).doesNotContain("late ann"));
+    }
+
+    @Test
+    void aTimerThatIsSetWhileAClockHasAlwaysBeenBehindDoesNotFireEarly() {
+        start(TimeUnderFaultsTest::dropsRepeats, -2 * HOUR);
+        send("ann", now());
+        runSeconds(1);
+
+        setWorkersClocks(0);
+        runSeconds(5);
+
+        KnownBug.expectFailure(
+                "K3", "the timer of ann", () -> assertThat(published).containsExactly("out ann"));
+    }
+
     private static Stage.Builder<String, Long> source() {
         return Job.reading("in", Codecs.STRING, Codecs.LONG).deadLetters("bad").writing(OUT);
     }
@@ -230,10 +349,14 @@ class TimeUnderFaultsTest {
     }
 
     private List<String> problems() {
+        return status().problems();
+    }
+
+    private JobStatus status() {
         List<Result<JobStatus>> answers = new ArrayList<>();
         operator.client().status(answers::add);
         runSeconds(1);
-        return ((Result.Ok<JobStatus>) answers.getFirst()).value().problems();
+        return ((Result.Ok<JobStatus>) answers.getFirst()).value();
     }
 
     private void setWorkersClocks(long skewMillis) {

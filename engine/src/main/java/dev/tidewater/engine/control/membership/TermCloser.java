@@ -142,7 +142,8 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
         for (JournalRecord.Section section : commit.sections()) {
             Checkpoint checkpoint = Objects.requireNonNull(checkpoints.get(section.epoch()))
                     .advancedTo(section.offset(), section.watermark())
-                    .withReadEnds(section.readEnds().stream());
+                    .withReadEnds(section.readEnds().stream())
+                    .afterSkipping(section.skippedTimers());
             Span span = new Span(
                     commit.term(),
                     section.epoch(),

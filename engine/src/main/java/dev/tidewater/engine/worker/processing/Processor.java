@@ -28,6 +28,7 @@ import dev.tidewater.engine.worker.committing.CommitDraft;
 import dev.tidewater.engine.worker.committing.Rejects;
 import dev.tidewater.engine.worker.vitals.Pulse;
 import dev.tidewater.engine.worker.vitals.Sampler;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -58,6 +59,10 @@ public final class Processor {
     private final ChangedCells changes;
     private final @Nullable RangeTimers timers;
     private final int[] nextHashes = new int[EVENTS_PER_CLOCK_READING];
+
+    /** The nonces of the skips of timers since the last commit was sealed. */
+    private final List<Long> skippedTimers = new ArrayList<>();
+
     private Checkpoint sealed;
     private Checkpoint counted;
     private boolean stopped;
@@ -87,6 +92,7 @@ public final class Processor {
         this.load = new LoadMeter(start.range().slice(), loop.nanos());
         this.counted = start;
         this.blockage = new Blockage(workshop.facilities(), start);
+        workshop.skips().onInherited(start.skippedTimers());
     }
 
     public RangeState state() {
@@ -151,7 +157,11 @@ public final class Processor {
         if (offset == sealed.offset() && watermark == sealed.watermark() && changes.isEmpty() && !firstSight) {
             return Optional.empty();
         }
-        sealed = sealed.advancedTo(offset, watermark).withReadEnds(readEnds.stream());
+        List<Long> skipped = List.copyOf(skippedTimers);
+        skippedTimers.clear();
+        sealed = sealed.advancedTo(offset, watermark)
+                .withReadEnds(readEnds.stream())
+                .afterSkipping(skipped);
         byte[] groups = changes.drain();
         if (groups.length > 0) {
             workshop.facilities().shelf().uploadPace().onChanges(groups.length);
@@ -162,7 +172,7 @@ public final class Processor {
             counted = counted.advancedTo(offset, watermark);
             tally.commitsBeforeLanding += beforeLanding ? 1 : 0;
         });
-        return Optional.of(new JournalRecord.Section(sealed.epoch(), offset, watermark, groups, readEnds));
+        return Optional.of(new JournalRecord.Section(sealed.epoch(), offset, watermark, groups, readEnds, skipped));
     }
 
     /** As of the last commit sealed. */
@@ -373,7 +383,7 @@ public final class Processor {
                         workshop.stages().of(sealed.range().partition()).stage().onTimer())
                 .flatMap(function -> function.successorOf(due.timer()))
                 .ifPresent(next -> own.write(key, next, true));
-        workshop.skips().onTimerSkipped(site, workshop.committer());
+        skippedTimers.addAll(workshop.skips().onTimerSkipped(site, workshop.committer()));
         return true;
     }
 

@@ -5,9 +5,11 @@ import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.HungCall;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.worker.committing.Committer;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -26,6 +28,9 @@ public final class Skips {
     /** A job may set the same timer again, and that one is to fire. The value is whether the skip's commit counts. */
     private final Map<Long, Boolean> usedOnTimers = new TreeMap<>();
 
+    /** What earlier owners used, and may not have lived to report. An assignment with such a skip may come later than the range. */
+    private final Set<Long> inherited = new HashSet<>();
+
     public void update(List<AppliedRemedy> remedies, List<HungCall> hung) {
         hungCalls = hung;
         standing = remedies.stream()
@@ -36,7 +41,14 @@ public final class Skips {
 
     /** The nonces of the skips of timers that have been committed, until the controller has logged them as spent. */
     public List<Long> skippedTimers() {
-        return usedOnTimers.keySet().stream().filter(usedOnTimers::get).toList();
+        return standing.stream()
+                .map(AppliedRemedy::nonce)
+                .filter(nonce -> usedOnTimers.getOrDefault(nonce, false) || inherited.contains(nonce))
+                .toList();
+    }
+
+    void onInherited(List<Long> nonces) {
+        inherited.addAll(nonces);
     }
 
     /** It nearly always is, and then an event costs only this check. */
@@ -66,17 +78,21 @@ public final class Skips {
                 .reduce((_, later) -> later);
     }
 
-    void onTimerSkipped(CallSite site, Committer committer) {
-        for (AppliedRemedy applied : ordersFor(site).toList()) {
-            usedOnTimers.put(applied.nonce(), false);
-            committer.afterNextCommit(() -> usedOnTimers.replace(applied.nonce(), true));
+    /** Returns the nonces that this uses, for the commit that deletes the timer. */
+    List<Long> onTimerSkipped(CallSite site, Committer committer) {
+        List<Long> nonces = ordersFor(site).map(AppliedRemedy::nonce).toList();
+        for (long nonce : nonces) {
+            usedOnTimers.put(nonce, false);
+            committer.afterNextCommit(() -> usedOnTimers.replace(nonce, true));
         }
+        return nonces;
     }
 
     private Stream<AppliedRemedy> ordersFor(CallSite site) {
         return standing.stream()
                 .filter(applied -> applied.remedy() instanceof Remedy.SkipRecord skip
                         && skip.site().equals(site)
-                        && !usedOnTimers.containsKey(applied.nonce()));
+                        && !usedOnTimers.containsKey(applied.nonce())
+                        && !inherited.contains(applied.nonce()));
     }
 }
