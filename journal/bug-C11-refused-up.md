@@ -14,3 +14,6 @@ or a directory that an earlier build left in that state. There, set `savepoint` 
 
 ## Test
 `LocalClusterIT.comesBackAtAnotherSizeWithEveryWorkersDiskWiped` now meets that refusal before its `up`. In the first reproduction both later starts now succeed.
+
+## Attacked
+With the fix taken out, the test in `LocalClusterIT` fails at the `up` that follows the refusal.

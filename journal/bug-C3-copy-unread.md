@@ -21,8 +21,13 @@ if the topic has lost its beginning. The copy checks the savepoint's leader epoc
 The input is now read two or three times, with one request in flight to each broker of the new topic. The command gets a heap of 2 GB, for a few hundred bytes for each key that has moved,
 and needs the right to describe both topics' settings. No format has changed.
 
-It cannot see that a second producer's later record has both the older partition and the earlier timestamp. It does not stop an operator from starting on a copy that failed halfway.
+It cannot see that a second producer's later record has both the older partition and the earlier timestamp.
 
 ## Test
 `UnreadMergeTest` has the first case, which fails with a merge by timestamps alone, and the rules for the new topic. `ChangingInputIT` meets two refusals on real Kafka.
 `StopAtSavepointTest.aFreshInputThatHasLostItsBeginningIsRefused` covers the start. On real processes the first reproduction, with `--stop` added, now has no key out of order, and the other two are refused before anything is copied.
+
+## Attacked
+A job could be started on a copy that had failed halfway, still ran or had been refused, and it then lacked the other records in silence. The copy now keeps a note in the store from when it has found the topic empty until it has succeeded, so it needs to write there.
+A start with `--fresh-input` on that topic is refused meanwhile, unless it has `--skip-lost-input`. `StopAtSavepointTest.aFreshInputWhoseCopyHasNotFinishedIsRefused` fails without that, and `ChangingInputIT` sees the note come and go.
+The note belongs to one savepoint, so a start from another savepoint on that copy is not refused. The merge was read again, and no fault was found.

@@ -1,6 +1,6 @@
 # K13. On a Kafka that was made again, the job starts empty beside its own files
 
-**Open.** Rank 2, lost data. If its Kafka cluster is replaced by one with another id, or `--bootstrap` is wrong, the job starts with no state and is healthy. Leave `--partitions` out of the controllers' configuration once the job exists, and start on a new Kafka with `--from-savepoint`.
+**Fixed.** Rank 2, lost data.
 
 ## How it showed
 On real processes, the count that should have been 11 was 1. With the same cluster id the start was refused. The old files stay in the store.
@@ -9,7 +9,9 @@ On real processes, the count that should have been 11 was 1. With the same clust
 `EarlierJobs.judge` takes a marker of the job's name from another cluster id for a neighbour's.
 
 ## Fix
-Nothing has been tried yet. Refuse there too, until the operator names that instance as abandoned or as a neighbour.
+A controller refuses to create a job while the store has a marker of its name from any Kafka. `--from-savepoint` and `--abandon-job` lead on, as they do on the same Kafka.
+Running jobs are not affected. The cost is that a new job needs `--abandon-job` to share a store with a neighbour of the same name, as does a new local cluster or benchmark that is given a store which an earlier one has used.
+It cannot help if the store is new too.
 
 ## Test
-`KafkaLossesTest.aJobDoesNotStartEmptyBesideItsFilesOnAKafkaThatWasMadeAgain`, in the simulator, is expected to fail. Its control, on the same Kafka, passes.
+`KafkaLossesTest.aJobDoesNotStartEmptyBesideItsFilesOnAKafkaThatWasMadeAgain` failed before the fix, and now takes the way out too. In the first reproduction the start is refused, and nothing is published.

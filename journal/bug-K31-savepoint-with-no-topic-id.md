@@ -1,6 +1,6 @@
 # K31. A savepoint with no topic id is restored on any topic of that name
 
-**Open.** Rank 2, wrong answer. A savepoint of 0.1, or one that was imported without `--bootstrap`, is restored at its offsets even on another topic of the same name, whose first records are then skipped. Import with `--bootstrap`, and give `--fresh-input` if the topic has been created again.
+**Fixed.** Rank 2, wrong answer.
 
 ## How it showed
 It was found by reading, and the simulator confirms it: of three records in the new topic, the job counted only the last.
@@ -9,7 +9,8 @@ It was found by reading, and the simulator confirms it: of three records in the 
 `StageStart` refuses a topic only if its id contradicts the saved one, or if it lacks a saved offset.
 
 ## Fix
-Nothing has been tried yet. Refuse such a savepoint unless a flag says that the topic is the same, and require `--bootstrap` for an import.
+A savepoint that has no id for an input is refused until the operator says which topic that is, with `--same-input` or `--fresh-input`. One whose offsets are all 0 needs neither, since it skips nothing.
+So a restore from 0.1, or from an import without `--bootstrap`, needs one more option. The operator's word cannot be checked. Timestamps could not decide it, since producers choose them.
 
 ## Test
-`StoredStateTest.aSavepointWithNoTopicIdIsNotRestoredUnaskedOnAnotherTopic`, in the simulator, is expected to fail. Its control, with an id, is refused.
+`StoredStateTest.aSavepointWithNoTopicIdIsNotRestoredUnaskedOnAnotherTopic` failed before the fix. `aSavepointWithNoTopicIdIsRestoredOnAnOperatorsWord` and `OldSavepointsTest`, with real savepoints of 0.1, take the way on.

@@ -1,6 +1,6 @@
 # R5. An import that lacks part of its input is called complete
 
-**Open.** Rank 2, lost data. An import whose shards were each given only a part of the input, or that lacks a file of an export, is called complete without those keys. Give every shard all the input, and export the result to compare its count of cells with the source's.
+**Fixed.** Rank 2, lost data.
 
 ## How it showed
 On real processes, two shards were each given half of 2,000 keys, and the savepoint was complete with 1,023. An export in three files was imported without the first, and was complete with 993.
@@ -9,7 +9,11 @@ On real processes, two shards were each given half of 2,000 keys, and the savepo
 `ImportedShards` compares only the inputs and the schema. `ExportFiles` lets an end without a header pass, and never reads its count of cells.
 
 ## Fix
-Nothing has been tried yet. Every shard sees every key, so keep their number and a sum of their hashes in its manifest, and compare them. Refuse an end without a header, and another number of cells unless an option says that the export was edited.
+Each shard leaves a note of how many keys or lines it was given, the sum of their keys' hashes, and its watermark. `finish-import` refuses shards whose notes differ.
+An import also refuses an export's end without its header, and another number of cells than that end gives. Whoever adds or removes lines must now correct that number, which the refusal states.
+
+It costs one small object for each shard until the import is finished, and one hash for each line. Shards of an earlier build cannot be joined with those of this one.
+Files that have neither a header nor an end, as hand-written ones do, say nothing of how many there should be.
 
 ## Test
-Two tests of `ImportTest` are expected to fail: `shardsThatWereGivenDifferentKeysAreNotJoined` and `anExportThatLacksItsFirstFileIsRefused`.
+`ImportTest.shardsThatWereGivenDifferentKeysAreNotJoined` and `anExportThatLacksItsFirstFileIsRefused` failed before the fix, and `anExportThatLacksAFileInTheMiddleIsRefused` is new. The first reproduction now has all its partial imports refused.

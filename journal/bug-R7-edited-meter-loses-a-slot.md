@@ -1,6 +1,6 @@
 # R7. Editing a meter of 0.1 in an export drops its newest slot
 
-**Open.** Rank 2, wrong answer. If you edit and import a meter that has had no event since 0.1, it loses its newest slot, and its sums stay wrong for good. Edit only meters whose slot to migrate is null in the export; one event makes it so.
+**Fixed.** Rank 2, wrong answer.
 
 ## How it showed
 On real processes, two meters had the same three slots, and only `late` was changed for one of them. Its next bill had two slots, and its sums for the day and the month never came back to the other's.
@@ -9,7 +9,8 @@ On real processes, two meters had the same three slots, and only `late` was chan
 `MeterCodec.decode` puts that slot into `slotToMigrate`, which the export shows and the import binds, but which `encode` does not write. The import does not check that an edited value comes back as it was given.
 
 ## Fix
-Nothing has been tried yet. Encode `slotToMigrate` when it is there, and clear it in `FirstVersion.migrate`. Have the import refuse an edited value that does not survive its codec.
+The codec writes that slot, in the layout of 0.1, for as long as the meter has it, and the migration clears it. No other meter's bytes change, and the buffer for encoding one is 30 bytes larger.
+The import still trusts a job's codec to write all that it reads. Until a meter's next event, a read of its `slots` still lacks that slot.
 
 ## Test
-`EditedMeterTest` is expected to fail. It is among the tests of `node`, since those of `examples` do not have `KnownBug`.
+`EditedMeterTest` failed before the fix. In the first reproduction the edited meter and the other now have the same bills and sums.

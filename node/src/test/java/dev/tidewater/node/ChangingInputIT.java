@@ -231,11 +231,13 @@ class ChangingInputIT {
         Run refusedCopy = Run.tidewater(copy.toArray());
         assertThat(refusedCopy.exitCode()).isNotZero();
         assertThat(refusedCopy.output()).contains(losses).contains("--skip-lost-input");
+        assertThat(notesOfUnfinishedCopies()).isOne();
         assertThat(Run.tidewater(Stream.concat(copy.stream(), Stream.of("--skip-lost-input"))
                                 .toArray())
                         .succeeds())
                 .contains(losses)
                 .contains("Copied " + 2 * KEYS + " records");
+        assertThat(notesOfUnfinishedCopies()).isZero();
 
         List<String> restore = List.of(with(
                 where,
@@ -257,6 +259,14 @@ class ChangingInputIT {
             third.upCold((Object[]) with(restore, "--name=third", "--skip-lost-input"))
                     .succeeds();
             awaitCountsThrough(17);
+        }
+    }
+
+    private long notesOfUnfinishedCopies() throws IOException {
+        try (Stream<Path> files = Files.list(cluster.directory().resolve("store"))) {
+            return files.map(Path::toString)
+                    .filter(name -> name.contains(lastSavepoint) && name.endsWith(".copying"))
+                    .count();
         }
     }
 

@@ -87,7 +87,7 @@ class ImportIT {
             Path file = Files.writeString(directory.resolve("state.jsonl"), export);
             Run.tidewater("savepoint", "import", file, jar, store, "--partitions=3", "--start=exported", "--id=again")
                     .succeeds();
-            Run.tidewater(
+            String latest = Run.tidewater(
                             "savepoint",
                             "import",
                             file,
@@ -95,10 +95,12 @@ class ImportIT {
                             store,
                             "--partitions=3",
                             "--start=latest",
-                            "--id=latest",
                             "--bootstrap=" + kafka.bootstrap())
-                    .succeeds();
-            for (String id : List.of("again", "latest")) {
+                    .succeeds()
+                    .lines()
+                    .toList()
+                    .getLast();
+            for (String id : List.of("again", latest)) {
                 assertThat(stateIn(cluster.run("savepoint", "export", id).succeeds()))
                         .isEqualTo(stateIn(export));
             }

@@ -199,33 +199,38 @@ class LocalClusterBugsIT {
         Path store = directory.resolve("imports");
         Path nothing = Files.createFile(directory.resolve("nothing.jsonl"));
         long records = recordsIn("lines");
-        List<Integer> codes = new ArrayList<>();
+        Run refused = importShard(nothing, store, 0, "latest");
+        assertThat(refused.exitCode()).isNotZero();
+        Path offsets = Files.write(
+                directory.resolve("offsets.csv"),
+                refused.output()
+                        .lines()
+                        .filter(line -> line.startsWith("lines,"))
+                        .toList());
         for (int shard = 0; shard < 2; shard++) {
-            codes.add(Run.tidewater(
-                            "savepoint",
-                            "import",
-                            nothing,
-                            "--jar=" + jar,
-                            "--store=" + store,
-                            "--partitions=" + PARTITIONS,
-                            "--start=latest",
-                            "--id=late",
-                            "--shard=" + shard + "/2",
-                            "--bootstrap=" + bootstrap,
-                            "--kafka-config=" + cluster.directory().resolve("kafka.properties"))
-                    .exitCode());
+            importShard(nothing, store, shard, offsets).succeeds();
             labelsOfNewKeys("after-shard-" + shard);
         }
-        codes.add(Run.tidewater("savepoint", "finish-import", "late", "--store=" + store)
-                .exitCode());
+        Run.tidewater("savepoint", "finish-import", "late", "--store=" + store).succeeds();
 
-        KnownBug.expectFailure("R4", "the records that the import passes over", () -> {
-            if (codes.equals(List.of(0, 0, 0))) {
-                assertThat(sumOfOffsets(store, "late"))
-                        .as("the records that the import passes over")
-                        .isEqualTo(records);
-            }
-        });
+        assertThat(sumOfOffsets(store, "late"))
+                .as("the records that the import passes over")
+                .isEqualTo(records);
+    }
+
+    private static Run importShard(Path file, Path store, int shard, Object start) throws IOException {
+        return Run.tidewater(
+                "savepoint",
+                "import",
+                file,
+                "--jar=" + jar,
+                "--store=" + store,
+                "--partitions=" + PARTITIONS,
+                "--start=" + start,
+                "--id=late",
+                "--shard=" + shard + "/2",
+                "--bootstrap=" + bootstrap,
+                "--kafka-config=" + cluster.directory().resolve("kafka.properties"));
     }
 
     @Test

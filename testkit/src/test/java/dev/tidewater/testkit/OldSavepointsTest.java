@@ -114,7 +114,8 @@ class OldSavepointsTest {
                 store.upload(name, disk, bytes.length);
             }
             SavepointId id = new Catalog(store).list().getFirst().id();
-            return Optional.of(new Origin(id, JobSchema.of(job(), List.of()), false, Assertions::fail));
+            return Optional.of(
+                    new Origin(id, JobSchema.of(job(), List.of()), false, Assertions::fail).onTheSameInput());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -3,9 +3,11 @@ package dev.tidewater.adapters.kafka;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.engine.checkpoint.ReadEnd;
 import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.savepoint.SavedPositions;
 import dev.tidewater.engine.savepoint.Savepoint;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -55,6 +57,14 @@ public final class UnreadCopy {
     private static final Duration PATIENCE = Duration.ofMinutes(1);
     private static final int BUFFER_BYTES = 32 << 20;
     private static final int MIN_FETCH_BYTES = 16 << 10;
+
+    /** Keeps a record of whether the new topic has all that it is to get. */
+    public interface Progress {
+        /** The topic has been found empty, and nothing has been copied yet. */
+        void onBegun(TopicId target) throws IOException;
+
+        void onFinished(TopicId target) throws IOException;
+    }
 
     /** One partition's unread records. */
     private final class Source implements Iterator<ConsumerRecord<byte[], byte[]>> {
@@ -131,7 +141,9 @@ public final class UnreadCopy {
             Partitioner partitioner,
             String target,
             KeyOrder order,
-            Consumer<List<String>> onLoss) {
+            Consumer<List<String>> onLoss,
+            Progress progress)
+            throws IOException {
         Map<String, Object> config = new HashMap<>(clientConfig);
         Map<String, Object> reading = new HashMap<>(config);
         reading.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
@@ -163,11 +175,15 @@ public final class UnreadCopy {
                     Math.max(MIN_FETCH_BYTES, BUFFER_BYTES / partitions));
             try (var consumer = new KafkaConsumer<>(reading, new ByteArrayDeserializer(), new ByteArrayDeserializer());
                     var producer = new KafkaProducer<>(writing, new ByteArraySerializer(), new ByteArraySerializer())) {
-                List<TopicPartition> to = partitionsOf(
-                        target,
-                        Objects.requireNonNull(topics.get(target)).partitions().size());
-                return new UnreadCopy(admin, consumer, producer, saved)
-                        .copy(partitionsOf(input.topic(), partitions), to, partitioner, order, onLoss);
+                TopicDescription empty = Objects.requireNonNull(topics.get(target));
+                List<TopicPartition> to =
+                        partitionsOf(target, empty.partitions().size());
+                UnreadCopy copy = new UnreadCopy(admin, consumer, producer, saved);
+                copy.requireEmpty(to);
+                progress.onBegun(Leader.idOf(empty.topicId()));
+                long copied = copy.copy(partitionsOf(input.topic(), partitions), to, partitioner, order, onLoss);
+                progress.onFinished(Leader.idOf(empty.topicId()));
+                return copied;
             }
         } catch (OffsetOutOfRangeException e) {
             throw new KafkaSetupException("records of " + e.partitions()
@@ -181,6 +197,13 @@ public final class UnreadCopy {
         }
     }
 
+    private void requireEmpty(List<TopicPartition> to) throws ExecutionException, InterruptedException {
+        if (highWatermarks(to).values().stream().anyMatch(end -> end > 0)) {
+            throw new KafkaSetupException(
+                    "topic " + to.getFirst().topic() + " is not empty, or has had records before. Copy to a new topic");
+        }
+    }
+
     private long copy(
             List<TopicPartition> from,
             List<TopicPartition> to,
@@ -188,10 +211,6 @@ public final class UnreadCopy {
             KeyOrder order,
             Consumer<List<String>> onLoss)
             throws ExecutionException, InterruptedException {
-        if (highWatermarks(to).values().stream().anyMatch(end -> end > 0)) {
-            throw new KafkaSetupException(
-                    "topic " + to.getFirst().topic() + " is not empty, or has had records before. Copy to a new topic");
-        }
         Map<TopicPartition, Long> starts = consumer.beginningOffsets(from);
         Map<TopicPartition, Long> ends = highWatermarks(from);
         requireNoOpenTransaction(ends);

@@ -2,6 +2,7 @@ package dev.tidewater.engine.savepoint;
 
 import dev.tidewater.engine.checkpoint.RunName;
 import dev.tidewater.engine.port.Store;
+import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.run.Run;
 import dev.tidewater.engine.wire.ByteReader;
 import dev.tidewater.engine.wire.ByteWriter;
@@ -46,6 +47,7 @@ public final class Catalog {
     private static final String DETACH = "detach";
     private static final String CLAIM = ".claim";
     private static final String HEIR = ".heir";
+    private static final String COPYING = ".copying";
     private static final int MOST_MANIFEST_BYTES = 256 << 20;
 
     private final Store store;
@@ -145,6 +147,23 @@ public final class Catalog {
                 .map(name -> name.substring(id.prefix().length()).split("\\.", 2)[0])
                 .distinct()
                 .toList();
+    }
+
+    /** Notes that a topic is to get a savepoint's unread input, and lacks some of it until {@link #finishCopy}. */
+    public void beginCopy(SavepointId id, TopicId target) throws IOException {
+        put(noteOfCopy(id, target), new byte[1]);
+    }
+
+    public void finishCopy(SavepointId id, TopicId target) throws IOException {
+        store.delete(noteOfCopy(id, target));
+    }
+
+    public boolean hasUnfinishedCopy(SavepointId id, TopicId target) throws IOException {
+        return store.size(noteOfCopy(id, target)).isPresent();
+    }
+
+    private static String noteOfCopy(SavepointId id, TopicId target) {
+        return "%s%016x%016x%s".formatted(id.prefix(), target.high(), target.low(), COPYING);
     }
 
     /** Asks every job that reads a savepoint's runs, now or later, to rewrite them as its own without waiting for compaction. */

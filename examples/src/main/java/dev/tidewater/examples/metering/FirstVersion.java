@@ -19,10 +19,19 @@ final class FirstVersion {
         meter.slotToMigrate = new Slot(in.varint(), in.fixed());
     }
 
+    /** A meter that is edited in an export is written again before it has been migrated. */
+    static byte[] encodeRest(Packer out, Meter meter) {
+        if (meter.slotToMigrate != null) {
+            out.varint(0).varint(meter.slotToMigrate.wh()).fixed(meter.slotToMigrate.seal());
+        }
+        return out.finish();
+    }
+
     static void migrate(Meter meter, KeyState state) {
         if (meter.slotToMigrate != null) {
             state.state(Metering.SLOTS).put(meter.newest, meter.slotToMigrate);
             state.state(OUTLOOK).clear();
+            meter.slotToMigrate = null;
         }
     }
 }

@@ -38,7 +38,7 @@ final class Meter {
     }
 
     private static final class MeterCodec implements Codec<Meter> {
-        private static final int NUMBERS = 10;
+        private static final int NUMBERS = 13;
 
         @Override
         public String format() {
@@ -47,7 +47,7 @@ final class Meter {
 
         @Override
         public byte[] encode(Meter meter) {
-            return new Packer(NUMBERS)
+            Packer out = new Packer(NUMBERS)
                     .varint(meter.events)
                     .varint(meter.late)
                     .varint(meter.voltage)
@@ -57,8 +57,8 @@ final class Meter {
                     .varint(meter.totalWh)
                     .varint(meter.dayWh)
                     .varint(meter.monthWh)
-                    .varint(meter.newest)
-                    .finish();
+                    .varint(meter.newest);
+            return FirstVersion.encodeRest(out, meter);
         }
 
         /** The first version left out the sums until there was a slot, and had more after them. */

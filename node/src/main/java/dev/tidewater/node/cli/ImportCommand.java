@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -291,6 +292,22 @@ final class ImportCommand implements Runnable {
             }
             positions.requireCovers(stage, count);
         }
+        if (latest) {
+            announceEnds(offsets);
+        }
         return positions;
+    }
+
+    /** Shards, and attempts that follow each other, would each find other ends, and pass over what was sent in between. */
+    private void announceEnds(Map<String, Map<Integer, Long>> ends) {
+        System.err.println(
+                "The input ends at these offsets. To run this import again, give them to --start in a file:");
+        new TreeMap<>(ends)
+                .forEach((topic, offsets) -> offsets.forEach(
+                        (partition, offset) -> System.err.println(topic + "," + partition + "," + offset)));
+        if (id != null) {
+            throw new ProblemException(
+                    "--start latest cannot go with --id, since every shard and attempt must start at the same offsets. Put those above in a file, and give that to --start");
+        }
     }
 }

@@ -36,6 +36,11 @@ final class JobOptions {
     private boolean freshInput;
 
     @Option(
+            names = "--same-input",
+            description = "With --from-savepoint: the input is the topic that it read, though it has no id to show it.")
+    private boolean sameInput;
+
+    @Option(
             names = "--skip-lost-input",
             description = "With --from-savepoint: goes on without the unread records that the input no longer has.")
     private boolean skipLostInput;
@@ -51,7 +56,8 @@ final class JobOptions {
     @Option(
             names = "--abandon-job",
             paramLabel = "INSTANCE",
-            description = "Gives up the state of an earlier job of this name whose control log is gone.")
+            description =
+                    "Gives up the state of an earlier job of this name whose control log is gone, or is on another Kafka.")
     private List<String> abandonedJobs = List.of();
 
     static SavepointId savepointId(String text) {
@@ -64,6 +70,7 @@ final class JobOptions {
 
     JobChoice toChoice() {
         requireSavepointIf(freshInput, "--fresh-input");
+        requireSavepointIf(sameInput, "--same-input");
         requireSavepointIf(skipLostInput, "--skip-lost-input");
         requireSavepointIf(allowRepeats, "--allow-repeats");
         return code.toChoice(
@@ -71,6 +78,7 @@ final class JobOptions {
                 new Inheritance(
                         Optional.ofNullable(savepoint).map(id -> savepointId(id).text()),
                         freshInput,
+                        Optional.of(sameInput),
                         skipLostInput,
                         Optional.of(allowRepeats),
                         abandoned,

@@ -36,7 +36,8 @@ final class UpgradeCommand implements Runnable {
         long startNanos = System.nanoTime();
         JobChoice choice = code.toChoice(
                 Optional.empty(),
-                new Inheritance(Optional.empty(), false, false, Optional.empty(), abandoned, List.of()));
+                new Inheritance(
+                        Optional.empty(), false, Optional.empty(), false, Optional.empty(), abandoned, List.of()));
         new LocalCluster(directory).upgrade(choice, output.remarks()::println);
         long millis = (System.nanoTime() - startNanos) / 1_000_000;
         output.print(

@@ -199,6 +199,7 @@ public final class Node {
                         new SavepointId(id),
                         config.loaded().code().schema(),
                         inheritance.freshInput(),
+                        inheritance.sameInput().orElse(false),
                         inheritance.skipLostInput(),
                         inheritance.allowRepeats().orElse(false),
                         this::refuse));

@@ -4,6 +4,7 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.checkpoint.RunName;
+import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Disk;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -31,6 +33,9 @@ public final class Import {
     public interface Source {
         /** Gives all of it, and returns once nothing more will be given. Throws {@link ProblemException} if it is bad. */
         void feed(Import into) throws IOException;
+
+        /** Throws {@link ProblemException} if what it gave, though good, is not all that there should be. */
+        default void requireWhole() {}
 
         /** Says that something was given at two origins. */
         String describeRepeat(StageLayout stage, byte[] key, long firstOrigin, long secondOrigin);
@@ -61,6 +66,8 @@ public final class Import {
     private final Map<String, StageLayout> stages = new LinkedHashMap<>();
     private final List<PartitionWriter> writers = new ArrayList<>();
     private final Lanes lanes;
+    private final LongAdder given = new LongAdder();
+    private final LongAdder givenHashes = new LongAdder();
 
     /** Makes this attempt's runs differ in name from those of any other. */
     private final Term attempt = new Term(new SecureRandom().nextLong(1L << 50));
@@ -100,6 +107,7 @@ public final class Import {
         try {
             source.feed(work);
             share = work.finish(source, start);
+            source.requireWhole();
         } catch (IOException | RuntimeException e) {
             work.lanes.close();
             try {
@@ -109,7 +117,12 @@ public final class Import {
             }
             throw e;
         }
-        shards.add(plan.shard(), plan.shards(), share);
+        long watermark = start instanceof StartPositions.AtOffsets offsets ? offsets.watermark() : 0;
+        shards.add(
+                plan.shard(),
+                plan.shards(),
+                share,
+                new ImportedShards.Given(work.given.sum(), work.givenHashes.sum(), watermark));
         return share;
     }
 
@@ -126,8 +139,14 @@ public final class Import {
         return plan.threads();
     }
 
-    /** Whether a partition is this shard's. */
-    public boolean has(int partition) {
+    /** Whether a key is this shard's. A source must ask this for all that it has, so that the shards' inputs can be compared. */
+    public boolean takes(int partition, byte[] key) {
+        given.increment();
+        givenHashes.add((long) Keys.hash(key) + partition);
+        return has(partition);
+    }
+
+    private boolean has(int partition) {
         return partition % plan.shards() == plan.shard();
     }
 

@@ -3,10 +3,12 @@ package dev.tidewater.node.importing;
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.port.Store;
 import dev.tidewater.engine.savepoint.Catalog;
+import dev.tidewater.engine.savepoint.OneFile;
 import dev.tidewater.engine.savepoint.Savepoint;
 import dev.tidewater.engine.savepoint.SavepointId;
 import dev.tidewater.node.problem.ProblemException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -15,7 +17,12 @@ import java.util.stream.IntStream;
 
 /** The shards of one import that are whole in the store. Each is a manifest with only its own parts. */
 public final class ImportedShards {
+    /** What a shard was given, whether or not it was its own: how many keys or lines, the sum of their keys' hashes, and the watermark. */
+    record Given(long count, long hashes, long watermark) {}
+
     private static final String SHARD = "shard-";
+    private static final String GIVEN = "given-";
+    private static final int GIVEN_BYTES = 3 * Long.BYTES;
 
     private final Store store;
     private final Catalog catalog;
@@ -40,7 +47,13 @@ public final class ImportedShards {
         }
     }
 
-    void add(int shard, int shards, Savepoint share) throws IOException {
+    void add(int shard, int shards, Savepoint share, Given given) throws IOException {
+        byte[] note = ByteBuffer.allocate(GIVEN_BYTES)
+                .putLong(given.count())
+                .putLong(given.hashes())
+                .putLong(given.watermark())
+                .array();
+        store.upload(noteOf(shard, shards), new OneFile(note), note.length);
         catalog.putManifest(nameOf(shard, shards), share);
     }
 
@@ -58,6 +71,7 @@ public final class ImportedShards {
             }
         };
         store.deleteAll(written());
+        store.deleteAll(store.list(id.instance() + "." + GIVEN));
         catalog.sweep(id, false);
         return whole;
     }
@@ -72,6 +86,7 @@ public final class ImportedShards {
                     "the shards of " + id
                             + " were written for different jobs, topics or numbers of partitions. Delete it with --force, and give all shards the same options");
         }
+        requireSameInput(shares.size());
         List<Checkpoint> parts = shares.stream()
                 .flatMap(share -> share.parts().stream())
                 .sorted(Comparator.comparing(Checkpoint::range))
@@ -84,6 +99,31 @@ public final class ImportedShards {
                     "the store has lost " + lost.get() + ". Delete " + id + " with --force, and import it again");
         }
         return whole;
+    }
+
+    /** A shard skips the keys of the others, which are lost unless those were given them too. */
+    private void requireSameInput(int shards) throws IOException {
+        Optional<Given> first = givenTo(0, shards);
+        for (int shard = 1; shard < shards; shard++) {
+            if (!givenTo(shard, shards).equals(first)) {
+                throw new ProblemException(
+                        "shards 0 and %d of %s were given different keys or watermarks, or were written by different builds. Delete it with --force, and give every shard all the input"
+                                .formatted(shard, id));
+            }
+        }
+    }
+
+    /** Earlier builds left no such note. */
+    private Optional<Given> givenTo(int shard, int shards) throws IOException {
+        if (store.size(noteOf(shard, shards)).isEmpty()) {
+            return Optional.empty();
+        }
+        ByteBuffer note = ByteBuffer.wrap(store.read(noteOf(shard, shards), 0, GIVEN_BYTES));
+        return Optional.of(new Given(note.getLong(), note.getLong(), note.getLong()));
+    }
+
+    private String noteOf(int shard, int shards) {
+        return id.instance() + "." + GIVEN + shard + "-of-" + shards;
     }
 
     private List<Savepoint> readAll() throws IOException {

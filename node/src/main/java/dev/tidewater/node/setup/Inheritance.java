@@ -10,6 +10,7 @@ import java.util.stream.Stream;
  *
  * @param savepoint for a new job to start from
  * @param freshInput whether that job reads its input from the start, and not from the savepoint's offsets
+ * @param sameInput whether its input is vouched to be the topic that a savepoint without topic ids has read
  * @param skipLostInput whether that job goes on although its input no longer has some of those offsets
  * @param allowRepeats whether that job may publish results again; a file of an earlier build does not say
  * @param abandoned the names of state that earlier code declared and this does not
@@ -18,18 +19,20 @@ import java.util.stream.Stream;
 public record Inheritance(
         Optional<String> savepoint,
         boolean freshInput,
+        Optional<Boolean> sameInput,
         boolean skipLostInput,
         Optional<Boolean> allowRepeats,
         List<String> abandoned,
         List<String> abandonedJobs) {
     public static final Inheritance NONE =
-            new Inheritance(Optional.empty(), false, false, Optional.empty(), List.of(), List.of());
+            new Inheritance(Optional.empty(), false, Optional.empty(), false, Optional.empty(), List.of(), List.of());
 
     Inheritance over(Inheritance before) {
         Inheritance origin = savepoint.isPresent() ? this : before;
         return new Inheritance(
                 origin.savepoint,
                 origin.freshInput,
+                origin.sameInput,
                 origin.skipLostInput,
                 origin.allowRepeats,
                 Stream.concat(before.abandoned.stream(), abandoned.stream())
@@ -45,6 +48,9 @@ public record Inheritance(
         savepoint.ifPresent(id -> arguments.add("--from-savepoint=" + id));
         if (freshInput) {
             arguments.add("--fresh-input");
+        }
+        if (sameInput.orElse(false)) {
+            arguments.add("--same-input");
         }
         if (skipLostInput) {
             arguments.add("--skip-lost-input");

@@ -25,9 +25,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +50,8 @@ public final class ExportFiles implements Import.Source {
     private final Set<String> undeclared;
     private final Map<Codec<?>, ExactJson> forms = new ConcurrentHashMap<>();
     private final AtomicInteger unendedExports = new AtomicInteger();
+    private final LongAdder cells = new LongAdder();
+    private final Queue<Long> announcedCells = new ConcurrentLinkedQueue<>();
     private @Nullable ExportedRanges ranges;
 
     public ExportFiles(List<Path> files) {
@@ -81,6 +86,20 @@ public final class ExportFiles implements Import.Source {
         if (unendedExports.get() > 0) {
             throw new ProblemException(files.getLast()
                     + ": an export begins but has no \"end\" line, so it was cut short or a file is missing");
+        }
+    }
+
+    @Override
+    public void requireWhole() {
+        if (unendedExports.get() < 0) {
+            throw new ProblemException(
+                    files.getFirst() + ": an export ends but has no \"savepoint\" line, so a file is missing");
+        }
+        long announced = announcedCells.stream().mapToLong(Long::longValue).sum();
+        if (!announcedCells.isEmpty() && announced != cells.sum()) {
+            throw new ProblemException(
+                    "the files have %d cells, but the export's \"end\" line counts %d, so check that no file is missing. If you have added or removed lines, correct \"cells\" there"
+                            .formatted(cells.sum(), announced));
         }
     }
 
@@ -153,17 +172,21 @@ public final class ExportFiles implements Import.Source {
         String type = line.text("type");
         switch (type) {
             case "savepoint" -> readHeader(line);
-            case "end" -> unendedExports.decrementAndGet();
+            case "end" -> {
+                unendedExports.decrementAndGet();
+                announcedCells.add(line.number("cells"));
+            }
             case "range" -> {
                 if (ranges != null) {
                     ranges.add(into.stage(line.text("stage")), line);
                 }
             }
             case "value", "entry", "timer" -> {
+                cells.increment();
                 StageLayout stage = into.stage(line.text("stage"));
                 byte[] key = bytesOf(line, "key", stage.stage().keyCodec());
                 int partition = stage.partitionOf(key);
-                if (into.has(partition)) {
+                if (into.takes(partition, key)) {
                     Optional<Cell> cell = type.equals("timer")
                             ? readTimer(stage, key, line, origin)
                             : readState(stage, key, type.equals("entry"), line, origin);

@@ -5,6 +5,7 @@ import dev.tidewater.adapters.kafka.UnreadCopy;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.engine.port.Store;
+import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.savepoint.Catalog;
 import dev.tidewater.engine.savepoint.SavedPositions;
 import dev.tidewater.engine.savepoint.Savepoint;
@@ -107,7 +108,17 @@ public final class StoredSavepoints {
         Partitioner partitioner =
                 savepoint.writers().getLast().partitionerOf(input.stage()).orElseThrow();
         SavedPositions saved = new SavedPositions(savepoint, savepoint.inputs().indexOf(input));
-        return UnreadCopy.run(kafkaConfig, input, saved, partitioner, target, order, onLoss);
+        return UnreadCopy.run(kafkaConfig, input, saved, partitioner, target, order, onLoss, new UnreadCopy.Progress() {
+            @Override
+            public void onBegun(TopicId topic) throws IOException {
+                catalog.beginCopy(id, topic);
+            }
+
+            @Override
+            public void onFinished(TopicId topic) throws IOException {
+                catalog.finishCopy(id, topic);
+            }
+        });
     }
 
     private Catalog.Entry entryOf(SavepointId id) throws IOException {

@@ -2,7 +2,6 @@ package dev.tidewater.examples.metering;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.engine.KnownBug;
 import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
 
@@ -19,7 +18,6 @@ class EditedMeterTest {
         byte[] imported = Meter.CODEC.encode(edited);
         Meter restored = Meter.CODEC.decode(imported, 0, imported.length);
 
-        KnownBug.expectFailure(
-                "R7", "but was: null", () -> assertThat(restored.slotToMigrate).isEqualTo(edited.slotToMigrate));
+        assertThat(restored.slotToMigrate).isEqualTo(edited.slotToMigrate);
     }
 }

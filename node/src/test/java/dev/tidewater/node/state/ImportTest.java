@@ -232,6 +232,7 @@ class ImportTest {
         List<String> edited = export(generate("made", ImportTest::everyKind)).stream()
                 .map(line -> line.replace("PLAIN", "GOLD"))
                 .filter(line -> !line.contains("\"value\":\"t5\""))
+                .map(line -> line.replace("\"cells\":" + 48 * KEYS, "\"cells\":" + 47 * KEYS))
                 .toList();
 
         assertThat(export(write("edited", new ExportFiles(List.of(file("a", edited))), OFFSETS)))
@@ -287,11 +288,9 @@ class ImportTest {
             writeShard(id, shard, 2, new GeneratedState(half, Map.of()), OFFSETS);
         }
 
-        KnownBug.expectFailure(
-                "R5",
-                "Expecting code to raise a throwable",
-                () -> assertThatThrownBy(() -> new StoredSavepoints(store).finishImport(id))
-                        .isInstanceOf(ProblemException.class));
+        assertThatThrownBy(() -> new StoredSavepoints(store).finishImport(id))
+                .isInstanceOf(ProblemException.class)
+                .hasMessageContaining("were given different keys");
     }
 
     @Test
@@ -299,11 +298,19 @@ class ImportTest {
         List<String> lines = export(generate("made", ImportTest::everyKind));
         Path rest = file("b", lines.subList(5000, lines.size()));
 
-        KnownBug.expectFailure(
-                "R5",
-                "Expecting code to raise a throwable",
-                () -> assertThatThrownBy(() -> write("rest", new ExportFiles(List.of(rest)), OFFSETS))
-                        .isInstanceOf(ProblemException.class));
+        assertThatThrownBy(() -> write("rest", new ExportFiles(List.of(rest)), OFFSETS))
+                .isInstanceOf(ProblemException.class)
+                .hasMessageContaining("a file is missing");
+    }
+
+    @Test
+    void anExportThatLacksAFileInTheMiddleIsRefused() throws IOException {
+        List<String> lines = export(generate("made", ImportTest::everyKind));
+        List<Path> ends = List.of(file("a", lines.subList(0, 100)), file("c", lines.subList(5000, lines.size())));
+
+        assertThatThrownBy(() -> write("ends", new ExportFiles(ends), OFFSETS))
+                .hasMessageContaining("check that no file is missing");
+        assertThat(store.list("savepoint.ends")).isEmpty();
     }
 
     @Test

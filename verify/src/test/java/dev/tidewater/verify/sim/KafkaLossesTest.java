@@ -3,11 +3,15 @@ package dev.tidewater.verify.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.engine.KnownBug;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.RemedyAnswer;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
+import dev.tidewater.verify.sim.ports.SimLoop;
 import dev.tidewater.verify.sim.ports.SimPartition;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -130,8 +134,17 @@ class KafkaLossesTest extends StagedCounts {
     void aJobDoesNotStartEmptyBesideItsFilesOnAKafkaThatWasMadeAgain() {
         loseEveryTopicAndCountOneOn("another");
 
-        KnownBug.expectFailure(
-                "K13", "but was: [1L]", () -> assertThat(counts()).isEmpty());
+        assertThat(counts()).isEmpty();
+        List<Result<JobStatus>> answers = new ArrayList<>();
+        cluster.connect(new SimLoop(world, "asker")).status(answers::add);
+        pass(30);
+        String instance = cluster.store().names().iterator().next().split("\\.", 2)[0];
+        assertThat(answers.toString()).contains("on another Kafka", "--abandon-job " + instance);
+
+        cluster.abandon(instance);
+        restart(cluster.machines());
+        rescaleToOne();
+        assertThat(counts()).containsExactly(1L);
     }
 
     private void replaceTheJournalWithTheClockAheadBy(long millis) {

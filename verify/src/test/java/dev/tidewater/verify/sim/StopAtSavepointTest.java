@@ -12,6 +12,8 @@ import dev.tidewater.engine.protocol.SaveStatus;
 import dev.tidewater.engine.savepoint.Catalog;
 import dev.tidewater.engine.savepoint.Savepoint;
 import dev.tidewater.engine.savepoint.SavepointId;
+import dev.tidewater.engine.scaling.LoadPolicy;
+import dev.tidewater.engine.scaling.Scaling;
 import dev.tidewater.engine.schema.JobSchema;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
@@ -19,6 +21,7 @@ import dev.tidewater.verify.sim.jobs.Tallies;
 import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.Weather;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -106,6 +109,74 @@ class StopAtSavepointTest extends StagedTallies {
                 .contains(Tallies.RESULTS + " has had records", "--allow-repeats");
     }
 
+    /** The saved job had other outputs, and a job from another of its savepoints has filled this one. */
+    @Test
+    void aTopicThatSomeOtherJobHasWrittenNeedsConsent() throws IOException {
+        SavepointId id = complete(begin(true));
+        Catalog catalog = new Catalog(cluster.store().connect("operator"));
+        Savepoint it = catalog.find(id).orElseThrow().manifest().orElseThrow();
+        Optional<Savepoint.Publisher> elsewhere = Optional.of(new Savepoint.Publisher(List.of("earlier"), true));
+        catalog.publish(
+                new Savepoint(id, it.job(), "", it.takenMillis(), it.inputs(), it.writers(), it.parts(), elsewhere));
+
+        assertThat(startFrom(originOf(id)).orElse("it started"))
+                .contains(Tallies.RESULTS + " has had records", "--allow-repeats");
+    }
+
+    @Test
+    void aLoadPolicyLeavesAStoppedJobAlone() {
+        complete(begin(true));
+        String reason = operator.status().orElseThrow().plan().reason();
+
+        LoadPolicy.Limits larger = new LoadPolicy.Limits(scenario.workers() + 1, scenario.workers() + 1, 1);
+        cluster.operate(
+                new Scaling(false, Optional.empty(), Optional.of(larger), false, Duration.ofSeconds(2)), Duration.ZERO);
+        cluster.controllers().forEach(Machine::losePower);
+        cluster.controllers().forEach(cluster::boot);
+        senders.start();
+        world.timeline().runFor(30 * Timeline.SECONDS);
+
+        assertThat(operator.status().orElseThrow().plan().reason()).isEqualTo(reason);
+    }
+
+    @Test
+    void aStopThatMeetsALaterStageWhichIsBlockedFailsAndTheJobGoesOn() {
+        Runnable mend = cluster.kafka()
+                .takeOffline(Cluster.TOPICS.inputOf(cluster.job().stages().getLast()));
+        senders.touchEveryKey();
+        world.timeline().runFor(Timeline.SECONDS);
+        SavepointId id = begin(true);
+        await(() -> phaseOf(id) == SaveStatus.Phase.FAILED);
+
+        mend.run();
+        serveEveryKey();
+    }
+
+    @Test
+    void aStopThatOutlastsAnOfflineOutputRepeatsNothing() {
+        Runnable mend = cluster.kafka().takeOffline(Tallies.RESULTS);
+        senders.touchEveryKey();
+        world.timeline().runFor(Timeline.SECONDS);
+        SavepointId id = begin(true);
+        world.timeline().runFor(8 * Timeline.SECONDS);
+        mend.run();
+
+        assertThat(startFrom(originOf(complete(id)))).isEmpty();
+        serveEveryKey();
+    }
+
+    @Test
+    void aStopThatMeetsAnOfflineOutputFailsAndTheJobGoesOn() {
+        Runnable mend = cluster.kafka().takeOffline(Tallies.RESULTS);
+        senders.touchEveryKey();
+        world.timeline().runFor(Timeline.SECONDS);
+        SavepointId id = begin(true);
+        await(() -> phaseOf(id) == SaveStatus.Phase.FAILED);
+
+        mend.run();
+        serveEveryKey();
+    }
+
     @Test
     void aFreshInputThatHasLostItsBeginningIsRefused() {
         SavepointId id = complete(begin(true));
@@ -118,8 +189,23 @@ class StopAtSavepointTest extends StagedTallies {
 
         assertThat(startFrom(new Origin(id, schema, true, refusals::add)).orElseThrow())
                 .contains("tallied-0: offsets 0 to 0 were deleted unread", "--skip-lost-input");
-        assertThat(startFrom(new Origin(id, schema, true, true, false, refusals::add)))
+        assertThat(startFrom(new Origin(id, schema, true, false, true, false, refusals::add)))
                 .isEmpty();
+    }
+
+    @Test
+    void aFreshInputWhoseCopyHasNotFinishedIsRefused() throws IOException {
+        SavepointId id = complete(begin(true));
+        cluster.machines().forEach(Machine::losePower);
+        cluster.kafka().recreate(Tallies.INPUT, scenario.partitions());
+        Catalog catalog = new Catalog(cluster.store().connect("operator"));
+        Origin fresh = new Origin(id, JobSchema.of(cluster.job(), List.of()), true, refusals::add);
+
+        catalog.beginCopy(id, cluster.kafka().idOf(Tallies.INPUT));
+        assertThat(startFrom(fresh).orElse("it started")).contains("has failed, or still runs");
+
+        catalog.finishCopy(id, cluster.kafka().idOf(Tallies.INPUT));
+        assertThat(startFrom(fresh)).isEmpty();
     }
 
     @Test

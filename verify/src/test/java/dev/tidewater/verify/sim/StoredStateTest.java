@@ -48,6 +48,25 @@ class StoredStateTest extends StagedCounts {
     }
 
     @Test
+    void aFreshCopyThatIsMountedUnderARunningWorkerCostsNoState() {
+        Machine worker = cluster.workers().getFirst();
+        cluster.controllers().forEach(Machine::losePower);
+        Runnable mend = cluster.store().mount(worker.host(), cluster.store().copy());
+        count(1);
+        pass(3 * scenario.settings().snapshotAge().toSeconds());
+        assertThat(counts()).isEqualTo(upTo(3));
+
+        worker.losePower();
+        worker.disk().wipe();
+        mend.run();
+        cluster.machines().forEach(cluster::boot);
+        count(1);
+        pass(60);
+
+        KnownBug.expectFailure("P1", "has lost", () -> assertRight(4));
+    }
+
+    @Test
     void aDamagedSavepointIsNotCalledComplete() throws IOException {
         Savepoint savepoint = save();
         savepoint.runs().forEach(run -> damage(run.name()));
@@ -68,6 +87,23 @@ class StoredStateTest extends StagedCounts {
                 .isTrue();
         pass(TEN_MINUTES);
 
+        assertThat(problems()).anyMatch(problem -> problem.contains(savepoint.id() + " has lost its run"));
+
+        assertThat(catalog.delete(catalog.find(savepoint.id()).orElseThrow(), false))
+                .isEmpty();
+        pass(20);
+        assertThat(problems()).isEmpty();
+    }
+
+    @Test
+    void aSavepointThatVanishesWholeIsReportedUnasked() throws IOException {
+        Savepoint savepoint = save();
+        assertThat(cluster.store()
+                        .names()
+                        .removeIf(name -> name.startsWith(savepoint.id().instance())))
+                .isTrue();
+        pass(TEN_MINUTES);
+
         KnownBug.expectFailure(
                 "K32",
                 "Expecting actual not to be empty",
@@ -83,19 +119,23 @@ class StoredStateTest extends StagedCounts {
 
     @Test
     void aSavepointWithNoTopicIdIsNotRestoredUnaskedOnAnotherTopic() throws IOException {
-        Savepoint taken = save();
-        List<Savepoint.Input> unknown = taken.inputs().stream()
-                .map(input -> new Savepoint.Input(input.stage(), input.topic(), input.isInternal(), input.partitions()))
-                .toList();
-        Savepoint old = new Savepoint(
-                taken.id(), taken.job(), taken.label(), taken.takenMillis(), unknown, taken.writers(), taken.parts());
-        catalog.publish(old);
+        startOnAnotherTopicFrom(saveWithoutTopicIds());
 
-        startOnAnotherTopicFrom(old);
+        assertThat(counts()).isEmpty();
+        assertThat(refusals).anyMatch(why -> why.contains("--same-input") && why.contains("--fresh-input"));
+    }
 
-        // The new topic has three records, of which the first two are passed over.
-        KnownBug.expectFailure(
-                "K31", "but was: [3L]", () -> assertThat(counts()).isEmpty());
+    @Test
+    void aSavepointWithNoTopicIdIsRestoredOnAnOperatorsWord() throws IOException {
+        Savepoint old = saveWithoutTopicIds();
+        endTheJob();
+        count(1);
+
+        cluster.startFrom(
+                new Origin(old.id(), JobSchema.of(cluster.job(), List.of()), false, refusals::add).onTheSameInput());
+        rescaleToOne();
+
+        assertThat(counts()).containsExactly(3L);
     }
 
     @Test
@@ -149,6 +189,17 @@ class StoredStateTest extends StagedCounts {
         operator.client().save("", _ -> {});
         pass(20);
         return catalog.list().getFirst().manifest().orElseThrow();
+    }
+
+    private Savepoint saveWithoutTopicIds() throws IOException {
+        Savepoint taken = save();
+        List<Savepoint.Input> unknown = taken.inputs().stream()
+                .map(input -> new Savepoint.Input(input.stage(), input.topic(), input.isInternal(), input.partitions()))
+                .toList();
+        Savepoint old = new Savepoint(
+                taken.id(), taken.job(), taken.label(), taken.takenMillis(), unknown, taken.writers(), taken.parts());
+        catalog.publish(old);
+        return old;
     }
 
     private void endTheJob() {

@@ -2,6 +2,7 @@ package dev.tidewater.verify.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus;
@@ -109,6 +110,19 @@ class WrongStoreTest extends StagedJob {
             cluster.boot(machine);
         }
         serveEveryKey();
+    }
+
+    @Test
+    void aLeaderThatIsStartedOnAFreshCopyDoesNotTakeItForTheStoreThatItsWorkersHave() {
+        cluster.controllers().forEach(Machine::losePower);
+        NavigableMap<String, byte[]> copy = store.copy();
+        for (Machine controller : cluster.controllers()) {
+            var _ = store.mount(controller.host(), copy);
+            cluster.boot(controller);
+        }
+
+        KnownBug.expectFailure(
+                "P1", "a store that is not the job's", () -> world.timeline().runFor(60 * Timeline.SECONDS));
     }
 
     @Test

@@ -75,6 +75,10 @@ final class Autopilot {
     private void tick() {
         context.ports().loop().schedule(INTERVAL, this::tick);
         Map<Term, Long> rates = observe();
+        if (state.stop().filter(stop -> stop.stages() > 0).isPresent()) {
+            // Its input goes on arriving, but it will process none of it.
+            return;
+        }
         // A new leader would take those that it has not heard yet for missing.
         if (!candidates.hasHeardFromAll() || isAnyCommitStuck() || followSchedule() || followLoad()) {
             return;

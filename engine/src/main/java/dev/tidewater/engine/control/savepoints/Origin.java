@@ -10,6 +10,7 @@ import java.util.function.Consumer;
  *
  * @param schema that of the code which is to run
  * @param freshInput whether to read the input from its start, because it is not the log that the savepoint's offsets are of
+ * @param sameInput whether an operator vouches that the input is the log that those offsets are of, if the savepoint cannot tell
  * @param skipLostInput whether to move each saved offset that its partition no longer has to the nearest one that it has
  * @param allowRepeats whether to start even if an output may have results that the job will publish again
  * @param onRefused is told why the job cannot start, after which the controller does nothing more
@@ -18,14 +19,19 @@ public record Origin(
         SavepointId savepoint,
         JobSchema schema,
         boolean freshInput,
+        boolean sameInput,
         boolean skipLostInput,
         boolean allowRepeats,
         Consumer<String> onRefused) {
     public Origin(SavepointId savepoint, JobSchema schema, boolean freshInput, Consumer<String> onRefused) {
-        this(savepoint, schema, freshInput, false, false, onRefused);
+        this(savepoint, schema, freshInput, false, false, false, onRefused);
     }
 
     public Origin allowingRepeats() {
-        return new Origin(savepoint, schema, freshInput, skipLostInput, true, onRefused);
+        return new Origin(savepoint, schema, freshInput, sameInput, skipLostInput, true, onRefused);
+    }
+
+    public Origin onTheSameInput() {
+        return new Origin(savepoint, schema, freshInput, true, skipLostInput, allowRepeats, onRefused);
     }
 }

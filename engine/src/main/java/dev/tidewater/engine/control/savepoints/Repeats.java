@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
 
 /**
  * Finds out whether a job that starts from a savepoint may publish results that its outputs have already. They can have come from
- * the saved job, unless that stopped at the savepoint, or from another job that started from it.
+ * the saved job, unless that stopped at the savepoint, or from another job that started from it or from another of its savepoints.
  */
 final class Repeats {
     private static final String ADVICE = ". Write to other topics, or give --allow-repeats to accept that";
@@ -40,18 +40,23 @@ final class Repeats {
 
     /** Answers with why the job must not start without consent, if it must not. */
     void check(Savepoint savepoint, Consumer<Optional<String>> then) {
-        Consumer<Optional<String>> orHeirs = risk -> {
+        Optional<String> known = savepoint.publisher().flatMap(publisher -> riskFrom(savepoint.job(), publisher));
+        if (known.isPresent()) {
+            then.accept(known);
+            return;
+        }
+        List<String> accountedFor =
+                savepoint.publisher().map(Savepoint.Publisher::outputs).orElse(List.of());
+        String doubt = savepoint.publisher().isPresent()
+                ? "its job had other outputs, so another job has written this one, perhaps from another savepoint"
+                : "it was imported or taken by an earlier release, and does not say what was published after it";
+        checkHeirs(savepoint.id(), risk -> {
             if (risk.isPresent()) {
                 then.accept(risk);
             } else {
-                checkHeirs(savepoint.id(), then);
+                findRecords(outputPartitionsBut(accountedFor), doubt, then);
             }
-        };
-        savepoint
-                .publisher()
-                .ifPresentOrElse(
-                        publisher -> orHeirs.accept(riskFrom(savepoint.job(), publisher)),
-                        () -> findRecords(outputPartitions(), orHeirs));
+        });
     }
 
     /**
@@ -76,16 +81,16 @@ final class Repeats {
                                 + ". If that job still runs, 'tidewater savepoint take --stop' makes a savepoint that repeats nothing");
     }
 
-    private List<Partition> outputPartitions() {
+    private List<Partition> outputPartitionsBut(List<String> topics) {
         return layout.outputs().stream()
-                .filter(topic -> outputs.contains(topic.name()))
+                .filter(topic -> outputs.contains(topic.name()) && !topics.contains(topic.name()))
                 .flatMap(topic ->
                         IntStream.range(0, topic.partitions()).mapToObj(index -> new Partition(topic.name(), index)))
                 .toList();
     }
 
     /** A topic that has never had a record has no result that could be repeated. */
-    private void findRecords(List<Partition> left, Consumer<Optional<String>> then) {
+    private void findRecords(List<Partition> left, String doubt, Consumer<Optional<String>> then) {
         if (left.isEmpty()) {
             then.accept(Optional.empty());
             return;
@@ -96,13 +101,14 @@ final class Repeats {
                                 .extent(left.getFirst(), context.obstacle().watching("create the job", answer)),
                         extent -> {
                             if (extent.end() == 0) {
-                                findRecords(left.subList(1, left.size()), then);
+                                findRecords(left.subList(1, left.size()), doubt, then);
                             } else {
-                                then.accept(Optional.of(
-                                        "it was imported or taken by an earlier release, and does not say what was published after it. Topic "
-                                                + left.getFirst().topic()
+                                String risk =
+                                        doubt + ". Topic " + left.getFirst().topic()
                                                 + " has had records, and any that came of later input or timers would appear a second time"
-                                                + ADVICE));
+                                                + ADVICE;
+                                // They may be those of the job that this controller's successor has created.
+                                context.decisions().whenConfirmed(() -> then.accept(Optional.of(risk)));
                             }
                         });
     }

@@ -28,6 +28,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +44,7 @@ public final class SavepointTaker {
     private final ControlState state;
     private final Roster roster;
     private final StoreGuard guard;
+    private final SavepointAudit audit;
     private @Nullable PartCopier copying;
     private long cutBeganNanos;
     private int pauses;
@@ -54,9 +56,11 @@ public final class SavepointTaker {
         this.context = context;
         this.state = context.state();
         this.roster = roster;
+        this.audit = new SavepointAudit(context, guard);
     }
 
     public void start() {
+        audit.start();
         state.savings().stream().filter(saving -> !saving.isUnderWay()).forEach(this::sweepSoon);
         state.savingUnderWay().ifPresent(this::carryOn);
     }
@@ -75,8 +79,11 @@ public final class SavepointTaker {
     }
 
     public List<String> problems() {
-        return state.stop().filter(stop -> stop.stages() > 0).map(this::describe).stream()
-                .toList();
+        return Stream.concat(describeStop().stream(), audit.problems().stream()).toList();
+    }
+
+    private Optional<String> describeStop() {
+        return state.stop().filter(stop -> stop.stages() > 0).map(this::describe);
     }
 
     private String describe(Stop stop) {
@@ -106,8 +113,8 @@ public final class SavepointTaker {
             }
         }
         if (stop) {
-            if (!problems().isEmpty()) {
-                return Optional.of(problems().getFirst());
+            if (describeStop().isPresent()) {
+                return describeStop();
             }
             // First, so that no leader finds the savepoint without it. A stop of no stages does nothing by itself.
             context.decisions().decide(new ControlEvent.StopChanged(new Stop(id, 0, false)));

@@ -112,7 +112,8 @@ final class StageStart {
     }
 
     /** What can be told without reading any record. */
-    Optional<String> obstacle(boolean skipLostInput) {
+    Optional<String> obstacle(Origin origin) {
+        boolean skipLostInput = origin.skipLostInput();
         if (mode != Mode.RESUME) {
             return loss().filter(_ -> !skipLostInput)
                     .map(loss ->
@@ -139,7 +140,24 @@ final class StageStart {
         return loss().filter(_ -> !skipLostInput)
                 .map(loss ->
                         "its input no longer has all the saved offsets. To keep those that it has, and accept the following, give --skip-lost-input. "
-                                + loss + ifOther);
+                                + loss + ifOther)
+                .or(() -> doubtAbout(was, now).filter(_ -> !origin.sameInput()));
+    }
+
+    /** Offsets of 0 pass over nothing, whatever the topic. */
+    private Optional<String> doubtAbout(Savepoint.Input was, Layout.Input now) {
+        if (isSurelySameTopic(was, now)
+                || IntStream.range(0, saved.partitions()).allMatch(partition -> saved.furthest(partition) == 0)) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                "it has no topic id, so nothing shows that its offsets are those of this topic "
+                        + now.topic()
+                        + ". If they are, give --same-input. If this is another topic of that name, with none of the records that the savepoint has read, give --fresh-input");
+    }
+
+    TopicId topicId() {
+        return layout.inputs().get(number).state().topicId();
     }
 
     /** What it gives up by going on in a log that lacks some saved offsets. */

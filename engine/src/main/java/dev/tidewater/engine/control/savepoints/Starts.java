@@ -10,11 +10,13 @@ import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.protocol.Amounts;
 import dev.tidewater.engine.protocol.AppliedRemedy;
 import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.run.Layer;
+import dev.tidewater.engine.savepoint.Catalog;
 import dev.tidewater.engine.savepoint.Savepoint;
 import java.util.ArrayList;
 import java.util.List;
@@ -106,13 +108,42 @@ final class Starts {
             return;
         }
         StageStart stage = stages.get(index);
-        stage.obstacle(origin.skipLostInput())
+        stage.obstacle(origin)
                 .ifPresentOrElse(
                         refuse,
                         () -> UnreadCheck.run(
                                 context,
                                 stage,
-                                obstacle -> obstacle.ifPresentOrElse(refuse, () -> check(index + 1, next))));
+                                obstacle -> obstacle.ifPresentOrElse(
+                                        refuse, () -> checkCopy(stage, () -> check(index + 1, next)))));
+    }
+
+    /** The topic that 'savepoint copy-unread' fills lacks records until that has succeeded. */
+    private void checkCopy(StageStart stage, Runnable next) {
+        if (stage.mode() != StageStart.Mode.OTHER_TOPIC || origin.skipLostInput()) {
+            next.run();
+            return;
+        }
+        Ports ports = context.ports();
+        TopicId topic = stage.topicId();
+        new Backoff(ports.loop())
+                .<Boolean>persist(
+                        answer -> ports.tasks()
+                                .submit(
+                                        Tasks.Kind.UPKEEP,
+                                        () -> new Catalog(ports.store()).hasUnfinishedCopy(origin.savepoint(), topic),
+                                        context.obstacle().watching("read the savepoint to start from", answer)),
+                        unfinished -> {
+                            if (unfinished) {
+                                refuse.accept(
+                                        "the copy of its unread records to topic "
+                                                + stage.stage().input()
+                                                + " has failed, or still runs. Start on a topic for which 'tidewater savepoint copy-unread' has succeeded,"
+                                                + " or give --skip-lost-input to go on without the records that were not copied");
+                            } else {
+                                next.run();
+                            }
+                        });
     }
 
     private void place(int index) {

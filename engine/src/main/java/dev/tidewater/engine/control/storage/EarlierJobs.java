@@ -65,8 +65,7 @@ public final class EarlierJobs {
     }
 
     private void searchStore() {
-        String prefix = job.replaceAll("[^A-Za-z0-9-]", "-") + "-";
-        ports.tasks().submit(Tasks.Kind.UPKEEP, () -> ports.store().sizes(prefix), result -> {
+        ports.tasks().submit(Tasks.Kind.UPKEEP, () -> ports.store().sizes(prefix()), result -> {
             switch (result) {
                 case Result.Ok<SortedMap<String, Long>>(SortedMap<String, Long> objects) -> judge(objects);
                 case Result.Failed<SortedMap<String, Long>> failed ->
@@ -76,17 +75,22 @@ public final class EarlierJobs {
         });
     }
 
+    /** Starts the instance of every job of this name. */
+    private String prefix() {
+        return job.replaceAll("[^A-Za-z0-9-]", "-") + "-";
+    }
+
     private void judge(SortedMap<String, Long> objects) {
         List<StoreMarker> markers = objects.keySet().stream()
                 .flatMap(name -> StoreMarker.parse(name).stream())
                 .toList();
         List<StoreMarker> earlier =
                 markers.stream().filter(marker -> site.isHomeOf(marker, job)).toList();
-        List<String> unclaimed = earlier.stream()
-                .filter(marker -> !isGivenUp(marker))
-                .map(StoreMarker::instance)
-                .distinct()
-                .toList();
+        List<String> unclaimed = notGivenUp(earlier);
+        // A Kafka that was made again has another id, and nothing tells its lost job from a neighbour.
+        List<String> elsewhere = notGivenUp(markers.stream()
+                .filter(marker -> marker.instance().matches(prefix() + "[0-9a-f]{16}"))
+                .toList());
         Runnable proceed = () -> {
             markers.stream()
                     .collect(Collectors.toMap(StoreMarker::instance, earlier::contains, (a, _) -> a, TreeMap::new))
@@ -100,6 +104,13 @@ public final class EarlierJobs {
                             ? "--from-savepoint ID. To start with no state instead"
                             : "a later --from-savepoint. To go back to the savepoint that it began from")
                     + ", add --abandon-job " + String.join(" --abandon-job ", unclaimed));
+        } else if (!elsewhere.isEmpty()) {
+            refuse("the store " + ports.store().location() + " has the files of " + String.join(" and ", elsewhere)
+                    + ", which ran under this name on another Kafka, so check --bootstrap. If that Kafka is lost, only a savepoint can bring the state back: start with "
+                    + (origin.isEmpty() ? "--from-savepoint ID" : "a later --from-savepoint")
+                    + ". To start without that job's state, add --abandon-job "
+                    + String.join(" --abandon-job ", elsewhere)
+                    + ", which does it no harm if it still runs");
         } else {
             isOrdered = origin.isPresent() || !earlier.isEmpty();
             ports.log()
@@ -109,10 +120,18 @@ public final class EarlierJobs {
         }
     }
 
+    private List<String> notGivenUp(List<StoreMarker> markers) {
+        return markers.stream()
+                .filter(marker -> !isGivenUp(marker))
+                .map(StoreMarker::instance)
+                .distinct()
+                .toList();
+    }
+
     /** An option can stay in a configuration for years, so the one that the lost job itself began with orders nothing. */
     private boolean isGivenUp(StoreMarker marker) {
         return site.abandonedJobs().contains(marker.instance())
-                || (origin.isPresent() && !marker.prefix().equals(site.markerPrefix(marker.instance(), job, origin)));
+                || (origin.isPresent() && !Site.beganFrom(marker, origin));
     }
 
     /** Strangers' records are no evidence, but a trim is. */

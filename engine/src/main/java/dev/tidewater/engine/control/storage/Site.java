@@ -18,8 +18,16 @@ public record Site(String kafkaCluster, List<String> abandonedJobs) {
 
     /** Is {@code INSTANCE.marker.HOME.ORIGIN.}, so that a listing alone says where a job ran and what it began from. */
     String markerPrefix(String instance, String job, Optional<SavepointId> origin) {
-        return instance + ".marker." + digest(kafkaCluster + "/" + job) + "."
-                + origin.map(id -> digest(id.text())).orElse("new") + ".";
+        return instance + ".marker." + digest(kafkaCluster + "/" + job) + endOf(origin);
+    }
+
+    /** Whether a marker is that of a job which began from this savepoint, or from none, on whichever Kafka. */
+    static boolean beganFrom(StoreMarker marker, Optional<SavepointId> origin) {
+        return marker.prefix().endsWith(endOf(origin));
+    }
+
+    private static String endOf(Optional<SavepointId> origin) {
+        return "." + origin.map(id -> digest(id.text())).orElse("new") + ".";
     }
 
     /** Whether a marker is that of a job of this name on this Kafka. */
