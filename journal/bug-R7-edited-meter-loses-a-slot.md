@@ -13,4 +13,4 @@ The codec writes that slot, in the layout of 0.1, for as long as the meter has i
 The import still trusts a job's codec to write all that it reads. Until a meter's next event, a read of its `slots` still lacks that slot.
 
 ## Test
-`EditedMeterTest` failed before the fix. In the first reproduction the edited meter and the other now have the same bills and sums.
+`EditedMeterTest` failed before the fix. In the first reproduction, given `--same-input` and `--allow-repeats`, the edited meter and the other now have the same bills and sums.
