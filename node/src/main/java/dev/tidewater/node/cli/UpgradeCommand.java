@@ -40,7 +40,14 @@ final class UpgradeCommand implements Runnable {
         JobChoice choice = code.toChoice(
                 Optional.empty(),
                 new Inheritance(
-                        Optional.empty(), false, false, Optional.empty(), abandoned, List.of(), Optional.of(untried)));
+                        Optional.empty(),
+                        false,
+                        Optional.empty(),
+                        false,
+                        Optional.empty(),
+                        abandoned,
+                        List.of(),
+                        Optional.of(untried)));
         new LocalCluster(directory).upgrade(choice, output.remarks()::println);
         long millis = (System.nanoTime() - startNanos) / 1_000_000;
         output.print(
