@@ -110,7 +110,8 @@ class SimulationTest {
     @Test
     void aJobThatIsStoppedAtASavepointLeavesItsHeirNothingToRepeat() {
         for (SimulatedJob job : List.of(SimulatedJob.STOPPED_LEDGER, SimulatedJob.STOPPED_ALARMS)) {
-            Campaign campaign = Campaign.run(job, 1, 24, CORES, _ -> {});
+            // Only one seed in forty moves a stopped job of several stages.
+            Campaign campaign = Campaign.run(job, 1, job == SimulatedJob.STOPPED_ALARMS ? 240 : 64, CORES, _ -> {});
 
             assertThat(campaign.failures())
                     .extracting(failed -> job + " seed " + failed.seed() + ": " + failed.failure())
