@@ -70,3 +70,169 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [Faults on separate machines](faults-on-separate-machines.md)
 - [The long runs](long-runs.md), [running the tests](running-the-tests.md), and [recovering on two cores](two-cores.md)
 - [What grows with the fleet](scale.md)
+
+## Bugs
+One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is the worst. [The runs of the promise check](promise-checks.md) have a page too.
+
+**Fixed**
+- [B1](bug-B1-emptied-last-leader.md). A broker with an empty disk became the leader, and the others erased their records
+- [B2](bug-B2-old-broker-disk.md). A broker with an old disk voted at once, and acknowledged events were erased
+- [K4](bug-K4-lost-input-tail.md). An input that lost its tail had new records skipped
+- [K11](bug-K11-few-replicas.md). A job that was made while a broker restarted got too few replicas
+- [B3](bug-B3-held-back-batch.md). A batch that a network cut held back was written again once the broker had forgotten its producer
+- [L1](bug-L1-blocked-output-killed-controllers.md). One blocked output record, a few minutes and a failover killed every controller
+- [K7](bug-K7-frozen-clocks.md). A worker that was frozen together with its clocks published a result again, out of order
+- [L9](bug-L9-frozen-in-mid-send.md). A worker that was frozen in mid-send past the producer's expiry repeated a batch
+- [C1](bug-C1-failover-in-mid-upgrade.md). The keys of the only upgraded worker stayed down, although spares with the new code were waiting
+- [A10](bug-A10-old-workers-erase-a-new-field.md). After a failover in mid-upgrade, old workers erased a field that the new code had added
+- [K9](bug-K9-renamed-field.md). An upgrade that renamed a record's field was accepted, and every total started from zero
+- [A1](bug-A1-fields-of-a-json-key.md). An upgrade that changed the fields of a JSON key was accepted, and every key started from nothing
+- [V6](bug-V6-type-of-a-protobuf-field.md). An upgrade that changed the type of a Protobuf field was accepted, and every stored value read as zero
+- [C2](bug-C2-controller-with-other-code.md). A controller with other code wrote a "complete" savepoint that held none of the state, or crashed for ever
+- [C7](bug-C7-first-controllers-input.md). A job kept the input topic of its first controller, and was healthy while it ignored the topic that its code named
+- [A15](bug-A15-outage-counts-as-idleness.md). With idleAfter, an outage of Kafka made events late
+- [A3](bug-A3-table-loses-a-row.md). A table lost a row that was deleted and inserted again, or whose update came late
+- [C5](bug-C5-stop-at-a-savepoint.md). No job could be stopped at a savepoint, so the job that took over repeated results
+- [C3](bug-C3-copy-unread.md). `savepoint copy-unread` reordered a key's events, and its copies could expire or lose their timestamps
+- [K2](bug-K2-store-copy.md). A copy of the store passed for the store for ever
+- [S2](bug-S2-errors-kill-workers.md). An `Error` from a job's code killed every worker in turn
+- [N1](bug-N1-large-view.md). One read of a view over 32 MiB crashed every worker
+- [N2](bug-N2-cyclic-value.md). A read by name of a value whose parts refer to their parent killed the controllers
+- [N3](bug-N3-many-large-reads.md). One read of many large values used up the heap of one worker after another
+- [V2](bug-V2-warm-up-shares-objects.md). A spare's warm-up shared objects with the real job
+- [L2](bug-L2-input-budget.md). A compressed backlog made a worker run out of memory at every start
+- [A5](bug-A5-batch-over-64-mib.md). One record of 2 KB stopped a partition, and no remedy got past it
+- [F2](bug-F2-backlog-fence-loop.md). A backlog of small zstd batches had a healthy worker fenced again and again
+- [C6](bug-C6-another-jobs-controller.md). A node took another job's controller for its own
+- [K14](bug-K14-compacted-input.md). Compaction of an input dropped acknowledged events
+- [F10](bug-F10-long-request-timeout.md). A node did not start if `request.timeout.ms` was above 8 s
+- [K34](bug-K34-expiry-between-stages.md). Records between stages expired after a week, read or not
+- [K28](bug-K28-growth-known-to-one-broker.md). A watermark could pass the first records of a new partition that only one broker had
+- [F4](bug-F4-release-behind-output.md). A rescale fenced every healthy worker that had a record waiting for an offline output
+- [A13](bug-A13-upsert-order.md). An upsert topic could end on an old value, depending on where the commits fell
+- [L10](bug-L10-append-by-name.md). On Kafka 3.9, a fenced worker that slept through `replace-journal` repeated a commit's outputs
+- [A9](bug-A9-sides-of-a-join.md). An upgrade that wrote a join from its other side was accepted, and read stored orders as payments
+- [A16](bug-A16-abandoned-state-comes-back.md). Abandoned state came back, as timers in the job's own function and as old values
+- [C10](bug-C10-worker-that-missed-an-upgrade.md). A worker that had missed an upgrade was admitted beside code whose records it could not read
+- [V9](bug-V9-answers-and-encodings.md). A call that was run again got the answer that it had changed, and Avro and Protobuf broke the rules for codecs
+- [A4](bug-A4-many-records-of-one-instant.md). Many records of one key and timestamp blocked a join or inTimeOrder for good
+- [A6](bug-A6-shared-state-name.md). A function and an aggregate shared their state if it had the same name
+- [A14](bug-A14-skipped-sliding-window.md). Skipping the timer of one sliding window lost the windows after it
+- [K38](bug-K38-timer-skip-never-spent.md). A skip of a timer was never spent, and then skipped another
+- [K40](bug-K40-reads-show-expired-state.md). A read by key showed state that had expired
+- [S8](bug-S8-list-walk-misses-additions.md). A walk over a list missed what was added once the list had been emptied
+- [R4](bug-R4-latest-differs-between-shards.md). A shard of `import --start latest` that runs later skips events
+- [R5](bug-R5-partial-import-called-complete.md). An import that lacks part of its input is called complete
+- [K13](bug-K13-empty-start-on-a-new-kafka.md). On a Kafka that was made again, the job starts empty beside its own files
+- [C11](bug-C11-refused-up.md). After a refused `up --from-savepoint`, a local cluster could never be started again
+- [C8](bug-C8-lost-claim.md). After `accept-store`, the savepoint that a job still read was shown as unused
+- [N12](bug-N12-worker-directory.md). A worker deleted a store that was at `DIR/runs`, and everything under `DIR/warm-up`
+- [C9](bug-C9-early-deletion.md). A job that was restored on other partitions could not start once its unused savepoint was deleted
+- [K31](bug-K31-savepoint-with-no-topic-id.md). A savepoint with no topic id is restored on any topic of that name
+- [R7](bug-R7-edited-meter-loses-a-slot.md). Editing a meter of 0.1 in an export drops its newest slot
+- [C15](bug-C15-misspelt-state.md). An import took a misspelt state name if the value was given as bytes
+- [N4](bug-N4-numeric-keys.md). `get` of one numeric key said that it had no state, or showed another key's
+- [V7](bug-V7-keys-as-written.md). A read by name missed a key that its producer wrote in another way than its codec
+- [A8](bug-A8-forced-skip-reads-time.md). With event time, `skip-record --force` did not skip a record that kills workers
+- [V4](bug-V4-handlers-that-hang.md). 32 handlers that hung stopped all of a worker's services, reads and metrics
+- [V1](bug-V1-answers-behind-a-slow-request.md). One slow request ran every worker out of memory
+- [K41](bug-K41-spares-repeat-effects.md). Spares ran a job's code on real records, with all its own effects
+- [S9](bug-S9-state-on-another-thread.md). State that was read from a parallel stream gave wrong values
+- [L4](bug-L4-blocked-range-fills-heap.md). One blocked range made its worker run out of memory
+- [S1](bug-S1-unsaved-spans.md). Restarts while the store took no uploads left a range that no worker could load
+- [S4](bug-S4-hot-key-fold.md). One hot key with a map ran its worker out of memory in a snapshot
+- [D1](bug-D1-log-deleted-by-hand.md). A broker whose log had been deleted by hand led it, and the others erased theirs
+- [D2](bug-D2-two-old-disks-of-five.md). Two old disks among five voters erased what the quorum had committed
+- [D3](bug-D3-torn-earlier-segment.md). A log with a torn segment before its last was taken to be whole
+- [D4](bug-D4-give-up-left-in-a-script.md). A `--give-up` that was left in a script gave up a broker that had come back
+- [O2](bug-O2-many-carried-backlogs.md). Many fenced terms that had carried their backlogs could still fill a controller's memory
+- [U2](bug-U2-changes-that-descriptions-missed.md). An upgrade could still lose or misread values through a oneof, a Protobuf enum or a JSON set
+- [U3](bug-U3-field-returns-by-another-path.md). A field that was given up could come back where its type was used a second time
+- [L8](bug-L8-first-address-only.md). A node tried only the first address of a broker's name
+- [R9](bug-R9-topic-slow-to-show.md). A controller exited, and said to create a topic that it had just created
+- [A7](bug-A7-json-that-cannot-be-read.md). `JsonCodec` committed state that it could not read, which blocked the range and every upgrade
+- [V8](bug-V8-field-of-a-set-element.md). An upgrade that removed a field of a record in a set was accepted, and then a range blocked
+- [A12](bug-A12-timer-before-watermark.md). A processing-time timer before a window blocked the job at its start
+- [R8](bug-R8-cut-read.md). A read from S3 that was cut short was never tried again
+- [S6](bug-S6-view-of-a-huge-key.md). One read kept all that its view scanned in memory
+- [V5](bug-V5-timed-out-request-still-open.md). A request that timed out freed its place although it was still open
+- [K18](bug-K18-parked-inside-synchronized.md). A busy worker hung if a call was parked inside `synchronized`
+- [R1](bug-R1-many-ranges.md). A worker with about 2,000 ranges processed nothing
+- [S7](bug-S7-copies-side-by-side.md). Calls of several ranges held their copies of large maps at once
+- [S5](bug-S5-long-map-keys.md). Long map keys filled the heap, unseen by the cache's budget
+- [S10](bug-S10-values-over-a-mebibyte.md). Values of a little over 1 MiB ran a worker out of memory after a failover
+- [M1](bug-M1-fifth-large-batch.md). More than four partitions with very large batches took quadratic time
+- [T1](bug-T1-abandoned-cut-stays-paused.md). A deposed controller left a savepoint's pause standing
+- [U1](bug-U1-sound-keys-refused.md). The trial of keys refused a sound job for good, even from its own savepoint
+- [U5](bug-U5-wrong-controller-ready-at-first.md). A controller with other code said that it was ready until it had read the control log
+- [F11](bug-F11-no-verdict-without-a-savepoint.md). `tidewater chaos --job shop` gave no verdict if no savepoint was completed
+- [F12](bug-F12-no-verdict-after-expired-output.md). `tidewater chaos` could end in `expired-output` with no verdict
+- [K59](bug-K59-milder-quota.md). The `quota` fault had been made milder
+- [K66](bug-K66-changed-tests-with-no-second-reader.md). Changes to fault tests had had no second reader
+
+**Open**
+- [A2](bug-A2-rejected-record-moves-watermark.md). A record that was rejected still moved the watermark
+- [K10](bug-K10-event-from-the-future.md). One event from the future made its partition late for good
+- [K3](bug-K3-clock-jump-expires-state.md). A worker's clock that jumped deleted state and fired timers
+- [K30](bug-K30-strangers-record-between-stages.md). A stranger's record is taken as the job's own
+- [K12](bug-K12-lost-journal-tail.md). The lost tail of a dead worker's journal doubles results
+- [K27](bug-K27-lost-output-tail.md). An output that loses its tail loses results
+- [F7](bug-F7-healthy-while-an-output-hangs.md). A partition gives no results while the job is called healthy
+- [L3](bug-L3-producer-state-older-than-a-day.md). After two days' stop, an output blocks although the broker remembers its producer
+- [L11](bug-L11-crash-and-retention.md). A crash, a long stop and retention block the job, and the remedy doubles records
+- [K21](bug-K21-grown-output.md). After an output gains partitions, keys go to the wrong one
+- [K24](bug-K24-skipped-record-comes-late.md). A record that an operator skipped can still appear, out of order
+- [K26](bug-K26-compacted-output-and-short-expiry.md). A compacted output repeats batches if the brokers forget producers in under a day
+- [K37](bug-K37-unchecked-state.md). An upgrade can misread state that is not declared, or whose format changed under the same name
+- [K39](bug-K39-join-before-its-table.md). A join does not wait for its table
+- [K29](bug-K29-a-brokers-wrong-clock.md). One broker's wrong clock can let a batch in twice
+- [A17](bug-A17-five-silent-mistakes.md). Five smaller ways to a wrong result with no error
+- [K5](bug-K5-damage-in-the-store-goes-unseen.md). Damage in the store goes unseen, and a restart destroys the last good copy
+- [K32](bug-K32-savepoint-objects-deleted-unseen.md). A savepoint's objects can be deleted with no warning
+- [R6](bug-R6-late-deletion-hits-the-next-import.md). A late request of a deletion destroys the next import of that id
+- [K6](bug-K6-purged-control-log.md). A purged control log costs all state since the last savepoint
+- [K33](bug-K33-lost-journal-and-a-stopped-worker.md). A lost journal costs all state since the last savepoint if any worker has stopped
+- [K16](bug-K16-record-that-exhausts-the-heap.md). One record that exhausts the heap kills every worker, and nothing names it
+- [K17](bug-K17-view-that-hangs.md). A view that hangs lets a reader kill one worker with each read
+- [V3](bug-V3-old-request-after-a-move.md). After a move or a pause, a key's old request can end after its later ones
+- [F5](bug-F5-leader-that-cannot-reach-workers.md). A leader that hears the workers but cannot reach them fences them all
+- [F8](bug-F8-work-for-a-worker-that-is-cut-off.md). A worker that cannot reach Kafka or the store is given work
+- [N6](bug-N6-workers-with-different-parameters.md). Workers of one local cluster get different parameters
+- [N13](bug-N13-seven-small-faults-of-the-node.md). Seven small faults of commands, tokens and settings
+- [N10](bug-N10-other-users-of-the-machine.md). `--secrets` does not keep out other users of the machine
+- [N8](bug-N8-ready-holds-up-the-liveness-probe.md). Callers with no token can make a worker with slow calls fail its liveness probe
+- [K23](bug-K23-wiped-topic-and-a-late-batch.md). A batch is repeated if its topic is wiped while a copy is on its way
+- [P1](bug-P1-fresh-copy-of-the-store.md). A fresh copy of the store still passes for it under a running worker, or on a new leader
+- [U4](bug-U4-code-that-described-no-fields.md). An upgrade is not checked against code that described no fields
+- [K51](bug-K51-kafka-3-9-and-lost-disks.md). On Kafka 3.9 an emptied voter cannot join, and a lone copy's lost tail cannot be seen
+- [F9](bug-F9-joining-while-an-output-is-offline.md). While any partition of any output is offline, a worker that joins processes nothing
+- [L5](bug-L5-outage-of-an-emptied-output.md). A broker's outage blocks an output that retention has emptied
+- [L7](bug-L7-clock-step-while-the-journal-is-lost.md). If a worker's clock is stepped while the journal is lost, `replace-journal` never ends
+- [R2](bug-R2-marks-grow-with-the-square.md). Marks alone keep a worker with many partitions from doing its work
+- [R3](bug-R3-unreadable-commit-of-marks.md). A round of marks can make a commit that no controller can read
+- [K36](bug-K36-one-way-upgrades.md). In a one-way upgrade, ranges wait if every new worker dies, and the upgrade cannot be undone
+- [K44](bug-K44-store-slower-than-the-timeouts.md). A store that is always slower than the fixed timeouts stops the job for good
+- [K20](bug-K20-deleted-state-keeps-its-space.md). Deleted state keeps its space and its bytes
+- [K49](bug-K49-files-of-a-dead-repartitioning.md). A controller that dies while it repartitions a savepoint leaves files for ever
+- [K42](bug-K42-hang-on-old-state.md). A call that hangs only on old state blocks a sound record
+- [K65](bug-K65-seed-10611728.md). The simulator's seed 10611728 does not catch up within its minute
+- [K46](bug-K46-latency-not-shown-at-size.md). The promise of 500 ms was missed in recorded runs, and never tried at 2 TB
+- [K43](bug-K43-sick-worker-keeps-its-ranges.md). A sick worker keeps its ranges
+- [K19](bug-K19-active-worker-with-no-ranges.md). A worker is left active with no ranges
+- [C12](bug-C12-unequal-failure-timeouts.md). Workers with a longer `failure-timeout` than the controller's are fenced for ever
+- [N9](bug-N9-dns-rebinding-with-insecure.md). With `--insecure`, a web page can read keys and rescale
+- [N11](bug-N11-local-kafka-admits-any-certificate.md). The Kafka of `up --secrets` admits any certificate of the authority
+- [K47](bug-K47-stolen-keys-and-handshake-floods.md). A stolen key cannot be revoked, and handshakes share a thread with heartbeats
+- [K48](bug-K48-clock-outside-the-certificate.md). A node whose clock is outside its certificate's dates exits
+- [K22](bug-K22-five-defects-for-a-new-user.md). Five defects that a new user meets
+- [C13](bug-C13-clock-jump-stops-the-schedule.md). A forward jump of the leader's clock turns the schedule off
+- [C14](bug-C14-no-load-after-reset-input.md). After `reset-input` on a re-created topic, the load policy sees no load
+- [O1](bug-O1-expiry-that-cannot-be-read.md). A very short producer expiry that the job may not read leaves its outputs unguarded
+- [W1](bug-W1-readers-key-reaches-the-codec.md). A reader's key can make a trusting codec exhaust a node's heap
+- [K60](bug-K60-deposed-broker-never-caught-its-bug.md). `deposed-broker` was made milder, and has never caught the bug that it is for
+- [K61](bug-K61-lost-objects-on-fresh-workers.md). `lost-objects` tests only workers that have just restarted
+- [K62](bug-K62-slow-follower-check-nearly-empty.md). The `slow-follower` check could be nearly empty
+- [K63](bug-K63-unexplained-failed-runs.md). Failed fault runs that have no explanation
+- [K64](bug-K64-model-of-outputs-is-behind.md). The model of outputs lacks the publisher's shortcut
+- [K67](bug-K67-checkers-that-excuse-too-much.md). Checkers that excuse more than the fault explains
+- [K68](bug-K68-faults-that-no-test-has.md). Faults and set-ups that no test has
