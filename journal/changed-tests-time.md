@@ -5,8 +5,8 @@
 | `Alarms` gained `allowingFutureTimes()` | As strict. It ends its time with events a day ahead, and its checker is unchanged. |
 | `ShopJob` gained it | As strict, by reading: the option is what every job did before. |
 | NEXMark and `StandIn` gained it | The same. They go by a clock of their own, and check nothing about wrong times. |
-| The planted bug `go-idle-by-the-workers-own-clock` | As strict. It plants the same text in place of the new expression, and is still caught. |
-| The planted bug `let-a-waiting-timer-see-the-clock-go-back` | The same, and it is still caught. |
+| The planted bug `go-idle-by-the-workers-own-clock` | As strict. It plants the same text in place of the new expression, and is still caught, first by seed 152. |
+| The planted bug `let-a-waiting-timer-see-the-clock-go-back` | The same, but the first catch is now seed 513 of the 2,000 allowed, since processing time hides most jumps. A change that shifts the seeds could lose it. |
 
 Together the first three left the new default with little under faults. The black-box check in `promises/` uses it, and so does the simulator's `HANGS`, whose events all have one time.
 `TimeUnderFaultsTest.amongCrashesMovesAndWrongClocksNoSoundEventIsLateOrHeld` was added to close that gap.
