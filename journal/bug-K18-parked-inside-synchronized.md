@@ -9,11 +9,11 @@ Two events among 40,000 called a service inside `computeIfAbsent`. The worker hu
 Looking for monitors is slow, so a busy worker looked at only a sample of its suspensions.
 
 ## Fix
-A worker looks every time for a job from `--jar`. A scan of the jars was not chosen, since the JDK too calls back with a monitor held.
-The examples on the class path, the metering job among them, have no locks and are still sampled, as are a warm-up and the simulator.
+A worker now looks every time. A scan of the jars was not chosen, since the JDK too calls back with a monitor held.
+Only a warm-up and the simulator still take samples. The examples have no locks, but get no exception, so that the benchmarks measure what any job gets.
 
-**It costs 20 to 50 µs of the engine's thread for each wait** for state or a service, by the earlier measurement. A job from jars therefore has about 20,000 to 50,000 waits a second on each worker at most,
-and feels the misses after a move more. Its latency in a rescale was not measured again.
+**It costs 20 to 50 µs of the engine's thread for each wait** for state or a service, by the earlier measurement. A job therefore has about 20,000 to 50,000 waits a second on each worker at most,
+and feels the misses after a move more. [The costs](cost-of-the-fixes.md) has the measurements.
 
 ## Test
 `EventLoopTest.noCoroutineIsSuspendedWithAMonitorHoweverManyOthersAre` fails without the fix. Run again on real processes, all 40,002 results came with no restart.
