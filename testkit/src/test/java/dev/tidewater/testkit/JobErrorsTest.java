@@ -61,24 +61,27 @@ class JobErrorsTest {
     }
 
     @ParameterizedTest
-    @MethodSource("errors")
+    @MethodSource({"errors", "failuresOfTheJvm"})
     void anErrorOfAnEventTimeFunctionFailsOnlyItsEvent(Supplier<Error> error) {
-        requireOneDeadLetter(() -> stage().eventTime(
-                        EventTime.<String>of(word -> check(word, error).length(), Duration.ofDays(1))
-                                .aheadAtMost(Duration.ofDays(1)))
-                .process((key, word, context) -> context.emit(OUT, key, word)));
+        requireContained(
+                error,
+                () -> stage().eventTime(
+                                EventTime.<String>of(word -> check(word, error).length(), Duration.ofDays(1))
+                                        .aheadAtMost(Duration.ofDays(1)))
+                        .process((key, word, context) -> context.emit(OUT, key, word)));
     }
 
     @ParameterizedTest
-    @MethodSource("errors")
+    @MethodSource({"errors", "failuresOfTheJvm"})
     void anErrorOfAServiceFailsOnlyItsEvent(Supplier<Error> error) {
         Service<String, String> service = Service.of("check", word -> check(word, error));
-        requireOneDeadLetter(
+        requireContained(
+                error,
                 () -> stage().process((key, word, context) -> context.emit(OUT, key, context.call(service, word))));
     }
 
     @ParameterizedTest
-    @MethodSource("errors")
+    @MethodSource({"errors", "failuresOfTheJvm"})
     void anErrorOfAHotKeysCodecFailsOnlyItsEvent(Supplier<Error> error) {
         Codec<String> codec = new CopyingCodec<>() {
             @Override
@@ -101,14 +104,16 @@ class JobErrorsTest {
                 return 16;
             }
         };
-        requireOneDeadLetter(() -> stage().process((key, word, context) -> {
-            context.state(new ValueSpec<>("last", codec)).set(word);
-            context.emit(OUT, key, word);
-        }));
+        requireContained(
+                error,
+                () -> stage().process((key, word, context) -> {
+                    context.state(new ValueSpec<>("last", codec)).set(word);
+                    context.emit(OUT, key, word);
+                }));
     }
 
     @ParameterizedTest
-    @MethodSource("errors")
+    @MethodSource({"errors", "failuresOfTheJvm"})
     void anErrorOfAViewFailsOnlyItsRead(Supplier<Error> error) {
         JobHarness job = JobHarness.start(() -> stage().answering((key, _) -> Codecs.STRING.encode(check(key, error)))
                 .process((_, _, _) -> {}));
@@ -178,8 +183,12 @@ class JobErrorsTest {
     @ParameterizedTest
     @MethodSource("failuresOfTheJvm")
     void aFailureOfTheJvmBlocksItsEventAndMakesNoDeadLetter(Supplier<Error> error) {
+        requireBlock(stage().process((_, word, _) -> check(word, error)));
+    }
+
+    private static void requireBlock(Job failing) {
         Nodes nodes = new Nodes();
-        Nodes.Deployment job = nodes.new Deployment("test", stage().process((_, word, _) -> check(word, error)), "c:1");
+        Nodes.Deployment job = nodes.new Deployment("test", failing, "c:1");
         Client client = job.controller("c:1").client();
         job.worker("w:1");
         nodes.run(client);
@@ -195,6 +204,16 @@ class JobErrorsTest {
                 Service.<String, String>of("echo", word -> word).withTimeout(ChronoUnit.FOREVER.getDuration());
 
         assertThat(service.timeout().toNanos()).isPositive();
+    }
+
+    /** A failure of the JVM says nothing of its event, which is therefore blocked and not rejected. */
+    private static void requireContained(Supplier<Error> error, Supplier<Job> job) {
+        Error thrown = error.get();
+        if (thrown instanceof InternalError || thrown.getCause() instanceof OutOfMemoryError) {
+            requireBlock(job.get());
+        } else {
+            requireOneDeadLetter(job);
+        }
     }
 
     private static Stage.Builder<String, String> stage() {

@@ -1,0 +1,30 @@
+# What the fixes after `6bfbb9f` cost
+
+Each [bug's page](README.md#bugs) says what its fix costs in availability and formats, and [the changelog](../CHANGELOG.md) says what a user must do. This page has the speed of them all together.
+
+Old and new ran in turn, three times each, on one 32-core virtual machine that ran nothing else. The metering job had 100,000 meters with imported history at 75,000 events/s, and went from 5 workers to 8 and back.
+The runs were shortened, and every answer was right. The figures are in the order of the runs.
+
+    ./tidewater bench grow-shrink-kill --import --steady 20s --window 15s --tail 5s --control 0s
+
+| | `6bfbb9f` | `1f110fd` |
+| --- | --- | --- |
+| p99 added by the worse rescale, ms | 19, 33, 32 | 33, 33, 35 |
+| steady p99, ms | 42, 39, 39 | 42, 38, 89 |
+| longest wait after a kill, ms | 474, 453, 468 | 626, 501, 750 |
+| longest wait in the first seconds, from a cold cache, ms | 927, 527, 552 | 2,826, 2,746, 3,422 |
+
+The host held the machine's processors back in the first and the last new run, for 105 and 235 processor-seconds. The old runs lost 35 at most.
+
+    ./tidewater bench quarter-hour --import --steady 12s --window 12s --tail 4s --control 0s --bill 1000
+
+| | `6bfbb9f` | `3ef61fa` |
+| --- | --- | --- |
+| p99 added by the worse rescale, ms | 33, 22, 30 | 60, 36, 26 |
+| steady p99, ms | 39, 39, 39 | 42, 40, 41 |
+| longest wait in the first seconds, from a cold cache, ms | 475, 866, 369 | 3,664, 3,742, 3,209 |
+
+**A rescale still keeps its 500 ms on this load. A start from a cold cache is five to seven times slower.** There every event waits for state, and [each wait now looks for monitors](bug-K18-parked-inside-synchronized.md).
+That is the likely cause, but we have not measured it apart from the other fixes.
+
+We have not measured throughput, billing runs, NEXMark, a rescale during a backlog, two-core machines or 10 GB a worker on the new code. A load with many more misses in a move than these is the likeliest to miss the promise.
