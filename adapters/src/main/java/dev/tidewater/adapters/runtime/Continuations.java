@@ -27,7 +27,7 @@ public final class Continuations {
         return HANDLES != null;
     }
 
-    /** One that is never suspended while it holds a monitor, which costs 20 to 50 µs each time. */
+    /** One that is never suspended while it holds a monitor. */
     public static Coroutine of(Runnable code) {
         return create(code, false);
     }

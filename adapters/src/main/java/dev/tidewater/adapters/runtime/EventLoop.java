@@ -45,7 +45,6 @@ public final class EventLoop implements Loop, Executor, AutoCloseable {
     private volatile long idleNanos;
     private volatile boolean parked;
     private volatile boolean stopped;
-    private volatile boolean trustsCoroutines;
 
     /** Starts the thread. If an action throws, nothing further runs, and {@code onCrash} hears of it on that thread. */
     public EventLoop(String threadName, Consumer<Throwable> onCrash) {
@@ -66,12 +65,7 @@ public final class EventLoop implements Loop, Executor, AutoCloseable {
 
     @Override
     public Coroutine coroutine(Runnable code) {
-        return trustsCoroutines ? Continuations.ofTrusted(code) : Continuations.of(code);
-    }
-
-    /** Makes waiting cheaper, for code that is known to hold no monitor when it waits. If it does, the loop may hang. */
-    public void trustCoroutines() {
-        trustsCoroutines = true;
+        return Continuations.of(code);
     }
 
     @Override

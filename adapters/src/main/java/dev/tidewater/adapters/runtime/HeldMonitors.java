@@ -10,8 +10,9 @@ import java.util.concurrent.TimeUnit;
  * Tells whether a coroutine is inside {@code synchronized}, as it is in {@code ConcurrentHashMap.computeIfAbsent}. The JVM
  * would suspend it with the monitor still locked, and the next call that wanted that monitor would block the loop for good.
  *
- * <p>Looking takes 20 to 50 µs, over thirty times as long as suspending. So for code that is trusted to hold none it looks every
- * time only while suspensions are few, or once it has found a monitor. A rare path through {@code synchronized} would escape that.
+ * <p>Looking takes 20 to 50 µs, over thirty times as long as suspending. So it first makes a cheaper walk, and must look only if some
+ * frame's class has {@code synchronized} in it. It also looks while suspensions are few, and always once that has found a monitor, since
+ * an agent may have changed a class. Code that is trusted to hold no monitor gets only those samples.
  */
 final class HeldMonitors {
     private static final long NANOS_PER_LOOK = TimeUnit.MILLISECONDS.toNanos(2);
@@ -19,6 +20,10 @@ final class HeldMonitors {
     /** They are all spent at once when a move or a burst of misses begins, and events wait for that. */
     private static final long MAX_SAVED_LOOKS = 200;
 
+    private static final StackWalker CLASSES = StackWalker.getInstance(
+            EnumSet.of(StackWalker.Option.RETAIN_CLASS_REFERENCE, StackWalker.Option.DROP_METHOD_INFO), 32);
+
+    private final LockingClasses locking = new LockingClasses();
     private final StackWalker walker;
     private final Method monitorsOfFrame;
     private final Class<?> outermost;
@@ -46,13 +51,20 @@ final class HeldMonitors {
     }
 
     boolean areFound(boolean isTrusted) {
-        boolean found = (!isTrusted || hasFound || canAffordToLook())
+        boolean suspected = !isTrusted && mayHoldAny();
+        boolean found = (suspected || hasFound || canAffordToLook())
                 && walker.walk(frames -> frames.takeWhile(frame -> frame.getDeclaringClass() != outermost)
                         .anyMatch(this::holdsAny));
-        if (found && isTrusted) {
+        if (found && !suspected) {
             hasFound = true;
         }
         return found;
+    }
+
+    private boolean mayHoldAny() {
+        return CLASSES.walk(frames -> frames.map(StackWalker.StackFrame::getDeclaringClass)
+                .takeWhile(type -> type != outermost)
+                .anyMatch(locking::get));
     }
 
     private boolean canAffordToLook() {

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
@@ -49,6 +50,38 @@ class EventLoopTest {
     void noCoroutineIsSuspendedWithAMonitorHoweverManyOthersAre() {
         for (int i = 0; i <= 5000; i++) {
             assertThat(suspends(i == 5000)).isEqualTo(i < 5000);
+        }
+    }
+
+    /** Apart from the test, whose own class has a monitor and so is always looked at. */
+    private static final class WithoutLocks {
+        static boolean suspends(EventLoop loop, boolean withinAMap) {
+            List<Coroutine> self = new ArrayList<>();
+            AtomicBoolean ended = new AtomicBoolean();
+            self.add(loop.coroutine(() -> {
+                if (withinAMap) {
+                    new ConcurrentHashMap<String, Boolean>()
+                            .computeIfAbsent("key", _ -> self.getFirst().suspend());
+                } else {
+                    self.getFirst().suspend();
+                }
+                ended.set(true);
+            }));
+            self.getFirst().run();
+            if (ended.get()) {
+                return false;
+            }
+            self.getFirst().run();
+            return true;
+        }
+    }
+
+    @Test
+    void norWithAMonitorThatALibraryHoldsForCodeThatHasNone() {
+        assertThat(new LockingClasses().get(WithoutLocks.class)).isFalse();
+        assertThat(new LockingClasses().get(StringBuffer.class)).isTrue();
+        for (int i = 1; i <= 20_000; i++) {
+            assertThat(WithoutLocks.suspends(loop, i % 5000 == 0)).isEqualTo(i % 5000 != 0);
         }
     }
 

@@ -110,8 +110,6 @@ public final class Drill {
         this.directory = directory;
         this.feed = new SampleFeed(job, sample, log, loop, WORKERS);
         loop.execute(claimThread);
-        // A call that hangs only ends the drill.
-        loop.trustCoroutines();
         loop.execute(() -> loopThread.complete(Thread.currentThread()));
     }
 
