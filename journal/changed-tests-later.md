@@ -14,7 +14,7 @@ Somebody who wrote none of these changes read every place where a test or the si
 | `Echo` says `acceptingCompaction()` for its compacted topic | As strict. `ForeignInputsIT` compacts unread records on purpose, and its assertions are the same. The other two topics keep the default, and `KafkaLossesTest` requires that to block. |
 | `ContinuityTest` formats its disk with the quorum's log | As strict. No assertion changed, and a new test requires that a disk without that log is not proven. |
 | `FinisherTest` gives its finisher a `Budget` | As strict. The room is the same, and the shared part is never exhausted in the old tests. |
-| `SimulationTest.aJobThatIsStoppedAtASavepointLeavesItsHeirNothingToRepeat` runs 64 and 240 seeds, not 24 | Stricter about answers, since the old seeds are among them. Each rare situation must now come once in more seeds, but the later fixes did not make them rare: of 240 seeds of `STOPPED_ALARMS`, 13 and 7 reach the two at `620df1b`, and 11 and 6 at `55684cd`. The first 24 reach neither on either build, and all 240 pass on both. |
+| `SimulationTest.aJobThatIsStoppedAtASavepointLeavesItsHeirNothingToRepeat` runs 64 and 240 seeds, not 24 | Stricter about answers, since the old seeds are among them. Each rare situation must now come once in more seeds, but no fix made them rare: of 240 seeds of `STOPPED_ALARMS`, 12 and 4 reached the two when the test was written (`ce2a868`), and 11 and 6 do at `55684cd`. All 240 pass on both. |
 | `StaleDiskIT`, `FieldChangesTest`, `TimeUnderFaultsTest` and `Nodes` moved code into helpers | As strict. The steps and assertions are the same. |
 | `EditedMeterTest` (R7) and two tests of `ImportTest` (R5) no longer expect to fail | Stricter. The same assertions must hold, and the refusals must give their reasons. |
 | `ImportTest.editsCountAndAListClosesItsGaps` corrects the export's count of cells | As strict. It removes lines on purpose, which is otherwise refused now. |

@@ -26,8 +26,37 @@ No run is repeated to get a pass. Seconds are those of the storms. Unless a row 
 | `9adbf15` | 9107 | 160 | Passed, with 273,348 events, 110,923 reads and 38 faults. The worst second of the shrink had a p99 of 1,282 ms, against 291 when steady; that second can include the storm's first fault. |
 | `9adbf15` | 9108 | `forgotten-producer` | Passed. |
 | `7595972` | 9110 | 80 | Passed, with 182,599 events, 86,134 reads and 31 faults. The worst second of the shrink had a p99 of 3,581 ms, against 364 when steady; that second can include the storm's first fault. |
+| `55684cd` | 9202 | 160 | **Failed** PR16 and PR41: three minutes after its first storm, a range was still 7,126 records behind. Every answer was right, for 359,419 events and 20 faults. See [below](#seed-9202). |
+| `55684cd` | 9203 | `frozen-through-replace` | **Incomplete.** The trap missed, since the new journal ended one record later than the worker expected. No promise was broken. |
+| `55684cd` | 9204 | 160 | Passed, on a directory, with 353,316 events, 146,571 reads and 31 faults. |
+| `55684cd` | 9205 | `old-voter` | Passed. |
+| `55684cd` | 9206 | `forgotten-after-a-cut` | Passed. |
+| `55684cd` and `6bfbb9f` | 9208 | 0 | Both passed. They ran side by side, to compare their times. |
+| `55684cd` | 9209 | `frozen-through-replace` | Passed, and this time the trap hit. |
+| `55684cd` | 9211 | `empty-voter` | Passed. |
+| `55684cd` | 9212 | `forgotten-producer` | Passed. |
 
-The trap `frozen-through-replace` and the controls have not been run on these builds.
+The controls have not been run on these builds. The runs of `55684cd` went two at a time on eight cores, which a full CI used too, at a load average of up to 180 on 32 cores.
+Seeds 9202 and 9204 were so slow that each had one storm of 80 s, not two.
 
-After the loss of every node and disk, the job came to rest in 24 and 25 s on `6bfbb9f`, in 19 s with seed 9102, and in 37 to 53 s with seeds 9104, 9107 and 9110. The seeds have different settings and the machine's
-load average reached 111 on 32 cores, so we do not know whether the engine has become slower at that.
+## Seed 9202
+The job was slow, and never stuck. Its ranges took 110 s to land after the storm, by when it was 110,000 events behind. It then did about 2,500 a second while 1,000 arrived, and came to rest 7 s after the limit, once the load had stopped.
+Its processes were short of cores: the workers logged stalls throughout, and p99 was 1.8 s before any fault. That is the likely cause, but it is not proven, since no storm has been run on this build with cores to spare.
+
+## The time to recover from the loss of every node and disk
+It was 24 and 25 s on `6bfbb9f`, 19 s with seed 9102, and 37 to 53 s with seeds 9104, 9107 and 9110. On `55684cd` it was 88 and 74 s after the storms, and 28 to 60 s after the traps.
+
+Of the 88 s, 13 went on starting eight JVMs and 8 on the controller's wait before it fenced the old workers. Then the ranges took 60 s to land. Even ranges of 33 KiB took 50 s, so the pace of transfers was not the limit.
+The logs do not say whether they waited for the journal, the store or only a core.
+
+To tell the build from the machine, both builds ran seed 9208 on the same eight cores, from the same moment.
+
+| | `6bfbb9f` | `55684cd` |
+| --- | ---: | ---: |
+| at rest after the loss of everything | 72 s | 69 s |
+| at rest after filling | 31 s | 41 s |
+| after the grow | 40 s | 39 s |
+| after the shrink | 10 s | 34 s |
+| p99 when steady | 2.6 s | 4.9 s |
+
+So the old build recovers as slowly on a crowded machine. The new one may need more processor time for an event, which one pair of runs cannot settle. Its shrink came while the other run restarted all its nodes.
