@@ -4,10 +4,10 @@ Somebody who wrote none of these changes read every place where a test or the si
 
 | change | verdict |
 | --- | --- |
-| `JobErrorsTest` no longer expects a dead letter for an `InternalError` | **Right, but narrower.** The dead letter was a bug. That error left five tests, and the new one throws it only from the function. Thrown by hand from an event-time function, a service and a hot key's codec, it made no dead letter, and from a view it failed only the read. No test keeps those four so. |
+| `JobErrorsTest` no longer expects a dead letter for an `InternalError` | **It was narrower, and is now as strict.** The dead letter was a bug. That error left five tests, and the new one threw it only from the function. Since `777ca1c` it must also block its event from an event-time function, a service and a hot key's codec, and fail only the read from a view. |
 | `ForcedSkipTest` also splits, and restarts once more | Stricter. The old case is the first parameter, and the same assertions now cover a minute more. |
 | The planted bug `lose-a-place-when-a-request-fails` patches another line | As strict. It still loses one place for each failure, and `ProgressChecker` still catches it. |
-| `SimLoop` calls `Continuations.ofTrusted` | As strict. It is what `of` did. Workers now look for monitors at every suspension, which the simulator does not run; `ContinuationsTest` does. |
+| `SimLoop` calls `Continuations.ofTrusted` | As strict. It is what `of` did. The stricter search for monitors that workers now make is not run by the simulator; `ContinuationsTest` and `EventLoopTest` cover it. |
 | `WarmUpTest`'s fixture, `Enriching`, `ShopJob` and the promises' `Ledger` allow the warm-up | As strict. They had it by default, and a new test covers a job that has not allowed it. `Labelling` did not get it, and no test of it is about the warm-up. |
 | `DescribedFieldsTest.theDescriptionsNeverChange` has oneofs and constants in its text for Protobuf | As strict. It is still an exact match, and `6bfbb9f` stored no such text. The texts for JSON and Avro are the same. |
 | `LoneCopyIT` requires what K28 allowed to fail, on brokers with sessions of two minutes | Stricter. It could not fail before, and now also requires an answer once the broker is back. That a fenced broker need not answer rests on [an argument](bug-K28-growth-known-to-one-broker.md), not on this test. |
