@@ -35,16 +35,19 @@ No run is repeated to get a pass. Seconds are those of the storms. Unless a row 
 | `55684cd` | 9209 | `frozen-through-replace` | Passed, and this time the trap hit. |
 | `55684cd` | 9211 | `empty-voter` | Passed. |
 | `55684cd` | 9212 | `forgotten-producer` | Passed. |
+| `cda0e40` | 9202 | 160 | **No verdict.** It was stopped for lack of time after both storms, and its answers were not judged. This build changes a suspected cause of the failure above. |
 
 The controls have not been run on these builds. The runs of `55684cd` went two at a time on eight cores, which a full CI used too, at a load average of up to 180 on 32 cores.
 Seeds 9202 and 9204 were so slow that each had one storm of 80 s, not two.
 
 ## Seed 9202
 The job was slow, and never stuck. Its ranges took 110 s to land after the storm, by when it was 110,000 events behind. It then did about 2,500 a second while 1,000 arrived, and came to rest 7 s after the limit, once the load had stopped.
-Its processes were short of cores: the workers logged stalls throughout, and p99 was 1.8 s before any fault. That is the likely cause, but it is not proven, since no storm has been run on this build with cores to spare.
+Its processes were short of cores: the workers logged stalls throughout, and p99 was 1.8 s before any fault. The other suspect is [the search for monitors](bug-K18-parked-inside-synchronized.md) at every wait of a call, which `cda0e40` made cheaper.
+On that build the same seed came to rest 2 and 8 s after its storms. But it was the only run on its cores, at a load average of about 40, so this does not say which of the two was to blame.
 
 ## The time to recover from the loss of every node and disk
 It was 24 and 25 s on `6bfbb9f`, 19 s with seed 9102, and 37 to 53 s with seeds 9104, 9107 and 9110. On `55684cd` it was 88 and 74 s after the storms, and 28 to 60 s after the traps.
+On `cda0e40`, on the quieter machine, it was 48 s in mid-move under load, and 50 s at the end.
 
 Of the 88 s, 13 went on starting eight JVMs and 8 on the controller's wait before it fenced the old workers. Then the ranges took 60 s to land. Even ranges of 33 KiB took 50 s, so the pace of transfers was not the limit.
 The logs do not say whether they waited for the journal, the store or only a core.
