@@ -61,7 +61,11 @@ class StaleDiskIT {
         behind = kafka.brokers.get(1);
         whole = kafka.brokers.get(2);
         NewTopic topic = new NewTopic(EVENTS.topic(), Map.of(0, List.of(1, 2, 3)))
-                .configs(Map.of("follower.replication.throttled.replicas", "0:2"));
+                .configs(Map.of(
+                        "follower.replication.throttled.replicas",
+                        "0:2",
+                        "leader.replication.throttled.replicas",
+                        "0:1"));
         kafka.admin.createTopics(List.of(topic)).all().get();
         send(2);
     }
@@ -194,13 +198,16 @@ class StaleDiskIT {
     }
 
     private void throttleTheSecond(AlterConfigOp.OpType how) {
-        AlterConfigOp change = new AlterConfigOp(new ConfigEntry("follower.replication.throttled.rate", "1"), how);
-        // For all brokers, since that reaches the quorum through any of them. The topic names only the second.
+        // At its leader too, since a broker that has just started may fetch before it has applied its own limit.
+        List<AlterConfigOp> changes = List.of(
+                new AlterConfigOp(new ConfigEntry("follower.replication.throttled.rate", "1"), how),
+                new AlterConfigOp(new ConfigEntry("leader.replication.throttled.rate", "1"), how));
+        // For all brokers, since that reaches the quorum through any of them. The topic names the replicas.
         ConfigResource brokers = new ConfigResource(ConfigResource.Type.BROKER, "");
         await().atMost(PATIENCE)
                 .ignoreExceptions()
                 .untilAsserted(() -> kafka.admin
-                        .incrementalAlterConfigs(Map.of(brokers, List.of(change)))
+                        .incrementalAlterConfigs(Map.of(brokers, changes))
                         .all()
                         .get(10, TimeUnit.SECONDS));
     }

@@ -41,8 +41,15 @@ final class AlarmSimulation extends Simulation {
     private final RequestChecker requests = new RequestChecker(
             world.coverage(), (range, key) -> key.startsWith(Alarms.TIP) || scenario.isIn(range, key));
 
+    private boolean clocksJitter;
+
     AlarmSimulation(long seed) {
+        this(seed, false);
+    }
+
+    AlarmSimulation(long seed, boolean clocksJitter) {
         super(seed);
+        this.clocksJitter = clocksJitter;
         Dice dice = world.dice();
         timing = new Alarms.Timing(
                 dice.chance(0.1) ? 0 : dice.spread(10, 1000),
@@ -81,6 +88,7 @@ final class AlarmSimulation extends Simulation {
                             () -> nemesis.strikeNow(Fault.DEPOSE_BROKER));
         }
         twins.start();
+        jitter();
         if (world.dice().chance(0.1)) {
             overloadTheServices();
         }
@@ -93,6 +101,16 @@ final class AlarmSimulation extends Simulation {
         }
     }
 
+    /** A timer that has been found due may then wait for state, and go on when the clock says that it is not. */
+    private void jitter() {
+        if (clocksJitter) {
+            cluster.workers()
+                    .forEach(worker ->
+                            worker.loop().setWallSkewMillis(-world.dice().uniform(0, 200)));
+            timeline().after(world.dice().uniform(0, 40 * Timeline.MILLIS), this::jitter);
+        }
+    }
+
     /** Requests are then waiting for their places when a range is released. */
     private void overloadTheServices() {
         timeline().after(scenario.stormNanos(), world.weather().raise(Mishap.SERVICE_SLOW, 1));
@@ -101,6 +119,7 @@ final class AlarmSimulation extends Simulation {
 
     private void calm() {
         LOG.info("the faults stop");
+        clocksJitter = false;
         operator.stop();
         nemesis.stop();
         timeline().runFor(world.dice().uniform(0, 3 * Timeline.SECONDS));

@@ -11,6 +11,8 @@ enum SimulatedJob {
     OUTPUTS(LedgerSimulation::ofOutputs),
     /** Four stages, with timers, windows and re-keying. */
     ALARMS(AlarmSimulation::new),
+    /** The same on workers whose clocks keep stepping back, each time by too little for the brokers' time to overrule them. */
+    JITTERY_ALARMS(seed -> new AlarmSimulation(seed, true)),
     /** Calls wait for slow services and for pages, and their ranges move meanwhile. */
     REQUESTS(RequestSimulation::new),
     /** Records and timers that always throw are skipped, and the status must own up to a long stall. */

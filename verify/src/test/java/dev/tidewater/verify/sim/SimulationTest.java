@@ -124,6 +124,15 @@ class SimulationTest {
         }
     }
 
+    @Test
+    void noTimerSeesTheTimeGoBackOnClocksThatKeepDoingSo() {
+        Campaign campaign = Campaign.run(SimulatedJob.JITTERY_ALARMS, 1, 50, CORES, _ -> {});
+
+        assertThat(campaign.failures())
+                .extracting(failed -> "seed " + failed.seed() + ": " + failed.failure())
+                .isEmpty();
+    }
+
     /** So that a trap cannot lose its counter unnoticed. */
     private static List<String> countersOfTheTraps() throws IOException {
         List<String> counters = Files.readAllLines(Path.of("../docs/guarantees.md")).stream()
