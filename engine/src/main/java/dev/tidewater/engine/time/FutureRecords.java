@@ -1,7 +1,9 @@
 package dev.tidewater.engine.time;
 
 import dev.tidewater.api.EventTime;
+import dev.tidewater.engine.checkpoint.FutureRecord;
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 
@@ -21,6 +23,9 @@ public final class FutureRecords {
     /** A time that a record has had and the clock has reached. The clock is read only for a later one. */
     private long boundMillis = Long.MIN_VALUE;
 
+    /** What earlier owners found, and the clock may no longer show. */
+    private List<FutureRecord> inherited = List.of();
+
     private long heldOffset = NO_OFFSET;
     private long heldMillis;
 
@@ -37,17 +42,27 @@ public final class FutureRecords {
         this.remedy = remedy;
     }
 
+    void inherit(List<FutureRecord> records) {
+        inherited = allowed ? List.of() : records;
+    }
+
     /** @param millis the record's time, which is {@link WatermarkRule#NONE} once an operator has skipped it */
     boolean holds(long offset, long millis) {
-        boolean staysHeld = certain && offset == heldOffset && millis == heldMillis;
+        boolean staysHeld = (certain && offset == heldOffset && millis == heldMillis) || isInherited(offset, millis);
         if (!staysHeld && (allowed || !isAhead(millis))) {
             heldOffset = NO_OFFSET;
             return false;
         }
         heldOffset = offset;
         heldMillis = millis;
-        certain = clock.knowsBrokersTime();
+        certain = staysHeld || clock.knowsBrokersTime();
         return true;
+    }
+
+    Optional<FutureRecord> certainlyHeld() {
+        return certain && heldOffset != NO_OFFSET
+                ? Optional.of(new FutureRecord(heldOffset, heldMillis))
+                : Optional.empty();
     }
 
     Optional<String> problem() {
@@ -59,6 +74,10 @@ public final class FutureRecords {
                                 + " Mend its sender's clock and run '%s %d', or if such times are right, upgrade the job with"
                                 + " allowingFutureTimes()")
                         .formatted(heldOffset, Instant.ofEpochMilli(heldMillis), remedy, heldOffset));
+    }
+
+    private boolean isInherited(long offset, long millis) {
+        return !inherited.isEmpty() && inherited.contains(new FutureRecord(offset, millis));
     }
 
     private boolean isAhead(long millis) {
