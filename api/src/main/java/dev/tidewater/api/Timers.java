@@ -17,8 +17,9 @@ public interface Timers {
     long nowMillis();
 
     /**
-     * The same, unless the worker's clock has differed from the brokers' ever since it joined the job. Nobody can then say which is
-     * right, so this is the later of the two, and {@link #nowMillis} the earlier. Count from this what must never end too soon.
+     * The same, unless the worker's clock has differed from the brokers' ever since it joined the job. This is then the later of the two,
+     * and {@link #nowMillis} the earlier, unless a controller on another machine shows that to be behind. Count from this what must
+     * never end too soon.
      */
     default long latestNowMillis() {
         return nowMillis();

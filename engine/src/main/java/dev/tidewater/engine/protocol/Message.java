@@ -146,7 +146,11 @@ public sealed interface Message {
             @Field(6) Optional<JobId> sender)
             implements Notice {}
 
-    /** Controller to worker: all that it is to hold. A higher version replaces a lower. */
+    /**
+     * Controller to worker: all that it is to hold. A higher version replaces a lower.
+     *
+     * @param controllerMillis its time of day, which an older build does not tell
+     */
     @Case(7)
     record Assignment(
             @Field(1) Address controller,
@@ -158,12 +162,29 @@ public sealed interface Message {
             @Field(7) List<AppliedRemedy> remedies,
             @Field(8) List<Resumption> resumptions,
             @Field(9) List<HungCall> hungCalls,
-            @Field(70) Optional<Stop> stop)
-            implements Notice {}
+            @Field(70) Optional<Stop> stop,
+            @Field(31) Optional<Long> controllerMillis)
+            implements Notice {
+        public Assignment sentAt(long millis) {
+            return new Assignment(
+                    controller,
+                    version,
+                    layout,
+                    admission,
+                    grants,
+                    dismissed,
+                    remedies,
+                    resumptions,
+                    hungCalls,
+                    stop,
+                    Optional.of(millis));
+        }
+    }
 
     /** Controller to worker: its assignment is up to date. */
     @Case(8)
-    record Unchanged(@Field(1) Address controller) implements Notice {}
+    record Unchanged(
+            @Field(1) Address controller, @Field(31) Optional<Long> controllerMillis) implements Notice {}
 
     /** Controller to worker: its term is over. */
     @Case(9)

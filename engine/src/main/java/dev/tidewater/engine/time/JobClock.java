@@ -10,8 +10,8 @@ import java.util.function.LongSupplier;
  * One term's processing time. A timer that has fired and state that has expired cannot be brought back, so no one clock decides.
  *
  * <p>While this machine's time of day agrees with the brokers', that is the time. When they part, the monotonic clock shows
- * which of them has jumped, and the time is the median of the three. If they have never agreed, either may be right, and each use
- * takes the one that is safer if wrong.
+ * which of them has jumped, and the time is the median of the three. If they have never agreed, the leading controller's clock is
+ * the third. Without that either may be right, and each use takes the one that is safer if wrong.
  */
 public final class JobClock implements TimeOfDay {
     private final Loop loop;
@@ -20,6 +20,9 @@ public final class JobClock implements TimeOfDay {
     private boolean haveAgreed;
     private long agreedMillis;
     private long agreedNanos;
+    private boolean knowsControllersTime;
+    private long controllersMillis;
+    private long controllersNanos;
 
     /** @param knowsBrokersTime until then, the brokers' time is only this machine's */
     public JobClock(Loop loop, LongSupplier brokersMillis, BooleanSupplier knowsBrokersTime) {
@@ -36,6 +39,13 @@ public final class JobClock implements TimeOfDay {
     @Override
     public long latestMillis() {
         return read(true);
+    }
+
+    /** @param millis as old as its message, so it can err only towards the earlier of the other two */
+    public void onControllersTime(long millis, long heardNanos) {
+        knowsControllersTime = true;
+        controllersMillis = millis;
+        controllersNanos = heardNanos;
     }
 
     /** Compares the clocks even while no call asks for the time. */
@@ -56,16 +66,31 @@ public final class JobClock implements TimeOfDay {
         long own = loop.wallMillis();
         long brokers = brokersMillis.getAsLong();
         if (Math.abs(own - brokers) < BrokerClock.TOLERANCE_MILLIS) {
-            haveAgreed = knowsBrokersTime();
-            agreedMillis = own;
-            agreedNanos = loop.nanos();
-            return own;
+            return agreeOn(own);
         }
         long lower = Math.min(own, brokers);
         long higher = Math.max(own, brokers);
-        if (!haveAgreed) {
-            return latest ? higher : lower;
+        if (haveAgreed) {
+            return Math.clamp(agreedMillis + millisSince(agreedNanos), lower, higher);
         }
-        return Math.clamp(agreedMillis + TimeUnit.NANOSECONDS.toMillis(loop.nanos() - agreedNanos), lower, higher);
+        long median = knowsControllersTime
+                ? Math.clamp(controllersMillis + millisSince(controllersNanos), lower, higher)
+                : lower;
+        if (higher - median < BrokerClock.TOLERANCE_MILLIS) {
+            return agreeOn(higher);
+        }
+        // A controller that seems to side with the earlier may only have been slow, so the later stays a bound.
+        return latest ? higher : median;
+    }
+
+    private long agreeOn(long millis) {
+        haveAgreed = knowsBrokersTime();
+        agreedMillis = millis;
+        agreedNanos = loop.nanos();
+        return millis;
+    }
+
+    private long millisSince(long nanos) {
+        return TimeUnit.NANOSECONDS.toMillis(loop.nanos() - nanos);
     }
 }

@@ -186,6 +186,7 @@ final class WorkerTerm implements Exchange.Handler {
         switch (notice) {
             case Message.Assignment assignment -> {
                 if (link.accept(assignment)) {
+                    compareClocks(assignment.controller(), assignment.controllerMillis());
                     take(assignment);
                 }
             }
@@ -197,7 +198,10 @@ final class WorkerTerm implements Exchange.Handler {
                 }
                 ranges.values().forEach(range -> range.beginIfReady(handovers));
             }
-            case Message.Unchanged(Address controller) -> link.heardFrom(controller);
+            case Message.Unchanged(Address controller, Optional<Long> millis) -> {
+                link.heardFrom(controller);
+                compareClocks(controller, millis);
+            }
             case Message.Evicted(long nonce)
             when nonce == facilities.admission().nonce() -> end(Ending.FENCED);
             case Message.ExpectMarker(long nonce, StoreMarker marker)
@@ -260,6 +264,13 @@ final class WorkerTerm implements Exchange.Handler {
             workshop.committer().commitSoon();
             workshop.inputs().sample();
             wake();
+        }
+    }
+
+    /** A controller on this machine has this machine's clock, which must not get two votes. */
+    private void compareClocks(Address controller, Optional<Long> millis) {
+        if (!controller.hasHostOf(facilities.exchange().address())) {
+            millis.ifPresent(it -> workshop.stages().clock().onControllersTime(it, link.heardNanos()));
         }
     }
 

@@ -44,6 +44,28 @@ class JobClockTest {
         assertThat(clock.nowMillis()).isEqualTo(START + 5_000).isEqualTo(clock.latestMillis());
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 0, 0", "-1, 0, 0", "0, 1, 0", "0, -1, 0", "0, 0, 1", "0, 0, -1"})
+    void oneClockOfThreeThatWasAlwaysWrongIsOverruled(long ownHours, long brokersHours, long controllersHours) {
+        ownSkew = ownHours * HOUR;
+        brokersSkew = brokersHours * HOUR;
+        clock.onControllersTime(START + controllersHours * HOUR, 0);
+        elapsedMillis = 5_000;
+
+        assertThat(clock.nowMillis()).isEqualTo(START + 5_000).isLessThanOrEqualTo(clock.latestMillis());
+    }
+
+    @Test
+    void anAnswerThatWasLongOnItsWayDoesNotUndoAnAgreement() {
+        ownSkew = -HOUR;
+        clock.onControllersTime(START, 0);
+        clock.tick();
+        elapsedMillis = 60_000;
+        clock.onControllersTime(START + 1_000, elapsedMillis * 1_000_000);
+
+        assertThat(clock.nowMillis()).isEqualTo(START + 60_000);
+    }
+
     @Test
     void itFollowsBothClocksAfterASuspension() {
         clock.tick();

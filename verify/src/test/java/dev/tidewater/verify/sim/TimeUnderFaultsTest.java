@@ -389,6 +389,47 @@ class TimeUnderFaultsTest {
         setWorkersClocks(0);
         runSeconds(5);
 
+        assertThat(published).containsExactly("out ann");
+    }
+
+    @Test
+    void aTimerThatIsSetWhileTheBrokersClocksHaveAlwaysBeenBehindDoesNotFireEarly() {
+        brokersSkewMillis = -HOUR - 60_000;
+        start(TimeUnderFaultsTest::dropsRepeats, 0);
+        send("ann", now());
+        runSeconds(1);
+
+        brokersSkewMillis = 0;
+        runSeconds(5);
+
+        assertThat(published).containsExactly("out ann");
+    }
+
+    @Test
+    void aControllerOnTheWorkersMachineCannotConfirmItsClock() {
+        start(TimeUnderFaultsTest::dropsRepeats, 0);
+        send("ann", now());
+        runSeconds(1);
+
+        rejoinOnTheLeadersMachine(2 * HOUR);
+        send("ann", now());
+        send("bob", now());
+        runSeconds(2);
+
+        assertThat(published).containsExactly("out ann", "out bob");
+    }
+
+    @Test
+    void aTimerDoesNotFireEarlyThoughTheLeaderSharesAClockThatHasAlwaysBeenBehind() {
+        start(TimeUnderFaultsTest::dropsRepeats, 0);
+        rejoinOnTheLeadersMachine(-2 * HOUR);
+        send("ann", now());
+        runSeconds(2);
+        assertThat(published).containsExactly("out ann");
+
+        cluster.machines().forEach(machine -> machine.loop().setWallSkewMillis(0));
+        runSeconds(5);
+
         KnownBug.expectFailure(
                 "K3", "the timer of ann", () -> assertThat(published).containsExactly("out ann"));
     }
@@ -461,6 +502,18 @@ class TimeUnderFaultsTest {
         operator.client().status(answers::add);
         runSeconds(1);
         return ((Result.Ok<JobStatus>) answers.getFirst()).value();
+    }
+
+    /** Leaves one machine with a wrong clock, which runs the only controller and the only worker. */
+    private void rejoinOnTheLeadersMachine(long skewMillis) {
+        cluster.workers().forEach(Machine::retire);
+        cluster.controllers().forEach(Machine::kill);
+        Machine leader = cluster.controllers().getFirst();
+        cluster.boot(leader);
+        leader.loop().setWallSkewMillis(skewMillis);
+        cluster.onWorkerStart((machine, _) -> machine.loop().setWallSkewMillis(skewMillis));
+        cluster.addWorkerBeside(leader, "beside");
+        runSeconds(40);
     }
 
     private void setWorkersClocks(long skewMillis) {

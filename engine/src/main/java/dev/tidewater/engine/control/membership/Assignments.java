@@ -97,7 +97,8 @@ public final class Assignments {
 
     /** Answers the heartbeats that needed no news. One by one, each answer would wake the network's thread. */
     public void tick() {
-        Message.Unchanged unchanged = new Message.Unchanged(context.exchange().address());
+        Message.Unchanged unchanged = new Message.Unchanged(
+                context.exchange().address(), Optional.of(context.ports().loop().wallMillis()));
         upToDate.forEach(worker -> context.exchange().send(worker, unchanged));
         upToDate.clear();
     }
@@ -137,13 +138,17 @@ public final class Assignments {
                         state.remedies().standing(),
                         member.resumptions(),
                         hungCallsFor(member, grants),
-                        state.stop());
+                        state.stop(),
+                        Optional.empty());
                 Roster.Presence presence = roster.of(term);
                 context.decisions().whenDurable(() -> {
                     presence.untold = false;
                     presence.sentVersion = assignment.version();
                     presence.behindSinceNanos = Math.min(presence.behindSinceNanos, context.nanos());
-                    context.exchange().send(member.address(), assignment);
+                    context.exchange()
+                            .send(
+                                    member.address(),
+                                    assignment.sentAt(context.ports().loop().wallMillis()));
                 });
             });
         }

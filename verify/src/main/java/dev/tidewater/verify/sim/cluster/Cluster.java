@@ -136,6 +136,13 @@ public final class Cluster {
         return workers.getLast();
     }
 
+    /** The two share only their host's name. */
+    public Machine addWorkerBeside(Machine controller, String id) {
+        workers.add(new Machine(world, controller.host(), id, 8000));
+        boot(workers.getLast());
+        return workers.getLast();
+    }
+
     /** Starts the machine's process, unless it runs already or is not wanted. */
     public void boot(Machine machine) {
         if (machine.alive() || machine.retired()) {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** A host with its disk, and the latest process that was started on it. */
 public final class Machine {
     private final String host;
+    private final int firstPort;
     private final @Nullable String workerId;
     private final SimDisk disk;
     private SimLoop loop;
@@ -26,6 +27,12 @@ public final class Machine {
 
     /** @param workerId null for a controller */
     Machine(World world, String host, @Nullable String workerId) {
+        this(world, host, workerId, 7000);
+    }
+
+    /** For a second process on a host. */
+    Machine(World world, String host, @Nullable String workerId, int firstPort) {
+        this.firstPort = firstPort;
         this.host = host;
         this.workerId = workerId;
         this.disk = new SimDisk(world);
@@ -45,7 +52,7 @@ public final class Machine {
     }
 
     public Address address(int port) {
-        return new Address(host + ":" + (7000 + port));
+        return new Address(host + ":" + (firstPort + port));
     }
 
     public void kill() {
