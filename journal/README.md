@@ -72,7 +72,7 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [What grows with the fleet](scale.md)
 
 ## Bugs
-One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is the worst. [The runs of the promise check](promise-checks.md) have a page too.
+One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is the worst. See also [the runs of the promise check](promise-checks.md) and [what the fixes cost](cost-of-the-fixes.md).
 
 **Fixed**
 - [B1](bug-B1-emptied-last-leader.md). A broker with an empty disk became the leader, and the others erased their records

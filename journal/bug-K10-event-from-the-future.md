@@ -34,5 +34,5 @@ Neither can put the watermark more than two minutes in the future. A watermark t
 Events up to an hour ahead were sent among crashes, moves and clocks that were up to two hours wrong. No sound event was late or held (`TimeUnderFaultsTest.amongCrashesMovesAndWrongClocksNoSoundEventIsLateOrHeld`).
 
 The wait before a record with a wrong Kafka timestamp does not outlast its owner. If the range moves or its worker restarts once that time is under two minutes away, the record is believed, although `status` had named it.
-`aRecordFromTheFutureMakesNoEventLateThoughItIsReadOnlyWhenItsTimeHasCome` shows that, and is expected to fail. Nothing has been tried. Keeping the held offset in the checkpoint would mend the restart.
+`aRecordFromTheFutureMakesNoEventLateThoughItIsReadOnlyWhenItsTimeHasCome` shows that, and is expected to fail. Commit `8fe13b7` keeps the held offset in the checkpoint, which mends the restart and the move. It passed its own tests, but is not part of this build, since it has yet to be attacked and to pass the full tests.
 It would not mend a backlog, where such a record looks just like a sound one that old events follow.

@@ -9,11 +9,11 @@ Two events among 40,000 called a service inside `computeIfAbsent`. The worker hu
 Looking for monitors is slow, so a busy worker looked at only a sample of its suspensions.
 
 ## Fix
-A worker now looks every time. A scan of the jars was not chosen, since the JDK too calls back with a monitor held.
-Only a warm-up and the simulator still take samples. The examples have no locks, but get no exception, so that the benchmarks measure what any job gets.
+At each wait a worker now walks the stack's classes, the JDK's among them, and looks for monitors if any of those has `synchronized` in its code.
+Only the simulator still takes samples alone. The examples have no locks, but get no exception, so that the benchmarks measure what any job gets.
 
-**It costs 20 to 50 µs of the engine's thread for each wait** for state or a service, by the earlier measurement. A job therefore has about 20,000 to 50,000 waits a second on each worker at most,
-and feels the misses after a move more. [The costs](cost-of-the-fixes.md) has the measurements.
+**It costs about 2 µs of the engine's thread for each wait** for state or a service, and about 24 µs if a class on the stack has `synchronized` in it.
+The first version of the fix looked every time, which made a start from a cold cache five times slower. [The costs](cost-of-the-fixes.md) has the measurements.
 
 ## Test
-`EventLoopTest.noCoroutineIsSuspendedWithAMonitorHoweverManyOthersAre` fails without the fix. Run again on real processes, all 40,002 results came with no restart.
+`EventLoopTest.noCoroutineIsSuspendedWithAMonitorHoweverManyOthersAre` fails without the fix, and `norWithAMonitorThatALibraryHoldsForCodeThatHasNone` covers a monitor of the JDK's. Run again on real processes with the first version, all 40,002 results came with no restart.

@@ -26,5 +26,5 @@ It does not cover a timer that a job sets from `nowMillis()` while a clock has b
 ## Attacked
 A new owner whose clock was two hours wrong from its start, in either direction, expired nothing and fired nothing (`TimeUnderFaultsTest.aNewOwnerWhoseClockIsWrongExpiresNoStateAndFiresNoTimer`).
 
-The timer that is not covered does fire early: `aTimerThatIsSetWhileAClockHasAlwaysBeenBehindDoesNotFireEarly` is expected to fail. Nothing has been tried. Two clocks that never agreed need a third,
-such as the controller's, to say which is right.
+The timer that is not covered does fire early: `aTimerThatIsSetWhileAClockHasAlwaysBeenBehindDoesNotFireEarly` is expected to fail. Two clocks that never agreed need a third to say which is right.
+Commit `2a59a93` tried the leading controller's, and the timer then fired on time. It is not part of this build: if that controller shares a machine with the journal's broker, one clock that is ahead outvotes the worker and expires state, which is worse.

@@ -157,3 +157,14 @@ This reader wrote none of those 26 commits. It read their net change: every chan
 ## The fault check's own changes after `6bfbb9f`
 `62c43d4` changed four things in `tidewater chaos`: [the heir is left out if there is no savepoint](bug-F11-no-verdict-without-a-savepoint.md), [outputs that do not expire fail the run without ending it](bug-F12-no-verdict-after-expired-output.md),
 [the quota is tight again](bug-K59-milder-quota.md), and [the slow follower's drill requires 200 records](bug-K62-slow-follower-check-nearly-empty.md). Somebody who did not write them read all four, and found them as strict as before.
+
+## The changes that came with the fixes after `6bfbb9f`
+Somebody who did not write them has read them, area by area: [brokers](changed-tests-brokers.md), [calls](changed-tests-calls.md), [input](changed-tests-input.md), [later](changed-tests-later.md), [outputs](changed-tests-outputs.md), [savepoints](changed-tests-savepoints.md), [time](changed-tests-time.md), [upgrades](changed-tests-upgrades.md).
+
+The last three came of a full run of the tests, which they had failed:
+
+| change | why |
+| --- | --- |
+| The planted bug `let-a-waiting-timer-see-the-clock-go-back` is hunted in the new job `JITTERY_ALARMS` | Since the fix of K3 the brokers' time overrules a large step of a clock, so 2,000 seeds of `ALARMS` missed it. No existing seed has changed. |
+| The planted bug `start-empty-after-a-lost-control-log` removes two refusals | The fix of K13 added a second, which hid the loss of the first. |
+| `StaleDiskIT` throttles its lagging replica at the leader too | That replica once caught up, so the set-up never reached the state to be tested. We think that it fetched before it had applied its own limit. No assertion or time limit has changed. |

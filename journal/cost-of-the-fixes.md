@@ -24,7 +24,14 @@ The host held the machine's processors back in the first and the last new run, f
 | steady p99, ms | 39, 39, 39 | 42, 40, 41 |
 | longest wait in the first seconds, from a cold cache, ms | 475, 866, 369 | 3,664, 3,742, 3,209 |
 
-**A rescale still keeps its 500 ms on this load. A start from a cold cache is five to seven times slower.** There every event waits for state, and [each wait now looks for monitors](bug-K18-parked-inside-synchronized.md).
-That is the likely cause, but we have not measured it apart from the other fixes.
+A start from a cold cache was five to seven times slower. There every event waits for state, and [each wait looked for monitors](bug-K18-parked-inside-synchronized.md), for 24 µs. With that down to 2 µs, the same command gave:
+
+| | `6bfbb9f` | `cda0e40` |
+| --- | --- | --- |
+| p99 added by the worse rescale, ms | 39, 34, 33 | 47, 31, 29 |
+| steady p99, ms | 42, 42, 41 | 42, 43, 42 |
+| longest wait in the first seconds, from a cold cache, ms | 587, 542, 466 | 820, 780, 848 |
+
+**A rescale still keeps its 500 ms on this load, and a start from a cold cache takes about half as long again.** The kill was not measured again after that change.
 
 We have not measured throughput, billing runs, NEXMark, a rescale during a backlog, two-core machines or 10 GB a worker on the new code. A load with many more misses in a move than these is the likeliest to miss the promise.
