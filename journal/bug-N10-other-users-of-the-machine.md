@@ -1,6 +1,6 @@
 # N10. `--secrets` does not keep out other users of the machine
 
-**Open.** Rank 2, security hole. Other users of the machine can read a cluster's state from its files even with `--secrets`, and one who makes the cluster's directory first can have `up` run JVM options of theirs. Make the directories of clusters, workers and stores yourself, with mode 0700, and not under `/tmp`.
+**Fixed.** Rank 2, security hole.
 
 ## How it showed
 Under the usual umask of 022, the user `nobody` found a key's state in the store, a worker's runs and the journal of a cluster with `--secrets`. That user could also make the directory first and
@@ -10,7 +10,11 @@ leave a `cluster.json` in it, whose `worker_jvm_options` the operator's `up` the
 `ClusterDirectory`, `WorkerDirectory` and `DirectoryStore` create directories with the default mode, and `ClusterDirectory.find` trusts a file of any owner.
 
 ## Fix
-Nothing has been tried yet. Create a cluster's and a worker's directory with mode 0700, and refuse a cluster directory or a `cluster.json` that belongs to somebody else.
+A cluster, a worker, a broker and a store create their directories with mode 0700. In a cluster's or a worker's directory that was there already and is open, the subdirectories are closed instead, which also mends those of an older build.
+Every command refuses a cluster whose directory, record or subdirectories belong to neither its user nor root, or whose directory anybody may write to. A worker refuses a cache directory of another user.
+
+So root can no longer run commands on another user's local cluster with `--dir`, and a store that several users share must be made first. A store's or a lone broker's directory that exists keeps its mode.
+The directories above a cluster's are not checked: whoever owns one can swap what is in it.
 
 ## Test
-Two tests of `LocalClusterBugsIT` are expected to fail: `otherUsersCannotEnterTheClustersDirectory`, and `aRecordThatAnotherUserPlantedIsRefused`, which runs only as root.
+`LocalClusterBugsIT.otherUsersCannotEnterTheClustersDirectory` and `aRecordThatAnotherUserPlantedIsRefused`, which runs only as root, were expected failures before the fix. `ClusterDirectoryTest` covers directories that exist, and the store.

@@ -1,6 +1,6 @@
 # N13. Seven small faults of commands, tokens and settings
 
-**Open.** Rank 2, wrong answer. Among seven small faults, `get` with a wrong `--url` says that a key has no state, a replaced operate token goes on working if `read.token` is deleted too, and `up --unflushed=false` is ignored by a running cluster. Give `--url` no path, empty a token file and do not delete it, and run `down` before you change `--unflushed`.
+**Fixed.** Rank 2, wrong answer.
 
 ## How it showed
 Each was seen on real processes.
@@ -23,21 +23,21 @@ Each was seen on real processes.
 7. A read waits for the next commit, and its caller gives up after `failure-timeout`.
 
 ## Fix
-Nothing has been tried yet.
+1. A 404 or a 200 counts as a key's answer only with the `Tidewater-Epoch` header.
+2. Only what a token file lists now is valid. A file that cannot be read lists nothing, a bad line is left out, and a token in both files only reads.
+3. `up` refuses to change `--unflushed` while the broker runs.
+4. Any request goes on past a node that is starting. A GET also goes on past one running node that answers 503; not past more, since each tries for four seconds.
+5. `/v1/ready` is open from the start. What the node waits for is still told only to a caller with a token.
+6. `transfer-chunk-bytes` and `block-bytes` may be 4MiB at most.
+7. A commit that somebody waits for is sealed within a sixth of `failure-timeout`.
 
-1. Require the `Tidewater-Epoch` header, as the console does.
-2. Read the two files apart, and take a missing one as empty.
-3. Refuse it, as a changed `--set` is refused.
-4. Go on to the next URL for a GET.
-5. Add the route from the start.
-6. Refuse a value over a few MiB in `Overrides`.
-7. Let a waiting read bring the commit forward, or refuse an interval that is not well below `failure-timeout`.
+The costs: a token file that cannot be read locks its users out until it can; a command that fails for lack of a leader takes eight seconds instead of four; and reads shorten a long commit interval.
 
 ## Test
-Each has a test that is expected to fail.
+Each of these was an expected failure before the fix, except the second of item 2, which is new.
 
 1. `ApiServerTest.aPathThatDoesNotExistIsNotTakenForAKeyWithNoState`
-2. `DefencesTest.aReplacedTokenEndsEvenIfTheOtherFileIsGone`
+2. `DefencesTest.aReplacedTokenEndsEvenIfTheOtherFileIsGone` and `aReplacedTokenEndsEvenIfItsSuccessorIsMistyped`
 3. `LocalClusterBugsIT.aRunningClusterDoesNotPretendThatItsBrokerHasBegunToFlush`
 4. `ApiServerTest.aReadGoesOnToTheNextNodeIfTheFirstIsStarting`
 5. `DefencesTest.aNodeThatIsStartingTellsAProbeWithNoTokenThatItIsNotReady`

@@ -1,6 +1,6 @@
 # N6. Workers of one local cluster get different parameters
 
-**Open.** Rank 2, wrong answer. A worker that `rescale` or `up` adds to a local cluster gets `?` for a parameter's non-ASCII characters if the command has no UTF-8 locale, and takes on any `TIDEWATER_PARAM` of its shell, so some keys get other results. Run these commands with `LC_ALL=C.UTF-8` and without that variable.
+**Fixed.** Rank 2, wrong answer.
 
 ## How it showed
 `rescale 2` exited with 0 and `status` said healthy, but half the keys got `?` where the job's parameter had `€`. With `TIDEWATER_PARAM` set in the shell, the new worker took that parameter too.
@@ -11,8 +11,10 @@ The JVM decodes and encodes command lines by the locale, and the launcher sets n
 The controller takes a worker with other parameters for an upgrade, and nothing reports a job that stays mixed.
 
 ## Fix
-Nothing has been tried yet. Have the launcher choose a UTF-8 locale when there is none, and refuse an argument that holds U+FFFD. Remove every variable that stands for an option from the children's environment.
-Let `status` say when the active workers have had more than one build for some minutes.
+The launcher sets `LC_ALL=C.UTF-8` unless the locale has UTF-8. A command refuses an argument or a variable that did not decode, and `Starter` refuses to pass on what its locale cannot encode,
+which covers a machine with no such locale. `Starter` removes every `TIDEWATER_` variable from its children's environment, except the launcher's own and two options that change no result.
+
+It costs one more short process for each start. Arguments in Latin-1 are now refused. Other things that a job's code may read from its environment, such as `TZ`, are still those of the shell that starts the worker.
 
 ## Test
-Two tests of `LocalClusterBugsIT` are expected to fail: `aWorkerThatIsStartedWithNoLocaleGetsTheClustersParameters` and `aWorkerTakesNoParameterFromTheShellThatRescales`.
+`LocalClusterBugsIT`: `aWorkerThatIsStartedWithNoLocaleGetsTheClustersParameters` and `aWorkerTakesNoParameterFromTheShellThatRescales`, which were expected failures before the fix, and `anArgumentThatIsNotUtf8IsRefused`.

@@ -1,6 +1,6 @@
 # N8. Callers with no token can make a worker with slow calls fail its liveness probe
 
-**Open.** Rank 2, security hole. Anybody who reaches the HTTP port of a worker with slow calls can hold up its other requests by asking for `/v1/ready`, until its liveness probe fails and it is restarted. Let only trusted callers reach that port.
+**Fixed.** Rank 2, security hole.
 
 ## How it showed
 A job took 300 ms a call, and forty callers with no token asked for `/v1/ready`, 188 times in 40 s. Five probes of `/v1/health` in a row ran into their timeout of 5 s. When the same callers asked for `/v1/health`, each probe took under 0.1 s.
@@ -9,7 +9,8 @@ A job took 300 ms a call, and forty callers with no token asked for `/v1/ready`,
 `/v1/ready` is an `OPEN` route, which runs on the port's one I/O thread and must not block. But `Node.work` gives it `Monitor.hasJoined`, which waits up to two seconds for the engine's thread.
 
 ## Fix
-Nothing has been tried yet. Answer from a volatile flag that the engine's thread keeps up to date.
+`Monitor.hasJoined` reads a volatile field of the worker and the age of the last unanswered probe of the engine, and never waits. A worker whose engine has left a probe unanswered for two seconds is still not ready,
+but the first request after the engine got stuck is answered with 200.
 
 ## Test
-`ProbesTest` is expected to fail: one caller of `/v1/ready` holds up a probe for two seconds. It wires the server to the monitor as `Node.work` does, so a fix that changes that wiring must change the test's too.
+`ProbesTest`, which was an expected failure before the fix. `MonitorTest` checks that a stuck worker is not ready.

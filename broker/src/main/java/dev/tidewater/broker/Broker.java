@@ -11,6 +11,7 @@ import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -101,9 +102,13 @@ public final class Broker implements Callable<Integer> {
         }
         Properties settings = node.toProperties();
         settings.putAll(overrides);
+        if (!Files.isDirectory(directory)) {
+            // The journal holds a job's state, which is not for the machine's other users.
+            Files.setPosixFilePermissions(
+                    Files.createDirectories(directory), PosixFilePermissions.fromString("rwx------"));
+        }
         // Kafka locks its logs too, but only after they have been checked, and perhaps replaced.
-        try (FileChannel lock =
-                FileChannel.open(Files.createDirectories(directory).resolve("broker.lock"), CREATE, WRITE)) {
+        try (FileChannel lock = FileChannel.open(directory.resolve("broker.lock"), CREATE, WRITE)) {
             if (lock.tryLock() == null) {
                 throw new IOException("another broker is using " + directory);
             }

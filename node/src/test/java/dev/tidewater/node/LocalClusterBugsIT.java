@@ -112,10 +112,7 @@ class LocalClusterBugsIT {
     void otherUsersCannotEnterTheClustersDirectory() throws IOException {
         Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(cluster.directory());
 
-        KnownBug.expectFailure(
-                "N10",
-                "OTHERS_EXECUTE",
-                () -> assertThat(permissions).doesNotContain(PosixFilePermission.OTHERS_EXECUTE));
+        assertThat(permissions).doesNotContain(PosixFilePermission.OTHERS_EXECUTE);
     }
 
     @Test
@@ -127,11 +124,16 @@ class LocalClusterBugsIT {
         Files.setAttribute(record, "unix:uid", NOBODY);
         Files.setAttribute(planted, "unix:uid", NOBODY);
 
-        KnownBug.expectFailure(
-                "N10",
-                "Expecting code to raise a throwable",
-                () -> assertThatThrownBy(() -> new LocalCluster(planted).blueprint())
-                        .isInstanceOf(ProblemException.class));
+        assertThatThrownBy(() -> new LocalCluster(planted).blueprint()).isInstanceOf(ProblemException.class);
+    }
+
+    @Test
+    @Order(1)
+    void anArgumentThatIsNotUtf8IsRefused() {
+        Run get = inShell("\"$@\" $'z\\xe4hler'", "get");
+
+        assertThat(get.exitCode()).isEqualTo(2);
+        assertThat(get.output()).contains("is not UTF-8");
     }
 
     @Test
@@ -236,16 +238,17 @@ class LocalClusterBugsIT {
     @Test
     @Order(2)
     void aRunningClusterDoesNotPretendThatItsBrokerHasBegunToFlush() throws IOException {
-        int code = cluster.upCold("--unflushed=false").exitCode();
+        Run up = cluster.upCold("--unflushed=false");
+        int code = up.exitCode();
+        assertThat(up.output()).contains("--unflushed", "tidewater down");
+        assertThat(cluster.record().blueprint().unflushed()).isTrue();
         List<String> flushing = Files.readAllLines(cluster.directory().resolve("kafka/server.properties")).stream()
                 .filter(line -> line.startsWith("log.flush.interval.messages="))
                 .toList();
 
-        KnownBug.expectFailure("N13", "messages=" + Long.MAX_VALUE, () -> {
-            if (code == 0) {
-                assertThat(flushing).containsExactly("log.flush.interval.messages=1");
-            }
-        });
+        if (code == 0) {
+            assertThat(flushing).containsExactly("log.flush.interval.messages=1");
+        }
     }
 
     @Test
@@ -254,7 +257,7 @@ class LocalClusterBugsIT {
         inShell("unset LANG LC_ALL LC_CTYPE; \"$@\"", "rescale", "2", "--wait").succeeds();
         Set<String> labels = labelsOfNewKeys("second");
 
-        KnownBug.expectFailure("N6", "\"?\"", () -> assertThat(labels).containsExactly("€"));
+        assertThat(labels).containsExactly("€");
     }
 
     @Test
@@ -264,7 +267,7 @@ class LocalClusterBugsIT {
                 .succeeds();
         Set<String> labels = labelsOfNewKeys("third");
 
-        KnownBug.expectFailure("N6", "but found", () -> assertThat(labels).doesNotContain("€-stray"));
+        assertThat(labels).doesNotContain("€-stray");
     }
 
     @Test

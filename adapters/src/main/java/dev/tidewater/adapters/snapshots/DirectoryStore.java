@@ -11,6 +11,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.OptionalLong;
@@ -141,11 +142,17 @@ final class DirectoryStore implements OpenStore {
     }
 
     /** A synced file is lost all the same if a directory above it was not. */
-    private static void createDurably(Path directory) throws IOException {
-        Path parent = directory.getParent();
-        if (parent != null && !Files.isDirectory(directory)) {
+    private void createDurably(Path path) throws IOException {
+        Path parent = path.getParent();
+        if (parent != null && !Files.isDirectory(path)) {
             createDurably(parent);
-            Files.createDirectories(directory);
+            if (path.equals(directory)) {
+                // Whoever wants to share a store among users makes its directory first.
+                Files.createDirectories(
+                        path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+            } else {
+                Files.createDirectories(path);
+            }
             sync(parent);
         }
     }

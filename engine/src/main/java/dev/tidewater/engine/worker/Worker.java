@@ -111,6 +111,11 @@ public final class Worker {
         return client;
     }
 
+    /** May be called on any thread. */
+    public boolean hasTerm() {
+        return current != null;
+    }
+
     /** Empty between terms. */
     public Optional<TermFigures> figures() {
         return Optional.ofNullable(current).map(WorkerTerm::figures);

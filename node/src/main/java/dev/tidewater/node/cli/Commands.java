@@ -95,6 +95,14 @@ public final class Commands {
         } catch (ProblemException e) {
             return fail(Exit.MISUSED, String.valueOf(e.getMessage()), args);
         }
+        for (String word : layers.arguments()) {
+            // The JVM puts this character in the place of bytes that it cannot decode.
+            if (word.indexOf(0xFFFD) >= 0) {
+                String advice =
+                        "' is not UTF-8, or this machine has no such locale; give it in UTF-8, and set LC_ALL to one";
+                return fail(Exit.MISUSED, layers.withOrigins("'" + word + advice), args);
+            }
+        }
         return line.setParameterExceptionHandler((misuse, _) -> explain(misuse, layers))
                 .setExecutionExceptionHandler((failure, _, _) -> report(failure, layers))
                 .execute(layers.arguments());

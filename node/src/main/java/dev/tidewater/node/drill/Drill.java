@@ -22,6 +22,7 @@ import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.WorkerInfo;
 import dev.tidewater.engine.worker.Worker;
+import dev.tidewater.node.setup.PrivateFiles;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -153,7 +154,7 @@ public final class Drill {
     private void run(Duration longest, boolean isRoutine) {
         LowPriority.forThisThread();
         long startNanos = System.nanoTime();
-        try (OpenStore store = Stores.open(emptied(directory).resolve("store").toString());
+        try (OpenStore store = Stores.open(madeAnew(directory).resolve("store").toString());
                 AutoCloseable _ = this::close) {
             var _ = ended.completeOnTimeout("its time is up", longest.toMillis(), TimeUnit.MILLISECONDS);
             start(store);
@@ -295,6 +296,12 @@ public final class Drill {
         hosts.forEach(host -> host.network().close());
         disks.forEach(LocalDisk::close);
         emptied(directory);
+    }
+
+    /** The state that a drill makes comes from real input. */
+    private static Path madeAnew(Path directory) throws IOException {
+        PrivateFiles.create(emptied(directory));
+        return directory;
     }
 
     private static Path emptied(Path directory) throws IOException {

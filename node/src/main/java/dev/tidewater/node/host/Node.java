@@ -137,6 +137,7 @@ public final class Node {
             worker.introduce(config.loaded().code(), why -> refuse("the job has refused this code: " + why));
             worker.skipTrialOf(config.loaded().choice().inheritance().untried().orElse(List.of()));
             monitor.watchWorker(config.stagesWithLateTopics(), worker::figures);
+            monitor.joinedWhen(worker::hasTerm);
             new Watchdog(Thread.currentThread(), monitor::stall, worker::runningCall, worker::reportStuck).start();
             CallWatch calls = CallWatchThread.start(worker, config.settings().heartbeatInterval());
             monitor.excuseStalls(calls::hasMovedLately);

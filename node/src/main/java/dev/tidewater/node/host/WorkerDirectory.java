@@ -7,6 +7,7 @@ import dev.tidewater.adapters.disk.LocalDisk;
 import dev.tidewater.engine.port.Disk;
 import dev.tidewater.engine.protocol.StoreMarker;
 import dev.tidewater.node.problem.ProblemException;
+import dev.tidewater.node.setup.PrivateFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
@@ -45,6 +46,7 @@ final class WorkerDirectory implements Disk, AutoCloseable {
         this.directory = directory;
         this.runs = directory.resolve(RUNS);
         this.lock = takeLock();
+        PrivateFiles.createOrClose(runs);
         this.disk = new LocalDisk(runs);
         this.fileSystem = Files.getFileStore(runs);
     }
@@ -145,7 +147,7 @@ final class WorkerDirectory implements Disk, AutoCloseable {
             lock = takeLock();
             deleted.close();
         }
-        Files.createDirectories(runs);
+        PrivateFiles.create(runs);
         LOG.warn("The directory {} had been deleted, and has been made again. It held only copies", runs);
     }
 
@@ -154,7 +156,8 @@ final class WorkerDirectory implements Disk, AutoCloseable {
     }
 
     private FileChannel takeLock() throws IOException {
-        FileChannel file = FileChannel.open(Files.createDirectories(directory).resolve(LOCK), CREATE, WRITE);
+        PrivateFiles.create(directory);
+        FileChannel file = FileChannel.open(directory.resolve(LOCK), CREATE, WRITE);
         if (file.tryLock() == null) {
             file.close();
             throw new TakenException(directory);

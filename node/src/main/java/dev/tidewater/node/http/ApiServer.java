@@ -9,6 +9,7 @@ import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
 import dev.tidewater.engine.port.JobFailure;
+import dev.tidewater.node.document.Failure;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -82,12 +83,21 @@ public final class ApiServer implements AutoCloseable {
         Optional<Route> route = atPath.stream()
                 .filter(it -> it.method().equals(request.method()))
                 .findFirst();
-        Route.Access access = route.map(Route::access).orElse(Route.Access.READ);
+        // A probe has no token, and asks before its route is there.
+        boolean isEarlyProbe = !complete && request.rawPath().equals(JobRoutes.READY);
+        Route.Access access = route.map(Route::access).orElse(isEarlyProbe ? Route.Access.OPEN : Route.Access.READ);
         Optional<Response> refusal = orError(request, () -> guard.refusal(request, access));
         return new HttpConnection.Reply(
                 refusal.isEmpty() && access != Route.Access.OPEN,
                 () -> refusal.or(() -> orError(request, () -> route.map(found -> follow(found, request))))
-                        .orElseGet(() -> noRoute(request, atPath, complete)));
+                        .orElseGet(() -> isEarlyProbe && !isTrusted(request)
+                                ? Response.error(HTTP_UNAVAILABLE, Failure.STARTING)
+                                : noRoute(request, atPath, complete)));
+    }
+
+    /** What a node waits for names its brokers and its store. */
+    private boolean isTrusted(Request request) {
+        return orError(request, () -> guard.refusal(request, Route.Access.READ)).isEmpty();
     }
 
     private static Optional<Response> orError(Request request, Supplier<Optional<Response>> step) {
@@ -113,7 +123,7 @@ public final class ApiServer implements AutoCloseable {
         if (!complete) {
             return Response.error(
                     HTTP_UNAVAILABLE,
-                    "this node is starting"
+                    Failure.STARTING
                             + obstacle.map(why -> ", and waits: " + why).orElse(""));
         }
         if (atPath.isEmpty()) {

@@ -34,6 +34,8 @@ import java.util.Map;
 
 /** Reads, the status and commands. Only an owner's word that a key is absent is a 404. */
 final class JobRoutes {
+    static final String READY = "/v1/ready";
+
     private final JobAccess job;
     private final String bootstrap;
     private final String ownUrl;
@@ -49,7 +51,7 @@ final class JobRoutes {
                 Route.get(KeyPath.PREFIX + "{key}", READ, this::read),
                 Route.get("/v1/status", READ, _ -> status()),
                 Route.get("/v1/capacity", READ, _ -> unlessFailed(job.status(), it -> Response.ok(Capacity.of(it)))),
-                Route.get("/v1/ready", OPEN, _ -> readiness()),
+                Route.get(READY, OPEN, _ -> readiness()),
                 Route.post(SkipRecord.PATH, OPERATE, request -> remedy(request.bodyAs(SkipRecord.class))),
                 Route.post(RetryRecord.PATH, OPERATE, request -> remedy(request.bodyAs(RetryRecord.class))),
                 Route.post(AcceptStore.PATH, OPERATE, request -> remedy(request.bodyAs(AcceptStore.class))),

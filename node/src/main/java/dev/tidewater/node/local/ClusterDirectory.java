@@ -9,17 +9,22 @@ import dev.tidewater.node.document.Json;
 import dev.tidewater.node.problem.ProblemException;
 import dev.tidewater.node.setup.Digests;
 import dev.tidewater.node.setup.JobChoice;
+import dev.tidewater.node.setup.PrivateFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermission;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Supplier;
 
 /** A local cluster's files. */
 record ClusterDirectory(Path root) {
+    private static final List<String> PARTS = List.of("logs", "kafka", "store", "workers", "jars");
+
     Path log(String id) {
         return root.resolve("logs").resolve(id + ".log");
     }
@@ -80,6 +85,7 @@ record ClusterDirectory(Path root) {
             return Optional.empty();
         }
         try {
+            requireOwn();
             byte[] text = Files.readAllBytes(recordFile());
             int format = Json.read(text, ClusterRecord.Heading.class).format();
             if (format != ClusterRecord.FORMAT) {
@@ -112,6 +118,14 @@ record ClusterDirectory(Path root) {
     /** Runs an action while no other command starts or stops this cluster's processes. */
     <T> T locked(Supplier<T> action) {
         try {
+            PrivateFiles.create(root);
+            requireOwn();
+            if (!PrivateFiles.isClosed(root)) {
+                // It may hold other things than the cluster, so it is not closed itself.
+                for (String part : PARTS) {
+                    PrivateFiles.createOrClose(root.resolve(part));
+                }
+            }
             Files.createDirectories(root.resolve("logs"));
             try (FileChannel file = FileChannel.open(root.resolve("cluster.lock"), CREATE, WRITE);
                     var _ = file.lock()) {
@@ -119,6 +133,19 @@ record ClusterDirectory(Path root) {
             }
         } catch (IOException e) {
             throw new ProblemException("cannot use " + root + " for a cluster: " + e, e);
+        }
+    }
+
+    /** The record names JVM options and jars, so whoever can write here can have the operator run anything. */
+    private void requireOwn() throws IOException {
+        PrivateFiles.requireOwn(root);
+        PrivateFiles.requireOwn(recordFile());
+        for (String part : PARTS) {
+            PrivateFiles.requireOwn(root.resolve(part));
+        }
+        if (Files.getPosixFilePermissions(root).contains(PosixFilePermission.OTHERS_WRITE)) {
+            throw new ProblemException("every user may write to " + root
+                    + ", and so could have you run their code; use 'chmod o-w' on it, or choose another --dir");
         }
     }
 

@@ -174,6 +174,10 @@ public final class LocalCluster {
                     "the cluster in " + directory.root()
                             + " is running, and all its nodes must agree on --controllers, --controller-option, --set, --secrets and --kafka-config; run 'tidewater down' first");
         }
+        if (running.unflushed() != blueprint.unflushed() && before.get().isRunning(Member.BROKER)) {
+            throw new ProblemException("the Kafka of the cluster in " + directory.root()
+                    + " is running, and takes up --unflushed only at its start; run 'tidewater down' first");
+        }
         return before.get().with(blueprint);
     }
 

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.lang.management.ManagementFactory;
 import java.net.URI;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +21,10 @@ import java.util.stream.Stream;
 /** Starts processes for one command, which holds the cluster's lock, and answers for them until that command ends. */
 final class Starter {
     private static final int FEW_CORES = 4;
+
+    /** The variables that change no result. Any other of ours may stand for an option. */
+    private static final String HANDED_DOWN =
+            "TIDEWATER_(LOG|KAFKA|NO_BUILD|WARM_UP|DRAIN_TIMEOUT|BROKER_ARGS|[A-Z]+_OPTS)";
 
     private final ClusterDirectory directory;
     private final List<Child> children = new ArrayList<>();
@@ -141,6 +146,8 @@ final class Starter {
         if (finished) {
             throw new ProblemException("interrupted while starting " + id);
         }
+        arguments.forEach(Starter::requireEncodable);
+        requireEncodable(workerJvmOptions());
         File log = directory.log(id).toFile();
         ProcessBuilder builder = new ProcessBuilder(detacher(), launcher(), kind)
                 .directory(directory.root().toFile())
@@ -153,7 +160,7 @@ final class Starter {
             builder.environment().putIfAbsent("TIDEWATER_WARM_UP", "1");
         }
         // The cluster's record says all that its processes need, whichever command starts them.
-        builder.environment().remove("TIDEWATER_CONFIG");
+        builder.environment().keySet().removeIf(name -> name.startsWith("TIDEWATER_") && !name.matches(HANDED_DOWN));
         builder.environment().put("TIDEWATER_LIB", record.lib());
         builder.environment().merge("TIDEWATER_WORKER_OPTS", workerJvmOptions(), (given, own) -> given + " " + own);
         long logStart = log.length();
@@ -166,6 +173,15 @@ final class Starter {
             directory.write(record);
         } catch (IOException e) {
             throw new ProblemException("cannot start " + id + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** The JVM would pass on a question mark for each character that its locale lacks. */
+    private static void requireEncodable(String argument) {
+        Charset charset = Charset.forName(System.getProperty("sun.jnu.encoding", "UTF-8"), StandardCharsets.UTF_8);
+        if (!charset.newEncoder().canEncode(argument)) {
+            throw new ProblemException(
+                    "cannot pass " + argument + " to a process in " + charset + "; set LC_ALL to a locale with UTF-8");
         }
     }
 

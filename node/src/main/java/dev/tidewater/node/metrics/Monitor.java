@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
@@ -30,12 +31,13 @@ public final class Monitor {
     /** Long after the job has fenced a stuck worker and gone on without it, so that a pause alone restarts nothing. */
     private static final Duration LONGEST_HEALTHY_STALL = Duration.ofSeconds(30);
 
+    private static final Duration LONGEST_READY_STALL = Duration.ofSeconds(2);
     private static final Duration LAST_SAMPLES = Duration.ofSeconds(5);
 
     private final LoopWatch watch;
     private volatile Consumer<Sheet> role = _ -> {};
     private volatile Predicate<Duration> isExcused = _ -> false;
-    private volatile Supplier<Optional<TermFigures>> worker = Optional::empty;
+    private volatile BooleanSupplier hasTerm = () -> false;
 
     /** Made by the first scrape, so that the classes behind it do not slow a node's start. */
     private static final class Jvm {
@@ -60,8 +62,12 @@ public final class Monitor {
 
     /** @param figures is called on the loop */
     public void watchWorker(List<String> stagesWithLateTopics, Supplier<Optional<TermFigures>> figures) {
-        worker = figures;
         role = sheet -> WorkerMetrics.write(watch.ask(figures), stagesWithLateTopics, sheet);
+    }
+
+    /** @param condition is called on any thread, and must not block */
+    public void joinedWhen(BooleanSupplier condition) {
+        hasTerm = condition;
     }
 
     /** @param excuse is given the longest healthy stall, and says whether slow calls of the job's code account for the rest */
@@ -74,9 +80,9 @@ public final class Monitor {
         return watch.stall();
     }
 
-    /** Whether this is a worker that has a term now. It blocks for a moment. */
+    /** Whether this is a worker that has a term now, and whose engine answers. It never blocks, since anybody may ask. */
     public boolean hasJoined() {
-        return watch.ask(worker).isPresent();
+        return watch.stall().compareTo(LONGEST_READY_STALL) <= 0 && hasTerm.getAsBoolean();
     }
 
     /** @param observe is called on the loop, with how many milliseconds of samples are wanted */

@@ -40,6 +40,9 @@ public final class RemoteJob {
     private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
     private static final int ANSWER_TIMEOUT_MILLIS = 15_000;
 
+    /** A running node tries for seconds before it answers 503, so not all of a large job's nodes are asked. */
+    private static final int MOST_FRUITLESS = 2;
+
     private final List<String> urls;
     private final Caller caller;
 
@@ -71,7 +74,12 @@ public final class RemoteJob {
                 KeyPath.of(key.getBytes(StandardCharsets.UTF_8)) + "?typed=true" + (allowStale ? "&stale=true" : "")));
     }
 
+    /** Only an answer that names an epoch is an owner's. Any other comes from a wrong path, a proxy or another server. */
     private static Optional<byte[]> viewIn(Answer answer) {
+        if (!answer.namesEpoch() && (answer.code() == HTTP_NOT_FOUND || answer.code() == HTTP_OK)) {
+            throw new ProblemException(answer.url() + " answered " + answer.code()
+                    + ", but not as a key's owner does; is it a node's HTTP address, with no path after it?");
+        }
         return answer.code() == HTTP_NOT_FOUND ? Optional.empty() : Optional.of(answer.okBody());
     }
 
@@ -126,13 +134,21 @@ public final class RemoteJob {
 
     private Answer call(String method, String path, byte @Nullable [] command) {
         String firstFailure = null;
+        Answer unavailable = null;
+        int fruitless = 0;
         for (int tries = 0; tries < urls.size(); tries++) {
             String url = urls.getFirst();
             boolean connected = false;
             try {
                 HttpURLConnection connection = connect(method, url + path, command);
                 connected = true;
-                return exchange(url, connection, command);
+                Answer answer = exchange(url, connection, command);
+                boolean mayAskAnother = answer.isStarting() || (method.equals("GET") && ++fruitless < MOST_FRUITLESS);
+                if (answer.code() != HTTP_UNAVAILABLE || !mayAskAnother) {
+                    return answer;
+                }
+                unavailable = unavailable == null || unavailable.isStarting() ? answer : unavailable;
+                Collections.rotate(urls, -1);
             } catch (IOException e) {
                 Collections.rotate(urls, -1);
                 if (connected && command != null) {
@@ -143,6 +159,9 @@ public final class RemoteJob {
                 String hint = connected && url.startsWith("http:") ? "; one with --secrets needs https://" : "";
                 firstFailure = firstFailure != null ? firstFailure : url + " (" + e.getMessage() + hint + ")";
             }
+        }
+        if (unavailable != null) {
+            return unavailable;
         }
         String others = urls.size() > 1 ? " or " + (urls.size() - 1) + " other addresses" : "";
         throw new UnavailableException("no node answers at " + firstFailure + others);
@@ -180,11 +199,20 @@ public final class RemoteJob {
         }
         int code = connection.getResponseCode();
         try (InputStream in = code < HTTP_BAD_REQUEST ? connection.getInputStream() : connection.getErrorStream()) {
-            return new Answer(url, code, in == null ? new byte[0] : in.readAllBytes());
+            return new Answer(
+                    url,
+                    code,
+                    connection.getHeaderField("Tidewater-Epoch") != null,
+                    in == null ? new byte[0] : in.readAllBytes());
         }
     }
 
-    private record Answer(String url, int code, byte[] body) {
+    private record Answer(String url, int code, boolean namesEpoch, byte[] body) {
+        /** Such a node has done nothing with the request. */
+        boolean isStarting() {
+            return code == HTTP_UNAVAILABLE && new String(body, StandardCharsets.UTF_8).contains(Failure.STARTING);
+        }
+
         <T extends Record> T as(Class<T> type) {
             return parse(okBody(), type);
         }

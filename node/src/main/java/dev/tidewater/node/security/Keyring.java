@@ -58,9 +58,9 @@ final class Keyring {
                 .scheduleWithFixedDelay(this::reread, REREAD_SECONDS, REREAD_SECONDS, TimeUnit.SECONDS);
     }
 
-    /** What cannot be used leaves the old in force. The two parts are apart, so that a bad key cannot keep a token alive. */
+    /** A certificate that cannot be used leaves the old in force. Nothing keeps a token alive that its file no longer has. */
     void reread() {
-        String warning = attempt(() -> tokens = Tokens.of(secrets)) + attempt(this::renewIdentity);
+        String warning = renewTokens() + attempt(this::renewIdentity);
         if (Instant.now().plus(EXPIRY_NOTICE).isAfter(identity.expiry())) {
             warning +=
                     "This node's certificate ends at " + identity.expiry() + ", and no peer will admit it after that. ";
@@ -70,6 +70,16 @@ final class Keyring {
             nextReminder = Instant.now().plus(REMINDER_INTERVAL);
         }
         lastWarning = warning;
+    }
+
+    private String renewTokens() {
+        try {
+            tokens = Tokens.of(secrets);
+            return "";
+        } catch (ProblemException e) {
+            tokens = Tokens.usableIn(secrets);
+            return "Only the tokens that can be used are valid now: " + e.getMessage() + ". ";
+        }
     }
 
     private void renewIdentity() {
@@ -92,7 +102,7 @@ final class Keyring {
             renewal.run();
             return "";
         } catch (ProblemException e) {
-            return "Keeping the secrets that were read before: " + e.getMessage() + ". ";
+            return "Keeping the certificate that was read before: " + e.getMessage() + ". ";
         }
     }
 }

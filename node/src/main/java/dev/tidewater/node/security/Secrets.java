@@ -51,17 +51,30 @@ public record Secrets(Path directory) {
 
     /** One a line, so that an old and a new token can overlap. An empty file gives that right to nobody. */
     List<String> tokens(String file) {
-        List<String> tokens = read(
-                file,
-                text -> text.lines()
-                        .map(String::strip)
-                        .filter(line -> !line.isEmpty())
-                        .toList());
+        List<String> tokens = linesOf(file);
         if (!tokens.stream().allMatch(token -> token.matches(TOKEN))) {
             throw unusable(
                     file, "each line must be 22 or more random letters and digits, as from 'openssl rand -hex 32'");
         }
         return tokens;
+    }
+
+    /** Leaves out the lines that are no tokens. A file that cannot be read has none. */
+    List<String> usableTokens(String file) {
+        try {
+            return linesOf(file).stream().filter(line -> line.matches(TOKEN)).toList();
+        } catch (ProblemException _) {
+            return List.of();
+        }
+    }
+
+    private List<String> linesOf(String file) {
+        return read(
+                file,
+                text -> text.lines()
+                        .map(String::strip)
+                        .filter(line -> !line.isEmpty())
+                        .toList());
     }
 
     boolean has(String file) {

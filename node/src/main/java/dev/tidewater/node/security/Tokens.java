@@ -35,6 +35,18 @@ final class Tokens implements Guard {
         return new Tokens(readers, operators);
     }
 
+    /**
+     * Only what a file lists now stays valid, so no mistake in one file or line keeps a token alive that was taken out. A
+     * token in both files only reads.
+     */
+    static Tokens usableIn(Secrets secrets) {
+        List<String> readers = secrets.usableTokens(Secrets.READ_TOKENS);
+        List<String> operators = secrets.usableTokens(Secrets.OPERATE_TOKENS);
+        return new Tokens(
+                readers,
+                operators.stream().filter(token -> !readers.contains(token)).toList());
+    }
+
     @Override
     public Optional<Response> refusal(Request request, Route.Access access) {
         String shown = request.header("Authorization")

@@ -21,6 +21,8 @@ public final class Overrides {
     private static final Map<String, Long> BYTES =
             Map.of("", 1L, "B", 1L, "KiB", 1L << 10, "MiB", 1L << 20, "GiB", 1L << 30);
     private static final Set<String> MAY_BE_ZERO = Set.of("commit-interval", "transfer-bytes-per-second");
+    private static final Set<String> PIECES = Set.of("transfer-chunk-bytes", "block-bytes");
+    private static final int MOST_PIECE_BYTES = 4 << 20;
 
     private Overrides() {}
 
@@ -70,6 +72,11 @@ public final class Overrides {
                 throw new ProblemException(
                         "--set " + name + "=" + text + ": the journal could refuse such a commit; give "
                                 + (Settings.MOST_COMMIT_BYTES >> 20) + "MiB at most");
+            }
+            if (PIECES.contains(name) && number > MOST_PIECE_BYTES) {
+                throw new ProblemException("--set " + name + "=" + text
+                        + ": that is too large, since a worker holds many such pieces in memory; give "
+                        + (MOST_PIECE_BYTES >> 20) + "MiB at most");
             }
             if (type == int.class) {
                 return Math.toIntExact(number);

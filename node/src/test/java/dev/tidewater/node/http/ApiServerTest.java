@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.Result;
@@ -70,10 +69,7 @@ class ApiServerTest {
         assertThat(remote.read(key, false)).isPresent();
         RemoteJob astray = new RemoteJob(List.of(server.url() + "/v1"));
 
-        KnownBug.expectFailure(
-                "N13",
-                "Expecting code to raise a throwable",
-                () -> assertThatThrownBy(() -> astray.read(key, false)).isInstanceOf(ProblemException.class));
+        assertThatThrownBy(() -> astray.read(key, false)).isInstanceOf(ProblemException.class);
     }
 
     @Test
@@ -82,11 +78,7 @@ class ApiServerTest {
                 new InetSocketAddress("127.0.0.1", 0), "127.0.0.1", Optional.empty(), (_, _) -> Optional.empty())) {
             RemoteJob both = new RemoteJob(List.of(starting.url(), server.url()));
 
-            KnownBug.expectFailure(
-                    "N13",
-                    "this node is starting",
-                    () -> assertThatCode(() -> both.read("k".getBytes(UTF_8), false))
-                            .doesNotThrowAnyException());
+            assertThatCode(() -> both.read("k".getBytes(UTF_8), false)).doesNotThrowAnyException();
         }
     }
 

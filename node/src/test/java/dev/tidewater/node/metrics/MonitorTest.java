@@ -33,6 +33,8 @@ class MonitorTest {
     @Test
     void aStuckNodeCanStillBeScrapedAndSaysThatItIsStuck() {
         monitor.watchWorker(List.of(), Optional::empty);
+        monitor.joinedWhen(() -> true);
+        assertThat(monitor.hasJoined()).isTrue();
         get("/v1/health");
         time = Duration.ofSeconds(45);
 

@@ -2,7 +2,6 @@ package dev.tidewater.node.metrics;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.node.http.ApiServer;
 import dev.tidewater.node.http.JobAccess;
 import java.io.IOException;
@@ -26,6 +25,7 @@ class ProbesTest {
     void aCallerOfReadyDoesNotHoldUpTheLivenessProbe() throws Exception {
         Monitor monitor = new Monitor(_ -> {}, () -> 0);
         monitor.watchWorker(List.of(), Optional::empty);
+        monitor.joinedWhen(() -> true);
         CountDownLatch asked = new CountDownLatch(1);
         JobAccess job = (JobAccess)
                 Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {JobAccess.class}, (_, _, _) -> {
@@ -49,9 +49,8 @@ class ProbesTest {
             assertThat(probe(server)).isEqualTo(200);
             Duration took = Duration.ofNanos(System.nanoTime() - startNanos);
 
-            // The other caller waits for the engine for 2 s, so a slow machine cannot hide the bug.
-            KnownBug.expectFailure(
-                    "N8", "to be less than", () -> assertThat(took).isLessThan(Duration.ofSeconds(2)));
+            // A caller that waited for the engine would do so for 2 s, so a slow machine cannot hide the bug.
+            assertThat(took).isLessThan(Duration.ofSeconds(2));
         }
     }
 

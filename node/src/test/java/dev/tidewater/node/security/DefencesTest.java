@@ -110,7 +110,22 @@ class DefencesTest {
         keyring.reread();
         String answer = send("POST /operate", oldToken, JSON);
 
-        KnownBug.expectFailure("N13", "HTTP/1.1 200", () -> assertThat(answer).startsWith("HTTP/1.1 401"));
+        assertThat(answer).startsWith("HTTP/1.1 401");
+    }
+
+    @Test
+    void aReplacedTokenEndsEvenIfItsSuccessorIsMistyped() throws Exception {
+        Secrets mounted = newSecrets("mounted");
+        String oldToken = bearer(mounted, Secrets.OPERATE_TOKENS);
+        Keyring keyring = new Keyring(mounted);
+        serve(keyring, mounted);
+
+        Files.writeString(mounted.directory().resolve(Secrets.OPERATE_TOKENS), "short");
+        keyring.reread();
+
+        assertThat(send("POST /operate", oldToken, JSON)).startsWith("HTTP/1.1 401");
+        assertThat(send("POST /operate", "Authorization: Bearer short", JSON)).startsWith("HTTP/1.1 401");
+        assertThat(send("GET /read", bearer(mounted, Secrets.READ_TOKENS))).startsWith("HTTP/1.1 200");
     }
 
     @Test
@@ -119,9 +134,12 @@ class DefencesTest {
         serve(new Keyring(secrets), secrets);
         assertThat(send("GET /v1/ready", bearer(secrets, Secrets.READ_TOKENS))).startsWith("HTTP/1.1 503");
 
-        String answer = send("GET /v1/ready");
+        server.waitsFor(Optional.of("kafka-7 does not answer"));
 
-        KnownBug.expectFailure("N13", "HTTP/1.1 401", () -> assertThat(answer).startsWith("HTTP/1.1 503"));
+        String answer = send("GET /v1/ready");
+        assertThat(answer).doesNotContain("kafka-7");
+
+        assertThat(answer).startsWith("HTTP/1.1 503");
     }
 
     @ParameterizedTest

@@ -3,7 +3,6 @@ package dev.tidewater.node.setup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.node.problem.ProblemException;
 import java.io.IOException;
@@ -38,11 +37,8 @@ class OverridesTest {
     /** Four chunks are counted in an int, so this one is taken for none. */
     @Test
     void aChunkThatNoMoveCouldUseIsRefused() {
-        KnownBug.expectFailure(
-                "N13",
-                "Expecting code to raise a throwable",
-                () -> assertThatThrownBy(() -> Overrides.apply(Settings.DEFAULTS, List.of("transfer-chunk-bytes=1GiB")))
-                        .hasMessageContaining("transfer-chunk-bytes"));
+        assertThatThrownBy(() -> Overrides.apply(Settings.DEFAULTS, List.of("transfer-chunk-bytes=1GiB")))
+                .hasMessageContaining("transfer-chunk-bytes");
     }
 
     @Test

@@ -3,7 +3,6 @@ package dev.tidewater.verify.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.protocol.Settings;
@@ -34,11 +33,6 @@ class LongCommitIntervalTest extends StagedJob {
         assertThat(operator.status().orElseThrow().problems()).isEmpty();
         assertThat(answers).anyMatch(Result.Ok.class::isInstance);
 
-        KnownBug.expectFailure(
-                "N13",
-                "Failed[",
-                () -> assertThat(answers)
-                        .filteredOn(Result.Failed.class::isInstance)
-                        .isEmpty());
+        assertThat(answers).filteredOn(Result.Failed.class::isInstance).isEmpty();
     }
 }

@@ -68,6 +68,10 @@ public final class Committer {
     private final Deque<Awaited> awaited = new ArrayDeque<>();
     private final Deque<Long> releasedNanos = new ArrayDeque<>();
     private List<Runnable> waiters = new ArrayList<>();
+
+    /** A reader gives up after a failure timeout, however long the commit interval is. */
+    private long waitersDueNanos = Long.MAX_VALUE;
+
     private boolean wanted = true;
     private boolean urgent;
     private boolean mustRestate;
@@ -187,6 +191,9 @@ public final class Committer {
 
     /** Runs an action when the commit that is now a draft counts, which also shows that the term is not yet fenced. */
     public void afterNextCommit(Runnable action) {
+        if (waiters.isEmpty()) {
+            waitersDueNanos = loop.nanos() + settings.heartbeatInterval().toNanos();
+        }
         waiters.add(action);
         wanted = true;
     }
@@ -209,7 +216,7 @@ public final class Committer {
         if (journal.isBusy() || !(wanted || overdue)) {
             return;
         }
-        long dueNanos = cadence.dueNanos(intake, facilities.tally().events);
+        long dueNanos = Math.min(waitersDueNanos, cadence.dueNanos(intake, facilities.tally().events));
         if (dueNanos <= now || urgent || draft.bytes() >= settings.commitBytes()) {
             beforeSealing.run();
             seal(now);
@@ -311,6 +318,7 @@ public final class Committer {
         pulse.sampler().onSealed();
         List<Runnable> waiting = waiters;
         waiters = new ArrayList<>();
+        waitersDueNanos = Long.MAX_VALUE;
         wanted = false;
         urgent = false;
         timerNanos = Long.MAX_VALUE;
