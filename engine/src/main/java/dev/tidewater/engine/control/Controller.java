@@ -7,6 +7,7 @@ import dev.tidewater.engine.control.log.Decisions;
 import dev.tidewater.engine.control.log.LeaderContext;
 import dev.tidewater.engine.control.log.Obstacle;
 import dev.tidewater.engine.control.log.Standby;
+import dev.tidewater.engine.control.log.UnansweredWorkers;
 import dev.tidewater.engine.control.savepoints.Origin;
 import dev.tidewater.engine.control.savepoints.Restoration;
 import dev.tidewater.engine.control.storage.EarlierJobs;
@@ -18,6 +19,7 @@ import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.protocol.Exchange;
 import dev.tidewater.engine.protocol.JobId;
+import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Observation;
 import dev.tidewater.engine.protocol.OwnJob;
 import dev.tidewater.engine.protocol.Request;
@@ -47,6 +49,7 @@ public final class Controller {
     private final Client client;
     private final Obstacle obstacle;
     private final OwnCode ownCode;
+    private final UnansweredWorkers unanswered;
     private Consumer<Boolean> onVetted = _ -> {};
     private @Nullable Leader leader;
 
@@ -71,6 +74,7 @@ public final class Controller {
         this.ownCode = new OwnCode(job, topics);
         this.scaling = scaling;
         this.exchange = new Exchange(ports.loop(), ports.network(), ports.random());
+        this.unanswered = new UnansweredWorkers(ports.loop(), exchange, settings, jobName);
         this.obstacle = new Obstacle(ports.loop());
         this.client = new Client(ports.loop(), exchange, ports.random(), settings, controllers);
     }
@@ -120,6 +124,11 @@ public final class Controller {
             }
 
             @Override
+            public void onNotice(Message.Notice notice) {
+                unanswered.onNotice(notice);
+            }
+
+            @Override
             public void onRequest(Request request, Consumer<Response> reply) {
                 String why = obstacle.current()
                         .filter(_ -> !waiting.contains(Client.REFUSES))
@@ -144,6 +153,11 @@ public final class Controller {
                         Optional<String> unfitness = ownCode.obstacleIn(state);
                         onVetted.accept(unfitness.isEmpty());
                         return unfitness;
+                    }
+
+                    @Override
+                    public UnansweredWorkers unanswered() {
+                        return unanswered;
                     }
                 },
                 trouble -> trouble.ifPresentOrElse(this::waitBecause, () -> waiting = Client.NOT_LEADING));

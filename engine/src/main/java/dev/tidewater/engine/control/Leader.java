@@ -90,7 +90,7 @@ final class Leader implements Exchange.Handler {
         this.collector = new Collector(context, roster, audit);
         this.admissions = new Admissions(context, challenges, collector::jobRoots);
         this.assignments = new Assignments(context, roster);
-        this.detector = new FailureDetector(context, roster, admissions, this::fence);
+        this.detector = new FailureDetector(context, roster, admissions, audit::hasFoundLosses, this::fence);
         this.closingTerms = new ClosingTerms(context);
         this.stuck = new StuckWorkers(context);
         this.hungCalls = new HungCalls(context, roster, stuck);
@@ -112,6 +112,7 @@ final class Leader implements Exchange.Handler {
         overview.alsoReport(journalReplacer::problems);
         overview.alsoReport(audit::problems);
         overview.alsoReport(hungCalls::problems);
+        overview.alsoReport(detector::problems);
     }
 
     static Leader start(LeaderContext context, JobId id, Scaling scaling, Site site, long generation) {
@@ -154,7 +155,7 @@ final class Leader implements Exchange.Handler {
             case Message.Join join
             when !join.job().equals(context.topics().job()) ->
                 LOG.warn("Ignored {}, which runs job {}; check its list of controllers", join.info(), join.job());
-            case Message.Join _ when !hasJournal() -> {}
+            case Message.Join _ when !hasJournal() || decisions.isBacklogged() -> {}
             case Message.Join join -> admissions.consider(join).ifPresent(assignments::resend);
             case Message.Heartbeat heartbeat -> onHeartbeat(heartbeat);
             case Message.Stuck report -> stuck.onReport(report);
@@ -177,6 +178,9 @@ final class Leader implements Exchange.Handler {
     public void onRequest(Request request, Consumer<Response> reply) {
         switch (request) {
             case Request.Locate(String stage, byte[] key) -> reply.accept(overview.locate(stage, key));
+            case Request.OfSavepoints _
+            when decisions.isBacklogged() ->
+                reply.accept(new Response.Declined("the leading controller " + decisions.delay()));
             case Request.OfSavepoints ofSavepoints -> {
                 Response saves = savepoints.serve(ofSavepoints);
                 decisions.whenConfirmed(() -> reply.accept(saves));
@@ -242,7 +246,9 @@ final class Leader implements Exchange.Handler {
     }
 
     private void evict(Address worker, long nonce) {
-        decisions.whenConfirmed(() -> context.exchange().send(worker, new Message.Evicted(nonce)));
+        if (!decisions.isBacklogged()) {
+            decisions.whenConfirmed(() -> context.exchange().send(worker, new Message.Evicted(nonce)));
+        }
     }
 
     private boolean hasJournal() {

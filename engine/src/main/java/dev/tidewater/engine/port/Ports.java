@@ -17,6 +17,10 @@ public record Ports(
         this(loop, log, network, tasks, disk, store, random, rare -> {});
     }
 
+    public Ports withDisk(Disk other) {
+        return new Ports(loop, log, network, tasks, other, store, random, witness);
+    }
+
     public Ports withStore(Store other) {
         return new Ports(loop, log, network, tasks, disk, other, random, witness);
     }

@@ -52,6 +52,7 @@ public sealed interface Message {
      * @param tried whether it has been through a {@link Trial}
      * @param obstacle what it could not decode there
      * @param unreadable why its trials fail to read their samples, if they keep doing so
+     * @param timeoutMillis its own failure timeout, which sets how often it beats
      */
     @Case(3)
     record Join(
@@ -63,22 +64,33 @@ public sealed interface Message {
             @Field(6) Optional<String> obstacle,
             @Field(7) StoreCheck store,
             @Field(8) Optional<String> unreadable,
-            @Field(9) Optional<JobId> sender)
+            @Field(9) Optional<JobId> sender,
+            @Field(value = 71, optional = true) long timeoutMillis)
             implements Notice {
         public Join unableToRead(String why) {
-            return new Join(job, nonce, info, code, tried, obstacle, store, Optional.of(why), sender);
+            return new Join(job, nonce, info, code, tried, obstacle, store, Optional.of(why), sender, timeoutMillis);
         }
 
         public Join afterTrial(Optional<String> found) {
-            return new Join(job, nonce, info, code, true, obstacle.or(() -> found), store, Optional.empty(), sender);
+            return new Join(
+                    job,
+                    nonce,
+                    info,
+                    code,
+                    true,
+                    obstacle.or(() -> found),
+                    store,
+                    Optional.empty(),
+                    sender,
+                    timeoutMillis);
         }
 
         public Join with(StoreCheck latest) {
-            return new Join(job, nonce, info, code, tried, obstacle, latest, unreadable, sender);
+            return new Join(job, nonce, info, code, tried, obstacle, latest, unreadable, sender, timeoutMillis);
         }
 
         public Join from(Optional<JobId> latest) {
-            return new Join(job, nonce, info, code, tried, obstacle, store, unreadable, latest);
+            return new Join(job, nonce, info, code, tried, obstacle, store, unreadable, latest, timeoutMillis);
         }
     }
 
@@ -93,7 +105,11 @@ public sealed interface Message {
     @Case(5)
     record Unfit(@Field(1) long nonce, @Field(2) String reason) implements Notice {}
 
-    /** Worker to controller. The serial counts heartbeats; the version is that of its assignment. */
+    /**
+     * Worker to controller. The serial counts heartbeats; the version is that of its assignment.
+     *
+     * @param unanswered whether it has had no word from any controller for two failure timeouts
+     */
     @Case(6)
     record Heartbeat(
             @Field(1) Term term,
@@ -102,7 +118,8 @@ public sealed interface Message {
             @Field(4) long serial,
             @Field(5) long version,
             @Field(6) Report report,
-            @Field(7) Optional<JobId> sender)
+            @Field(7) Optional<JobId> sender,
+            @Field(value = 71, optional = true) boolean unanswered)
             implements Notice {}
 
     /**

@@ -20,6 +20,7 @@ import java.util.Optional;
  * @param commitTimeoutMillis long enough to make a commit and publish its outputs, going by the last few
  * @param stuckOutputs some partitions that have taken nothing from it for a while, though its commits count
  * @param outputRefused whether Kafka answers for such a partition, and would hold up any other publisher too
+ * @param fault that its store does not answer or its disk takes no writes, by checks that would fare no better on a spare
  */
 public record Report(
         @Field(1) Stance stance,
@@ -37,4 +38,5 @@ public record Report(
         @Field(21) long commitTimeoutMillis,
         @Field(12) List<OutputDoubt> outputDoubts,
         @Field(22) List<Partition> stuckOutputs,
-        @Field(value = 23, optional = true) boolean outputRefused) {}
+        @Field(value = 23, optional = true) boolean outputRefused,
+        @Field(71) Optional<String> fault) {}

@@ -1,5 +1,7 @@
 package dev.tidewater.engine.scaling;
 
+import dev.tidewater.engine.port.TopicId;
+import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.RangeStatus;
 import java.util.HashMap;
 import java.util.List;
@@ -7,9 +9,23 @@ import java.util.Map;
 
 /** Counts the input's records by where its partitions end, so that moves, splits and replays do not look like load. */
 public final class Arrivals {
+    private record Numbering(TopicId topic, List<InputState.Reset> resets) {}
+
     private final Map<Integer, Long> ends = new HashMap<>();
+    private List<Numbering> numberings = List.of();
     private long arrived;
     private long backlog;
+
+    /** After a reset, a partition's offsets cannot be compared with its earlier ones. */
+    public void follow(List<InputState> latest) {
+        List<Numbering> next = latest.stream()
+                .map(input -> new Numbering(input.topicId(), input.resets()))
+                .toList();
+        if (!next.equals(numberings)) {
+            numberings = next;
+            ends.clear();
+        }
+    }
 
     public void observe(List<RangeStatus> ranges) {
         Map<Integer, Long> lags = new HashMap<>();

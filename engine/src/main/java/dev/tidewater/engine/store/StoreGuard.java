@@ -94,6 +94,19 @@ public final class StoreGuard {
                 store.met());
     }
 
+    /** Whether the marker cannot even be looked for. Unlike a slow upload, that does not depend on how much this node asks. */
+    public boolean isUnreachable() {
+        return store.mismatch().isEmpty()
+                && (failure.isPresent()
+                        || (delay.isPresent() && isProbeOverdue(ports.loop().nanos())));
+    }
+
+    private boolean isProbeOverdue(long now) {
+        return probing
+                && now - probedNanos
+                        > TIMEOUTS_PER_CALL * settings.failureTimeout().toNanos();
+    }
+
     private void tick() {
         long now = ports.loop().nanos();
         Duration interval = settings.heartbeatInterval();
@@ -129,7 +142,7 @@ public final class StoreGuard {
                 slow = Optional.of("is slow or hangs: " + call.what + " is overdue");
             }
         }
-        return probing && now - probedNanos > patienceNanos ? Optional.of("does not answer") : slow;
+        return isProbeOverdue(now) ? Optional.of("does not answer") : slow;
     }
 
     private void probe() {

@@ -13,12 +13,16 @@ import java.util.function.Supplier;
 
 /** A term's heartbeats, sent to the leader while it answers and to every controller when it does not. */
 final class ControllerLink {
+    /** Two failure timeouts. Beats are counted and not time, since a worker that was paused could not have heard. */
+    private static final int MOST_UNANSWERED_BEATS = 12;
+
     private final Facilities facilities;
     private final Loop loop;
     private final List<Address> controllers;
     private final Supplier<Report> report;
     private List<Address> leader = List.of();
     private long heardNanos;
+    private long unansweredBeats;
     private long version = -1;
     private final AtomicLong serial = new AtomicLong();
     private boolean reportScheduled;
@@ -31,6 +35,7 @@ final class ControllerLink {
     }
 
     void start() {
+        unansweredBeats++;
         reportSoon();
         loop.schedule(facilities.settings().heartbeatInterval(), this::start);
     }
@@ -48,6 +53,7 @@ final class ControllerLink {
     void heardFrom(Address controller) {
         leader = List.of(controller);
         heardNanos = loop.nanos();
+        unansweredBeats = 0;
     }
 
     /** How many it has sent. May be called on any thread. */
@@ -77,7 +83,8 @@ final class ControllerLink {
                 serial.incrementAndGet(),
                 version,
                 report.get(),
-                exchange.job());
+                exchange.job(),
+                unansweredBeats > MOST_UNANSWERED_BEATS);
         // A deposed leader may go on answering, so now and then all are told.
         boolean isSure = heartbeat.serial() % 3 != 0
                 && loop.nanos() - heardNanos

@@ -27,6 +27,7 @@ final class Reports {
     private final Cuts cuts;
     private final StoreGuard guard;
     private final Supplier<Stance> stance;
+    private final Supplier<Optional<String>> diskFault;
     private final TroubleLog troubleLog = new TroubleLog();
 
     Reports(
@@ -35,7 +36,8 @@ final class Reports {
             Snapshots snapshots,
             Cuts cuts,
             StoreGuard guard,
-            Supplier<Stance> stance) {
+            Supplier<Stance> stance,
+            Supplier<Optional<String>> diskFault) {
         this.workshop = workshop;
         this.facilities = workshop.facilities();
         this.ranges = ranges;
@@ -43,6 +45,7 @@ final class Reports {
         this.cuts = cuts;
         this.guard = guard;
         this.stance = stance;
+        this.diskFault = diskFault;
     }
 
     Report forHeartbeat() {
@@ -89,7 +92,10 @@ final class Reports {
                 committer.timeoutMillis(),
                 committer.doubts(),
                 committer.stuckOutputs(),
-                committer.isAnyOutputRefused());
+                committer.isAnyOutputRefused(),
+                diskFault
+                        .get()
+                        .or(() -> Optional.of("it cannot reach the store").filter(_ -> guard.isUnreachable())));
     }
 
     /** What keeps a range from its turn in the term's step says more than what it would do next. */

@@ -40,6 +40,7 @@ import org.slf4j.LoggerFactory;
 public final class Worker {
     private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
 
+    private final DiskWatch diskWatch;
     private final Ports ports;
     private final Settings settings;
     private final Topics topics;
@@ -66,7 +67,8 @@ public final class Worker {
             WorkerInfo info,
             List<Address> controllers,
             Runnable onDismissed) {
-        this.ports = ports;
+        this.diskWatch = new DiskWatch(ports, settings);
+        this.ports = ports.withDisk(diskWatch);
         this.settings = settings;
         this.topics = new Topics(jobName);
         this.job = job.requireWhole();
@@ -88,6 +90,7 @@ public final class Worker {
             List<Address> controllers,
             Runnable onDismissed) {
         Worker worker = new Worker(ports, settings, jobName, job, info, controllers, onDismissed);
+        worker.diskWatch.start();
         OwnJob.watch(ports, settings, worker.topics, worker.exchange, worker::beginLife);
         return worker;
     }
@@ -228,7 +231,8 @@ public final class Worker {
                 Optional.empty(),
                 StoreCheck.NONE,
                 Optional.empty(),
-                exchange.job());
+                exchange.job(),
+                settings.failureTimeout().toMillis());
         Applicant.Outcome outcome = new Applicant.Outcome() {
             @Override
             public void onAdmitted(Message.Assignment assignment, StoreGuard guard) {
@@ -245,6 +249,7 @@ public final class Worker {
                         controllers,
                         assignment,
                         Worker.this::stance,
+                        diskWatch::fault,
                         () -> onGranted.run(),
                         ending -> {
                             life.end();

@@ -101,6 +101,7 @@ final class WorkerTerm implements Exchange.Handler {
             List<Address> controllers,
             Message.Assignment first,
             Supplier<Stance> stance,
+            Supplier<Optional<String>> diskFault,
             Runnable onGranted,
             Consumer<Ending> onEnded) {
         this.guard = guard;
@@ -151,7 +152,7 @@ final class WorkerTerm implements Exchange.Handler {
         this.repairs = new Repairs(facilities, leftovers, committer::restatement);
         this.marks = new Marks(workshop, job, layout, ranges.values(), cuts);
         this.reads = new Reads(workshop, ranges.values());
-        this.reports = new Reports(workshop, ranges.values(), snapshots, cuts, guard, stance);
+        this.reports = new Reports(workshop, ranges.values(), snapshots, cuts, guard, stance, diskFault);
     }
 
     /** @param leftovers the runs that earlier terms left on the disk */
@@ -165,12 +166,27 @@ final class WorkerTerm implements Exchange.Handler {
             List<Address> controllers,
             Message.Assignment first,
             Supplier<Stance> stance,
+            Supplier<Optional<String>> diskFault,
             Runnable onGranted,
             Consumer<Ending> onEnded) {
         WorkerTerm term = new WorkerTerm(
-                guard, leftovers, settings, topics, job, exchange, controllers, first, stance, onGranted, onEnded);
+                guard,
+                leftovers,
+                settings,
+                topics,
+                job,
+                exchange,
+                controllers,
+                first,
+                stance,
+                diskFault,
+                onGranted,
+                onEnded);
         exchange.handleWith(term);
         term.link.start();
+        // It is given no work until the leader knows that it can commit.
+        term.workshop.committer().commitNow();
+        term.workshop.committer().afterNextCommit(term.link::reportSoon);
         term.tick();
         term.onNotice(first);
         return term;

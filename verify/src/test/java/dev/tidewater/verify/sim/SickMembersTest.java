@@ -3,7 +3,7 @@ package dev.tidewater.verify.sim;
 import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.engine.KnownBug;
+import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.verify.sim.cluster.Machine;
@@ -38,12 +38,7 @@ class SickMembersTest extends StagedJob {
         Optional<String> missing = missingAfterAPause();
         mendAndCatchUp(mend);
 
-        KnownBug.expectFailure(
-                "F5",
-                "but was containing value: \"no total",
-                () -> assertThat(missing)
-                        .as("results, a minute after the cut began")
-                        .isEmpty());
+        assertThat(missing).as("results, a minute after the cut began").isEmpty();
     }
 
     @Test
@@ -60,12 +55,7 @@ class SickMembersTest extends StagedJob {
         long plans = status().plan().number() - before;
         mendAndCatchUp(mend);
 
-        KnownBug.expectFailure(
-                "F8",
-                "to be less than or equal to",
-                () -> assertThat(plans)
-                        .as("plans in the second minute of the cut")
-                        .isLessThanOrEqualTo(3));
+        assertThat(plans).as("plans in the second minute of the cut").isLessThanOrEqualTo(3);
     }
 
     @Test
@@ -83,12 +73,7 @@ class SickMembersTest extends StagedJob {
         Optional<String> missing = missingAfterAPause();
         mendAndCatchUp(mend);
 
-        KnownBug.expectFailure(
-                "F8",
-                "but was containing value: \"no total",
-                () -> assertThat(missing)
-                        .as("results, a minute after the failover")
-                        .isEmpty());
+        assertThat(missing).as("results, a minute after the failover").isEmpty();
     }
 
     @Test
@@ -102,12 +87,117 @@ class SickMembersTest extends StagedJob {
                 inRole(JobStatus.Role.ACTIVE).stream().map(Machine::host).toList();
         mendAndCatchUp(mend);
 
-        KnownBug.expectFailure(
-                "K43",
-                "not to contain",
-                () -> assertThat(active)
-                        .as("active workers after a quarter of an hour, with the problems %s", problems)
-                        .doesNotContain(sick.host()));
+        assertThat(active)
+                .as("active workers after a quarter of an hour, with the problems %s", problems)
+                .doesNotContain(sick.host());
+    }
+
+    @Test
+    void aStandbyTakesOverFromALeaderThatIsCutOffInBothDirections() {
+        Machine leader = leader();
+        Machine victim = inRole(JobStatus.Role.ACTIVE).getFirst();
+
+        world.weather().cut(Set.of(leader.host()), workerHosts());
+        world.weather().cut(workerHosts(), Set.of(leader.host()));
+        victim.kill();
+        loadFor(MINUTE);
+
+        assertThat(missingAfterAPause()).isEmpty();
+        assertThat(leader()).isNotEqualTo(leader);
+    }
+
+    @Test
+    void aStandbyTakesOverFromALeaderThatCannotReachThoseWhoAskToJoin() {
+        world.weather().cut(Set.of(leader().host()), workerHosts());
+        cluster.workers().forEach(Machine::kill);
+        cluster.workers().forEach(cluster::boot);
+        loadFor(MINUTE);
+
+        assertThat(missingAfterAPause()).isEmpty();
+    }
+
+    @Test
+    void ifNoControllerReachesTheWorkersNobodyIsFencedOrDeposed() {
+        Machine leader = leader();
+        List<Machine> active = inRole(JobStatus.Role.ACTIVE);
+        List<Term> terms = terms();
+
+        Runnable mend = world.weather().cut(controllerHosts(), workerHosts());
+        operator.client().command(new Command.Split(Optional.empty()), _ -> {});
+        loadFor(5 * MINUTE);
+
+        assertThat(missingAfterAPause()).isEmpty();
+        assertThat(status().problems()).anyMatch(problem -> problem.contains("9 of 9 workers do not hear"));
+        assertThat(terms()).isEqualTo(terms);
+        assertThat(leader()).isEqualTo(leader);
+        mendAndCatchUp(mend);
+        assertThat(inRole(JobStatus.Role.ACTIVE)).isEqualTo(active);
+    }
+
+    @Test
+    void oneWorkerThatDoesNotHearIsStillReplaced() {
+        Machine leader = leader();
+        Machine deaf = inRole(JobStatus.Role.ACTIVE).getFirst();
+
+        world.weather().cut(controllerHosts(), Set.of(deaf.host()));
+        operator.client().command(new Command.Rescale(2), _ -> {});
+        loadFor(15);
+
+        assertThat(inRole(JobStatus.Role.ACTIVE)).hasSize(2).doesNotContain(deaf);
+        assertThat(missingAfterAPause()).isEmpty();
+        assertThat(leader()).isEqualTo(leader);
+    }
+
+    @Test
+    void anActiveWorkerThatLosesTheStoreIsReplacedAndIsASpareOnceItHasItAgain() {
+        Machine sick = inRole(JobStatus.Role.ACTIVE).getFirst();
+
+        Runnable mend = world.weather().cut(Set.of(sick.host()), Set.of(Weather.STORE));
+        loadFor(2 * MINUTE);
+
+        assertThat(inRole(JobStatus.Role.ACTIVE)).hasSize(scenario.workers()).doesNotContain(sick);
+        mendAndCatchUp(mend);
+        await("the spare", () -> inRole(JobStatus.Role.SPARE).contains(sick));
+    }
+
+    @Test
+    void aStoreThatIsDownForAllGetsNobodyFenced() {
+        List<Term> terms = terms();
+
+        Runnable mend = world.weather().cut(workerHosts(), Set.of(Weather.STORE));
+        loadFor(5 * MINUTE);
+        mendAndCatchUp(mend);
+        loadFor(MINUTE);
+
+        assertThat(terms()).isEqualTo(terms);
+    }
+
+    @Test
+    void aWorkerWithAFullDiskIsGivenWorkAgainOnlyOnceItHasRoom() {
+        Machine sick = inRole(JobStatus.Role.ACTIVE).getFirst();
+        Runnable mend = sick.disk().fill();
+        loadFor(3 * MINUTE);
+
+        operator.client().command(new Command.Rescale(cluster.workers().size()), _ -> {});
+        loadFor(MINUTE);
+
+        assertThat(inRole(JobStatus.Role.SPARE)).containsExactly(sick);
+        assertThat(status().problems())
+                .anyMatch(problem -> problem.startsWith(sick.workerId() + " is given no ranges, since its disk"));
+        mendAndCatchUp(mend);
+        await("all to be at work", () -> inRole(JobStatus.Role.ACTIVE).contains(sick));
+    }
+
+    private Machine leader() {
+        return cluster.machineAt(status().controller()).orElseThrow();
+    }
+
+    private Set<String> workerHosts() {
+        return cluster.workers().stream().map(Machine::host).collect(Collectors.toSet());
+    }
+
+    private List<Term> terms() {
+        return status().workers().stream().map(JobStatus.Worker::term).toList();
     }
 
     private void loadFor(int seconds) {

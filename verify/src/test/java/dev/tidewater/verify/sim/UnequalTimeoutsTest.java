@@ -2,7 +2,6 @@ package dev.tidewater.verify.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Settings;
@@ -10,6 +9,7 @@ import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.world.Timeline;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -25,12 +25,26 @@ class UnequalTimeoutsTest extends StagedJob {
     void workersWithALongerTimeoutAreNotFencedOverAndOver() {
         int terms = termsInAMinuteWith(Duration.ofSeconds(10));
 
-        KnownBug.expectFailure(
-                "C12",
-                "to be less than or equal to",
-                () -> assertThat(terms)
-                        .as("terms in a minute with no fault")
-                        .isLessThanOrEqualTo(cluster.workers().size()));
+        assertThat(terms)
+                .as("terms in a minute with no fault")
+                .isLessThanOrEqualTo(cluster.workers().size());
+    }
+
+    @Test
+    void theNextLeaderWaitsAsLongForThem() {
+        termsInAMinuteWith(Duration.ofMinutes(1));
+        List<Term> before = operator.status().orElseThrow().workers().stream()
+                .map(JobStatus.Worker::term)
+                .toList();
+
+        cluster.controllers().forEach(Machine::kill);
+        cluster.controllers().forEach(cluster::boot);
+        world.timeline().runFor(60 * Timeline.SECONDS);
+
+        assertThat(operator.status().orElseThrow().workers())
+                .extracting(JobStatus.Worker::term)
+                .hasSameSizeAs(cluster.workers())
+                .isEqualTo(before);
     }
 
     private int termsInAMinuteWith(Duration timeout) {

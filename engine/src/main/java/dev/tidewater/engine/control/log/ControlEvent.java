@@ -46,7 +46,10 @@ public sealed interface ControlEvent {
 
     /** A term begins, as a spare. */
     @Case(4)
-    record Admitted(@Field(1) Admission admission, @Field(2) Code code) implements ControlEvent {}
+    record Admitted(
+            @Field(1) Admission admission,
+            @Field(2) Code code,
+            @Field(value = 71, optional = true) long timeoutMillis) implements ControlEvent {}
 
     /** The one step: every moved range has its new owner and epoch. */
     @Case(5)

@@ -80,8 +80,14 @@ public final class ControlState {
                 stop = stop.filter(it -> !savings.getLast().undoes(it));
             }
             case ControlEvent.StopChanged(Stop next) -> stop = Optional.of(next);
-            case ControlEvent.Admitted(Admission admission, Code code) -> {
-                add(new Member(admission, code, Role.SPARE, new RecoveryPoint(1, admission.startOffset())));
+            case ControlEvent.Admitted(Admission admission, Code code, long timeoutMillis) -> {
+                add(new Member(
+                        admission,
+                        code,
+                        Role.SPARE,
+                        new RecoveryPoint(1, admission.startOffset()),
+                        List.of(),
+                        timeoutMillis));
                 nextTerm = admission.term().number() + 1;
                 while (journalEnds.size() <= admission.journal()) {
                     journalEnds.add(0L);

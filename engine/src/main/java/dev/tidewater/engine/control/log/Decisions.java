@@ -22,6 +22,7 @@ import org.slf4j.LoggerFactory;
 public final class Decisions {
     private static final Logger LOG = LoggerFactory.getLogger(Decisions.class);
     private static final int COLLECTIONS_PER_RESTATEMENT = 12;
+    private static final int MOST_WAITING_EFFECTS = 10_000;
 
     private final Ports ports;
     private final Settings settings;
@@ -87,6 +88,11 @@ public final class Decisions {
     public void whenConfirmed(Runnable effect) {
         afterUnsent.add(effect);
         ports.loop().schedule(0, this::flush);
+    }
+
+    /** Whether so many effects wait for the log that whatever will be asked for again should add no more. */
+    public boolean isBacklogged() {
+        return afterUnsent.size() + (appender.isBusy() ? afterInFlight.size() : 0) >= MOST_WAITING_EFFECTS;
     }
 
     public Optional<String> problem() {

@@ -15,17 +15,15 @@ import java.util.stream.Stream;
  * An open term.
  *
  * @param resumptions oldest first
+ * @param timeoutMillis the worker's own failure timeout, or 0 if it did not say
  */
 public record Member(
         @Field(1) Admission admission,
         @Field(2) Code code,
         @Field(3) JobStatus.Role role,
         @Field(4) RecoveryPoint recoveryPoint,
-        @Field(5) List<Resumption> resumptions) {
-    public Member(Admission admission, Code code, JobStatus.Role role, RecoveryPoint recoveryPoint) {
-        this(admission, code, role, recoveryPoint, List.of());
-    }
-
+        @Field(5) List<Resumption> resumptions,
+        @Field(value = 71, optional = true) long timeoutMillis) {
     public Term term() {
         return admission.term();
     }
@@ -39,11 +37,11 @@ public record Member(
     }
 
     Member withRole(JobStatus.Role newRole) {
-        return new Member(admission, code, newRole, recoveryPoint, resumptions);
+        return new Member(admission, code, newRole, recoveryPoint, resumptions, timeoutMillis);
     }
 
     Member advancedTo(RecoveryPoint point) {
-        return new Member(admission, code, role, point, resumptions);
+        return new Member(admission, code, role, point, resumptions, timeoutMillis);
     }
 
     Member with(Resumption resumption) {
@@ -52,6 +50,7 @@ public record Member(
                 code,
                 role,
                 recoveryPoint,
-                Stream.concat(resumptions.stream(), Stream.of(resumption)).toList());
+                Stream.concat(resumptions.stream(), Stream.of(resumption)).toList(),
+                timeoutMillis);
     }
 }

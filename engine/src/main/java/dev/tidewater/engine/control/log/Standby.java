@@ -9,6 +9,8 @@ import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Settings;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Follows the control log, and claims it when it has been quiet for too long. The last claim wins.
@@ -19,6 +21,8 @@ import java.util.function.Consumer;
  *
  * <p>The probes say nothing of a leader that is still serving a pause, or waiting for a slow answer, after the log has become
  * quick again. So the standby's patience also grows with the {@link LeaderPace}.
+ *
+ * <p>It also claims a log that is not quiet, for the sake of {@link UnansweredWorkers}.
  */
 public final class Standby implements LogScan.Visitor<ControlRecord> {
     /** Is given the state as of the claim, which is at this offset. */
@@ -27,8 +31,12 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
 
         /** Why it must not lead a job in this state, if it must not. */
         Optional<String> obstacleIn(ControlState state);
+
+        /** Outlasts a standby, since it remembers how often it has led to a claim. */
+        UnansweredWorkers unanswered();
     }
 
+    private static final Logger LOG = LoggerFactory.getLogger(Standby.class);
     private static final long NONE = -1;
     private static final int PROBES_BEFORE_A_CLAIM = 3;
     private static final String HEADLESS =
@@ -76,6 +84,7 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
         this.trimmed = trimmed;
         this.obstacle = obstacle;
         this.heir = heir;
+        heir.unanswered().follow(state);
         long timeoutNanos = settings.failureTimeout().toNanos();
         this.patienceNanos = 3 * timeoutNanos / 2 + ports.random().nextLong(timeoutNanos);
         this.quietSinceNanos = ports.loop().nanos();
@@ -135,6 +144,7 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
                 }
                 generation = offset;
                 nextNumber = 1;
+                heir.unanswered().waitAfresh();
                 waitAfresh();
             }
 
@@ -169,6 +179,12 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
         boolean probed = probesSinceQuiet >= PROBES_BEFORE_A_CLAIM;
         boolean overdue = quietNanos > Math.max(patienceNanos, pace.allowedSilenceNanos());
         if (endOffset == 0 || (probed && nextOffset > lastProbeOffset && overdue)) {
+            claim();
+        } else if (heir.unanswered().outnumberTheRest()
+                && quietNanos < settings.failureTimeout().toNanos()) {
+            LOG.warn(
+                    "Most workers get no answer from the leader, and this controller can reach them, so it takes over");
+            heir.unanswered().onClaim();
             claim();
         } else if (!probed && !probing && quietNanos > patienceNanos / 2) {
             probe();
@@ -214,6 +230,10 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
             nextNumber++;
             obstacle.clear();
             pace.onRecord(ports.loop().nanos() - quietSinceNanos);
+            if (ports.loop().nanos() - quietSinceNanos
+                    > settings.failureTimeout().toNanos()) {
+                heir.unanswered().waitAfresh();
+            }
             waitAfresh();
             batch.events().forEach(state::apply);
         }

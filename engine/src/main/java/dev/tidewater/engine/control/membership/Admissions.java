@@ -148,7 +148,8 @@ public final class Admissions {
                         LOG.info("Admitted {} at {} as term {}", id, join.info().address(), admission.term());
                         lastAdmissionNanos = context.nanos();
                         obstacle.clear();
-                        context.decisions().decide(new ControlEvent.Admitted(admission, join.code()));
+                        context.decisions()
+                                .decide(new ControlEvent.Admitted(admission, join.code(), join.timeoutMillis()));
                         context.ports().network().connect(join.info().address());
                     }
                 }));

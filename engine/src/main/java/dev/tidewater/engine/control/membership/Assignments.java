@@ -39,7 +39,7 @@ public final class Assignments {
     public void onEvent(ControlEvent event) {
         switch (event) {
             case ControlEvent.Admitted admitted -> {
-                roster.of(admitted.admission().term()).untold = true;
+                roster.onAdmitted(admitted.admission().term(), admitted.timeoutMillis());
                 changed(admitted.admission().term());
             }
             case ControlEvent.Planned planned -> {
@@ -125,7 +125,7 @@ public final class Assignments {
     /** Each is built now and sent later, so that it cannot hold a decision that is not durable by then. */
     private void send() {
         for (Term term : toSend) {
-            state.findMember(term).ifPresent(member -> {
+            state.findMember(term).filter(this::hasNoneWaiting).ifPresent(member -> {
                 List<Grant> grants = state.tenuresOf(term).map(this::grantOf).toList();
                 Message.Assignment assignment = new Message.Assignment(
                         context.exchange().address(),
@@ -139,6 +139,7 @@ public final class Assignments {
                         hungCallsFor(member, grants),
                         state.stop());
                 Roster.Presence presence = roster.of(term);
+                presence.builtVersion = assignment.version();
                 context.decisions().whenDurable(() -> {
                     presence.untold = false;
                     presence.sentVersion = assignment.version();
@@ -148,6 +149,12 @@ public final class Assignments {
             });
         }
         toSend.clear();
+    }
+
+    /** While the control log takes no writes, each of a worker's heartbeats would otherwise add another copy to the queue. */
+    private boolean hasNoneWaiting(Member member) {
+        Roster.Presence presence = roster.of(member.term());
+        return presence.builtVersion <= presence.sentVersion || presence.builtVersion < presence.neededVersion;
     }
 
     /** Other code gets its own try, which is how an upgrade frees a range. */

@@ -9,9 +9,12 @@ import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.JobStatus.Role;
 import dev.tidewater.engine.protocol.Report;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Decides when to fence a term. A wrong guess costs a failover, never an answer. */
@@ -19,23 +22,37 @@ public final class FailureDetector {
     /** A worker that has to connect and log in first needs about this many round trips for one commit. */
     private static final int ROUND_TRIPS_TO_COMMIT = 12;
 
+    /** For a fence that is unlikely to help, or that a standby which takes over would make needless. */
+    private static final int TIMEOUTS_OF_LONG_PATIENCE = 20;
+
     private final LeaderContext context;
     private final Roster roster;
     private final Admissions admissions;
     private final BiConsumer<Member, String> fence;
     private final MassSilence massSilence;
     private final TakeoverGrace grace;
+    private final SickWorkers sickWorkers;
+
+    /** How many of the responsive terms have lately had an answer, and how many have not. */
+    private long answered;
+
+    private long unanswered;
     private long lastTickNanos;
     private long nextStallFenceNanos;
 
     public FailureDetector(
-            LeaderContext context, Roster roster, Admissions admissions, BiConsumer<Member, String> fence) {
+            LeaderContext context,
+            Roster roster,
+            Admissions admissions,
+            BooleanSupplier storeLacksRuns,
+            BiConsumer<Member, String> fence) {
         this.context = context;
         this.roster = roster;
         this.admissions = admissions;
         this.fence = fence;
         this.massSilence = new MassSilence(context.failureTimeoutNanos());
         this.grace = new TakeoverGrace(context, roster);
+        this.sickWorkers = new SickWorkers(context, roster, storeLacksRuns, fence);
         this.lastTickNanos = context.nanos();
         this.nextStallFenceNanos = context.nanos();
     }
@@ -45,9 +62,7 @@ public final class FailureDetector {
         for (Member member : context.state().members()) {
             if (member.address().equals(peer) && roster.isAlive(member.term())) {
                 Roster.Presence presence = roster.of(member.term());
-                long graceNanos = ++presence.disconnects > 1
-                        ? 0
-                        : 2 * context.settings().heartbeatInterval().toNanos();
+                long graceNanos = ++presence.disconnects > 1 ? 0 : presence.timeoutNanos / 3;
                 presence.deadlineNanos = Math.min(presence.deadlineNanos, context.nanos() + graceNanos);
                 if (presence.disconnects == 1) {
                     // Only once, since each refusal is another disconnect.
@@ -68,14 +83,53 @@ public final class FailureDetector {
         List<Member> alive = context.state().members().stream()
                 .filter(member -> roster.isAlive(member.term()))
                 .toList();
+        answered = 0;
+        unanswered = 0;
         for (Member member : alive) {
             Roster.Presence presence = roster.of(member.term());
             presence.deadlineNanos += presence.untold ? elapsedNanos : pausedNanos;
+            if (roster.isResponsive(member.term())) {
+                answered += presence.unanswered ? 0 : 1;
+                unanswered += presence.unanswered ? 1 : 0;
+            }
         }
         // If nobody at all is heard, it is likely this controller that is cut off, and there is nobody to take over.
         if (alive.stream().anyMatch(member -> roster.isResponsive(member.term())) || admissions.isAnyoneWaiting()) {
             alive.forEach(member -> check(member, roster.of(member.term()), now));
         }
+        sickWorkers.tick(alive);
+    }
+
+    public List<String> problems() {
+        List<String> problems = new ArrayList<>(sickWorkers.problems());
+        // While decisions wait for the log, so do the answers of those whom they concern.
+        if (unanswered > 0 && context.decisions().problem().isEmpty()) {
+            problems.addFirst(
+                    "%d of %d workers do not hear the leading controller at %s, though it hears them; check the network from it to their ports"
+                            .formatted(
+                                    unanswered,
+                                    answered + unanswered,
+                                    context.exchange().address()));
+        }
+        return problems;
+    }
+
+    /** Its ranges can only go to workers that hear. If most do not, the fault is likely this leader's, and a standby takes over. */
+    private boolean isWorthFencingAsDeaf(Roster.Presence presence, long now) {
+        long others = answered - (presence.unanswered ? 0 : 1);
+        return others > 0
+                && (others >= unanswered
+                        || presence.behindSinceNanos < now - TIMEOUTS_OF_LONG_PATIENCE * presence.timeoutNanos);
+    }
+
+    /** A spare that has never committed holds nothing up, and its next term is likely to fare the same. */
+    private long patienceWithAStall(Member member, Roster.Presence presence) {
+        boolean isIdle = member.role() == Role.SPARE
+                && presence.report()
+                        .filter(report -> report.counters().commits() == 0)
+                        .isPresent();
+        return (isIdle ? TIMEOUTS_OF_LONG_PATIENCE : 2) * context.failureTimeoutNanos()
+                + ROUND_TRIPS_TO_COMMIT * presence.probeNanos;
     }
 
     private void check(Member member, Roster.Presence presence, long now) {
@@ -91,13 +145,14 @@ public final class FailureDetector {
         } else if (maySuspect && now >= presence.deadlineNanos + extraNanos) {
             massSilence.noteFence(now);
             fence.accept(member, "it has gone silent");
-        } else if (maySuspect && presence.behindSinceNanos < now - 2 * patienceNanos - extraNanos) {
+        } else if (maySuspect
+                && presence.behindSinceNanos < now - 4 * presence.timeoutNanos - extraNanos
+                && isWorthFencingAsDeaf(presence, now)) {
             massSilence.noteFence(now);
             fence.accept(member, "it does not hear the controller");
         } else if (presence.report().filter(this::isStuck).isEmpty()) {
             presence.wellSinceNanos = Long.MAX_VALUE;
-        } else if (presence.wellSinceNanos < now - patienceNanos - ROUND_TRIPS_TO_COMMIT * presence.probeNanos
-                && now >= nextStallFenceNanos) {
+        } else if (presence.wellSinceNanos < now - patienceWithAStall(member, presence) && now >= nextStallFenceNanos) {
             // One at a time: many stuck terms point at Kafka, and moving their ranges would only add to its load.
             nextStallFenceNanos = now + context.failureTimeoutNanos();
             context.ports().witness().saw(Rare.STALLED_WORKER_FENCED);

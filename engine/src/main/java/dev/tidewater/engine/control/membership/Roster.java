@@ -1,6 +1,7 @@
 package dev.tidewater.engine.control.membership;
 
 import dev.tidewater.engine.checkpoint.RecoveryPoint;
+import dev.tidewater.engine.control.log.ControlState;
 import dev.tidewater.engine.control.log.LeaderContext;
 import dev.tidewater.engine.control.log.Member;
 import dev.tidewater.engine.control.log.Tenure;
@@ -9,6 +10,7 @@ import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.Stance;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +32,8 @@ public final class Roster {
         /** The newest assignment that has left. A later one may be waiting for the control log. */
         long sentVersion;
 
+        long builtVersion;
+
         /** Whether its admission is not yet durable, so that it cannot have heard of its term. */
         boolean untold;
 
@@ -41,6 +45,15 @@ public final class Roster {
 
         boolean probing;
         long probeNanos;
+
+        /** The leader's failure timeout, or the worker's if that is longer, since it then beats less often. */
+        long timeoutNanos;
+
+        /** Whether its last heartbeat said that no controller answers it. */
+        boolean unanswered;
+
+        /** When it last began, or ceased, to report a fault of its own. */
+        long faultChangedNanos;
 
         private long serial;
         /** When it would have been silent for too long, had it not said that it is busy. */
@@ -64,11 +77,27 @@ public final class Roster {
     Presence of(Term term) {
         return presences.computeIfAbsent(term, it -> {
             Presence presence = new Presence();
+            presence.timeoutNanos = timeoutNanosFor(
+                    context.state().findMember(term).map(Member::timeoutMillis).orElse(0L));
+            presence.faultChangedNanos = context.nanos();
             // It needs time to find this leader, or to start its term.
-            presence.deadlineNanos = context.nanos() + 2 * context.failureTimeoutNanos();
+            presence.deadlineNanos = context.nanos() + 2 * presence.timeoutNanos;
             presence.neededVersion = context.state().version();
             return presence;
         });
+    }
+
+    /** Is called before the term is a member. */
+    void onAdmitted(Term term, long timeoutMillis) {
+        Presence presence = of(term);
+        presence.untold = true;
+        presence.timeoutNanos = timeoutNanosFor(timeoutMillis);
+        presence.deadlineNanos = context.nanos() + 2 * presence.timeoutNanos;
+    }
+
+    private long timeoutNanosFor(long workersMillis) {
+        return Math.max(
+                context.failureTimeoutNanos(), Duration.ofMillis(workersMillis).toNanos());
     }
 
     /** Takes a heartbeat unless it is out of date. A report from before the logged recovery point would hide spans. */
@@ -82,8 +111,13 @@ public final class Roster {
         }
         presence.serial = heartbeat.serial();
         presence.reportedVersion = heartbeat.version();
+        if (presence.report.flatMap(Report::fault).isPresent()
+                != heartbeat.report().fault().isPresent()) {
+            presence.faultChangedNanos = context.nanos();
+        }
         presence.report = Optional.of(heartbeat.report());
-        presence.deadlineNanos = context.nanos() + context.failureTimeoutNanos();
+        presence.unanswered = heartbeat.unanswered();
+        presence.deadlineNanos = context.nanos() + presence.timeoutNanos;
         presence.reportDeadlineNanos = Long.MAX_VALUE;
         presence.disconnects = 0;
         return true;
@@ -96,7 +130,7 @@ public final class Roster {
     public void onBusy(Member member) {
         Presence presence = of(member.term());
         presence.reportDeadlineNanos = Math.min(presence.reportDeadlineNanos, presence.deadlineNanos);
-        presence.deadlineNanos = Math.max(presence.deadlineNanos, context.nanos() + context.failureTimeoutNanos());
+        presence.deadlineNanos = Math.max(presence.deadlineNanos, context.nanos() + presence.timeoutNanos);
         presence.disconnects = 0;
         presence.behindSinceNanos = Long.MAX_VALUE;
         presence.wellSinceNanos = Long.MAX_VALUE;
@@ -117,9 +151,43 @@ public final class Roster {
         return context.state().findMember(term).isPresent() && !of(term).failed;
     }
 
-    /** Whether it has shown that it can be given work. */
+    /** Whether it has reported, and goes on doing so. */
     public boolean isResponsive(Term term) {
         return isAlive(term) && of(term).report.isPresent() && !isOverdue(term);
+    }
+
+    /** Whether it has shown that it can commit, hears the leader, and has no trouble with its store or its disk. */
+    public boolean isFit(Term term) {
+        return isResponsive(term)
+                && !of(term).unanswered
+                && reportOf(term)
+                        .filter(report -> report.counters().commits() > 0 && !isStalled(report))
+                        .filter(report ->
+                                report.fault().isEmpty() && !report.store().wrong())
+                        .isPresent();
+    }
+
+    /** Whether it is too soon to say if it can commit. */
+    public boolean isUntried(Term term) {
+        return reportOf(term)
+                .filter(report -> report.counters().commits() > 0
+                        || report.stalledMillis()
+                                >= context.settings().failureTimeout().toMillis())
+                .isEmpty();
+    }
+
+    /** Whether any worker that could be given ranges is fit. If none is, the trouble is not one worker's, and none is passed over. */
+    public boolean isAnyFit() {
+        ControlState state = context.state();
+        return state.members().stream()
+                .anyMatch(member -> isFit(member.term())
+                        && stanceOf(member.term()) != Stance.STOPPING
+                        && !state.isDismissed(member)
+                        && !state.isOutdated(member));
+    }
+
+    private boolean isStalled(Report report) {
+        return report.stalledMillis() >= context.settings().failureTimeout().toMillis() && !report.throttled();
     }
 
     /** Whether its last report was made after it had heard of every decision that concerns it. */

@@ -7,6 +7,7 @@ import dev.tidewater.engine.control.membership.Roster;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.JobStatus.Role;
+import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Stance;
 import dev.tidewater.engine.scaling.Arrivals;
@@ -104,6 +105,8 @@ final class Autopilot {
             rates.put(term, own.stream().mapToLong(RangeStatus::eventsPerSecond).sum());
             ranges.addAll(own);
         }
+        arrivals.follow(
+                state.layout().inputs().stream().map(Layout.Input::state).toList());
         arrivals.observe(ranges);
         load.ifPresent(policy -> policy.observe(context.nanos(), arrivals.arrived(), arrivals.backlog()));
         return rates;
@@ -115,7 +118,7 @@ final class Autopilot {
      */
     private boolean followSchedule() {
         Optional<Schedule.Change> due = scheduled()
-                .filter(change -> change.atMillis() > state.plan().sizedMillis())
+                .filter(change -> change.atMillis() > plans.sizedMillis())
                 .filter(change -> load.isPresent()
                         ? change.workers() > candidates.wanted()
                         : change.workers() != candidates.wanted());

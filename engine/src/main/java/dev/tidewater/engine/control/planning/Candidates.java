@@ -40,13 +40,14 @@ final class Candidates {
         return Stream.concat(workers.stream(), others).limit(wanted).toList();
     }
 
-    /** Those of a role other than active that could be given ranges. */
+    /** Those of a role other than active that could be given ranges. One that is not fit is among them only if nobody is. */
     List<Term> idle(Role role, Stance stance) {
+        boolean canChoose = roster.isAnyFit();
         return withRole(role)
                 .filter(member -> !state.isDismissed(member) && !state.isOutdated(member))
                 .map(Member::term)
                 .filter(term -> roster.isResponsive(term) && roster.stanceOf(term) == stance)
-                .filter(term -> !roster.hasWrongStore(term))
+                .filter(term -> !roster.hasWrongStore(term) && (!canChoose || roster.isFit(term)))
                 .toList();
     }
 

@@ -34,6 +34,8 @@ final class JoinsAndLeaves {
     private final BiConsumer<Member, String> fence;
     private final Gathering<Term> stops;
     private final Gathering<Term> joins;
+    private final long inheritedPlan;
+    private boolean mayHaveInheritedAnIdleWorker = true;
 
     JoinsAndLeaves(
             LeaderContext context,
@@ -50,6 +52,7 @@ final class JoinsAndLeaves {
         this.admissions = admissions;
         this.useAllWorkers = useAllWorkers;
         this.fence = fence;
+        this.inheritedPlan = state.plan().number();
         Duration unit = context.settings().failureTimeout();
         this.stops = new Gathering<>(unit, unit.multipliedBy(7));
         this.joins = new Gathering<>(unit.multipliedBy(2), unit.multipliedBy(20));
@@ -81,6 +84,10 @@ final class JoinsAndLeaves {
             plans.enactWhenIntroduced(this::surplus);
         } else if (vacancies && !sharedFailover.isUnderWay(staying)) {
             fillVacancies(staying, allJoined || staying.size() + warm.size() >= room());
+        }
+        if (mayHaveInheritedAnIdleWorker && candidates.hasHeardFromAll() && !candidates.hasOrphans()) {
+            mayHaveInheritedAnIdleWorker = shareWithIdleWorkers().isPresent();
+            plans.enactWhenIntroduced(this::shareWithIdleWorkers);
         }
     }
 
@@ -140,16 +147,41 @@ final class JoinsAndLeaves {
         if (staying.size() <= room() || !candidates.hasHeardFromAll()) {
             return Optional.empty();
         }
-        Set<Term> owners = state.tenures().stream()
-                .filter(Tenure::isCurrent)
-                .map(Tenure::owner)
-                .collect(Collectors.toSet());
+        Set<Term> owners = owners();
         List<Term> workers = staying.stream()
                 .sorted(Comparator.comparing((Term term) -> !owners.contains(term))
                         .thenComparing(candidates::isOutdated))
                 .limit(room())
                 .toList();
         return Optional.of(proposer.balance("a replaced worker is back", candidates.wanted(), workers));
+    }
+
+    /**
+     * If no spare took the place of such a worker, the job has as many as it wants, but that one owns nothing. An operator's merge
+     * can leave a worker with nothing too, and is not undone.
+     */
+    private Optional<Proposal.Change> shareWithIdleWorkers() {
+        List<Term> staying = candidates.staying();
+        Set<Term> owners = owners();
+        boolean onlyFailovers =
+                state.plan().number() == inheritedPlan || state.plan().reason().equals(Proposer.FAILOVER);
+        if (!onlyFailovers
+                || state.plan().reason().startsWith(Proposer.MERGE)
+                || candidates.hasOrphans()
+                || staying.size() > room()
+                || !staying.equals(candidates.active())
+                || staying.stream().allMatch(term -> owners.contains(term) || candidates.isOutdated(term))) {
+            return Optional.empty();
+        }
+        return Optional.of(proposer.balance("a replaced worker is back", candidates.wanted(), staying))
+                .filter(change -> change.layout().stream().anyMatch(placement -> !owners.contains(placement.owner())));
+    }
+
+    private Set<Term> owners() {
+        return state.tenures().stream()
+                .filter(Tenure::isCurrent)
+                .map(Tenure::owner)
+                .collect(Collectors.toSet());
     }
 
     private Optional<Proposal.Change> growth() {

@@ -29,6 +29,9 @@ final class Plans {
 
     private static final int REMEMBERED_ORDERS = 256;
 
+    /** By which the clocks of two sound controllers may differ. */
+    private static final long MOST_SKEW_MILLIS = 10_000;
+
     private final LeaderContext context;
     private final ControlState state;
     private final Candidates candidates;
@@ -105,6 +108,12 @@ final class Plans {
         return hurried;
     }
 
+    /** When the job was last sized. A time that is well ahead came from a wrong clock, and so did whatever was decided by it. */
+    long sizedMillis() {
+        long logged = state.plan().sizedMillis();
+        return logged > context.ports().loop().wallMillis() + MOST_SKEW_MILLIS ? 0 : logged;
+    }
+
     boolean movesAnything(Proposal.Change change) {
         return !change.layout().stream().allMatch(holdings::has);
     }
@@ -158,13 +167,14 @@ final class Plans {
         Set<Term> before = new TreeSet<>(candidates.active());
         Set<Term> after = new TreeSet<>(change.workers());
         long nowMillis = context.ports().loop().wallMillis();
-        long sizedMillis = state.plan().sizedMillis();
         ControlEvent.Plan plan = new ControlEvent.Plan(
                 state.plan().number() + 1,
                 change.reason(),
                 nowMillis,
                 change.wanted(),
-                change.wanted() == candidates.wanted() ? sizedMillis : Math.max(nowMillis, sizedMillis + 1),
+                change.wanted() == candidates.wanted()
+                        ? state.plan().sizedMillis()
+                        : Math.max(nowMillis, sizedMillis() + 1),
                 lastOrder);
         LOG.info(
                 "Plan {} ({}): {} ranges, {}% of the keys and {} move; {} workers",

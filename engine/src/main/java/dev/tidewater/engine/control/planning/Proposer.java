@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Works out what each command would do, and changes nothing. */
 final class Proposer {
+    static final String FAILOVER = "failover";
+    static final String MERGE = "merge";
+
     private final ControlState state;
     private final Roster roster;
     private final Candidates candidates;
@@ -74,7 +77,7 @@ final class Proposer {
         Set<Term> used = new HashSet<>(staying);
         layout.forEach(placement -> used.add(placement.owner()));
         List<Term> workers = available.stream().filter(used::contains).toList();
-        return new Proposal.Change("failover", candidates.wanted(), workers, List.of(), layout);
+        return new Proposal.Change(FAILOVER, candidates.wanted(), workers, List.of(), layout);
     }
 
     Proposal.Change balance(String reason, int wanted, List<Term> workers) {
@@ -156,7 +159,7 @@ final class Proposer {
         List<Placement> layout = Planner.merge(
                 holdings.current(), partition.stream().mapToInt(Long::intValue).findFirst());
         return new Proposal.Change(
-                partition.map(index -> "merge p" + index).orElse("merge"),
+                partition.map(index -> MERGE + " p" + index).orElse(MERGE),
                 candidates.wanted(),
                 candidates.active(),
                 List.of(),

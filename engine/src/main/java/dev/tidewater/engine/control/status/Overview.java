@@ -27,10 +27,13 @@ import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.Stance;
 import dev.tidewater.engine.protocol.Vitals;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -39,6 +42,8 @@ import java.util.stream.Stream;
 public final class Overview {
     /** So many failures with no progress in between point at a record rather than at the machines. */
     private static final int OWNERS_LOST_TO_A_RECORD = 3;
+
+    private static final Duration LONGEST_PAUSE_OF_AN_UPGRADE = Duration.ofMinutes(10);
 
     private final LeaderContext context;
     private final ControlState state;
@@ -53,6 +58,7 @@ public final class Overview {
     private final SettingsWatch topicSettings;
     private final OutputSizes outputSizes;
     private final List<Supplier<List<String>>> causes = new ArrayList<>();
+    private long plannedNanos;
 
     public Overview(
             LeaderContext context,
@@ -68,6 +74,7 @@ public final class Overview {
         this.closingTerms = closingTerms;
         this.stuck = stuck;
         this.planning = planning;
+        this.plannedNanos = context.nanos();
         this.topicSettings = new SettingsWatch(context.ports(), context.topics());
         this.outputSizes = new OutputSizes(context);
         this.progress = new PlanProgress(context, roster);
@@ -90,6 +97,9 @@ public final class Overview {
 
     /** Sees an event before it is applied. */
     public void onEvent(ControlEvent event) {
+        if (event instanceof ControlEvent.Planned) {
+            plannedNanos = context.nanos();
+        }
         progress.onEvent(event);
         ranges.onEvent(event);
     }
@@ -126,10 +136,9 @@ public final class Overview {
     }
 
     public JobStatus status() {
-        // Whoever sees a spare counts on it for their next command, and plans use only those that are responsive.
+        // Whoever sees a spare counts on it for their next command, and plans use only those that have committed.
         List<JobStatus.Worker> workers = state.members().stream()
-                .filter(member -> member.role() != Role.SPARE
-                        || roster.reportOf(member.term()).isPresent())
+                .filter(member -> member.role() != Role.SPARE || !roster.isUntried(member.term()))
                 .map(this::workerOf)
                 .toList();
         List<Tenure> current =
@@ -236,6 +245,7 @@ public final class Overview {
                     "the failover waits for a worker with the newest code, since none that is here can read what that code wrote; start one");
         }
         problems.addAll(admissions.problems());
+        mixedBuilds().ifPresent(problems::add);
         problems.addAll(topicSettings.problems());
         problems.addAll(outputSizes.problems());
         Stalls stalls = new Stalls();
@@ -251,6 +261,19 @@ public final class Overview {
             problems.add("the controller has just taken over, and has yet to see every range make progress");
         }
         return problems;
+    }
+
+    /** The job takes other code or other parameters for an upgrade, but one that makes no progress may be a mistake. */
+    private Optional<String> mixedBuilds() {
+        Map<String, String> oneOfEach = new TreeMap<>();
+        state.members().stream()
+                .filter(member -> member.role() == Role.ACTIVE)
+                .forEach(member -> oneOfEach.putIfAbsent(member.code().build(), member.id()));
+        return oneOfEach.size() < 2 || context.nanos() - plannedNanos < LONGEST_PAUSE_OF_AN_UPGRADE.toNanos()
+                ? Optional.empty()
+                : Optional.of(
+                        String.join(" and ", oneOfEach.values())
+                                + " run different code or parameters, so keys may get different results; finish the upgrade, or replace the workers that are wrong");
     }
 
     /** While there is any, more workers would only wait, or meet the same fate. */
@@ -284,6 +307,9 @@ public final class Overview {
             advice = "start more";
         } else if (returning > 0) {
             advice = "the rest join again when their failover has ended";
+        } else if (roster.isAnyFit()
+                && workers.stream().noneMatch(worker -> worker.role() == Role.SPARE && roster.isFit(worker.term()))) {
+            advice = "the rest are given no ranges until they can commit, and can use their store and their disk";
         } else {
             advice = workers.stream().anyMatch(this::isWarmSpare)
                     ? "spares take their share when the state that is on its way has landed"

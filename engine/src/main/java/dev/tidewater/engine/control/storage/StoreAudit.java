@@ -129,6 +129,10 @@ public final class StoreAudit {
         });
     }
 
+    public boolean hasFoundLosses() {
+        return !losses.isEmpty();
+    }
+
     public List<String> problems() {
         String location = context.ports().store().location();
         List<String> problems = new ArrayList<>();

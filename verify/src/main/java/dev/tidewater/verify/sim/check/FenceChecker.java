@@ -117,7 +117,7 @@ public final class FenceChecker implements SimPartition.Observer {
 
     private void onDecision(ControlEvent event) {
         LOG.debug("decided: {}", event);
-        if (event instanceof ControlEvent.Admitted(Admission admission, Code _)) {
+        if (event instanceof ControlEvent.Admitted(Admission admission, Code _, long _)) {
             Life life = new Life(admission);
             Life before = lastInJournal.put(admission.journal(), life);
             if (lives.put(admission.term(), life) != null || (before != null && before.firstFence < 0)) {

@@ -80,7 +80,7 @@ public final class OwnershipChecker {
                 created.startOffsets().forEach(this::createPartition);
                 journalInUse = false;
             }
-            case ControlEvent.Admitted(Admission admission, Code _) -> {
+            case ControlEvent.Admitted(Admission admission, Code _, long _) -> {
                 workers.put(admission.term(), admission.info());
                 journalInUse = true;
             }

@@ -1,0 +1,100 @@
+package dev.tidewater.engine.worker;
+
+import dev.tidewater.engine.port.Disk;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.protocol.Settings;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * A worker's disk, which notices when a write fails. It then tries to write a file as large as that one, again and again until it
+ * can. It outlasts a term, so that a worker which has lost its ranges to a full disk is not given others.
+ */
+final class DiskWatch implements Disk {
+    private static final String PROBE = "probe";
+    private static final int PIECE_BYTES = 64 << 10;
+    private static final long MOST_PROBE_BYTES = 64 << 20;
+
+    private final Ports ports;
+    private final Settings settings;
+    private final Disk disk;
+
+    /** The size of the largest file that could not be written since the last good probe. */
+    private final AtomicLong refusedBytes = new AtomicLong();
+
+    private Optional<String> fault = Optional.empty();
+
+    DiskWatch(Ports ports, Settings settings) {
+        this.ports = ports;
+        this.settings = settings;
+        this.disk = ports.disk();
+    }
+
+    void start() {
+        ports.loop().schedule(settings.failureTimeout().multipliedBy(2), this::probeIfInDoubt);
+    }
+
+    Optional<String> fault() {
+        return fault;
+    }
+
+    @Override
+    public byte[] read(String name, long position, int length) throws IOException {
+        return disk.read(name, position, length);
+    }
+
+    @Override
+    public void write(String name, long position, byte[] bytes, int length) throws IOException {
+        try {
+            disk.write(name, position, bytes, length);
+        } catch (IOException e) {
+            refusedBytes.accumulateAndGet(Math.clamp(position + length, 1, MOST_PROBE_BYTES), Math::max);
+            throw e;
+        }
+    }
+
+    @Override
+    public void delete(String name) throws IOException {
+        disk.delete(name);
+    }
+
+    @Override
+    public List<String> list() throws IOException {
+        return disk.list();
+    }
+
+    private void probeIfInDoubt() {
+        long bytes = refusedBytes.get();
+        if (bytes == 0) {
+            start();
+            return;
+        }
+        ports.tasks().submit(Tasks.Kind.RECOVERY, () -> probe(bytes), result -> {
+            if (result instanceof Result.Failed<Long> failed) {
+                fault = Optional.of("its disk takes no writes (" + failed.detail() + ")");
+            } else {
+                fault = Optional.empty();
+                refusedBytes.compareAndSet(bytes, 0);
+            }
+            start();
+        });
+    }
+
+    private long probe(long bytes) throws IOException {
+        byte[] piece = new byte[(int) Math.min(bytes, PIECE_BYTES)];
+        try {
+            for (long position = 0; position < bytes; position += piece.length) {
+                disk.write(PROBE, position, piece, piece.length);
+            }
+        } catch (IOException e) {
+            disk.delete(PROBE);
+            throw e;
+        }
+        disk.delete(PROBE);
+        return bytes;
+    }
+}
