@@ -161,7 +161,7 @@ This reader wrote none of those 26 commits. It read their net change: every chan
 ## The changes that came with the fixes after `6bfbb9f`
 Somebody who did not write them has read them, area by area: [brokers](changed-tests-brokers.md), [calls](changed-tests-calls.md), [input](changed-tests-input.md), [later](changed-tests-later.md), [outputs](changed-tests-outputs.md), [savepoints](changed-tests-savepoints.md), [time](changed-tests-time.md), [upgrades](changed-tests-upgrades.md).
 
-The last three came of a full run of the tests, which they had failed:
+The last three came of a full run of the tests, which they had failed. Somebody who did not write them read them too, and found each as strict:
 
 | change | why |
 | --- | --- |

@@ -19,6 +19,9 @@ final class FewerSources {
     /** What a giver may keep, in shares, even above a narrow band: one that is hardly over gives the smallest gift of all. */
     private static final double BEARABLE = 1.09;
 
+    /** With more sources than this, a taker had better stay light, and a gift had better add a reader elsewhere. */
+    private static final int TOO_MANY_SOURCES = MOST_SOURCES + 1;
+
     private record Gift(Term from, Term to) {}
 
     private FewerSources() {}
@@ -26,7 +29,7 @@ final class FewerSources {
     /**
      * Both layouts must be sorted.
      *
-     * @param band no taker is left below its floor, and no giver much above its ceiling
+     * @param band no taker is left below its floor unless it has far too many sources, and no giver much above its ceiling
      */
     static List<Placement> of(
             List<Placement> current, List<Placement> planned, List<Term> workers, Profile load, Band band) {
@@ -51,14 +54,15 @@ final class FewerSources {
                     .sorted(Map.Entry.comparingByValue())
                     .toList()) {
                 double weight = gift.getValue();
+                boolean isCrowded = sources.getOrDefault(taker, 0) > TOO_MANY_SOURCES;
                 if (sources.getOrDefault(taker, 0) <= MOST_SOURCES
-                        || weights.getOrDefault(taker, 0.0) - weight < band.floor()) {
+                        || (!isCrowded && weights.getOrDefault(taker, 0.0) - weight < band.floor())) {
                     break;
                 }
                 Optional<Term> other = canBear(gift.getKey(), weight, weights, band)
                         ? Optional.of(gift.getKey())
                         : otherTaker(weight, weights, sources, band)
-                                .filter(_ -> !joining.contains(new Gift(gift.getKey(), taker)));
+                                .filter(_ -> isCrowded || !joining.contains(new Gift(gift.getKey(), taker)));
                 other.ifPresent(home -> {
                     sources.merge(taker, -1, Integer::sum);
                     sources.merge(home, home.equals(gift.getKey()) ? 0 : 1, Integer::sum);

@@ -115,7 +115,13 @@ final class Fleet {
 
     /** A worker dies, with no spare to take its place. */
     Fleet loseOne() {
-        workers.remove(random.nextInt(workers.size()));
+        return lose(1);
+    }
+
+    Fleet lose(int count) {
+        for (int i = 0; i < count; i++) {
+            workers.remove(random.nextInt(workers.size()));
+        }
         return adopt(Planner.rehome(holdings(), workers));
     }
 

@@ -49,6 +49,19 @@ class SequenceTest {
         });
     }
 
+    /** Those who took a lost worker's ranges are each just over the ceiling, so each gives very little. */
+    @ParameterizedTest
+    @CsvSource({"8,1", "12,1", "12,2", "12,3", "16,2", "16,4"})
+    void theFirstWorkersToComeBackAfterManyFailuresTakeFromFewOthers(int lost, int back) {
+        for (int seed = 0; seed < 10; seed++) {
+            Fleet fleet =
+                    new Fleet(192, 120 * RATE_PER_WORKER, seed).withNoise().rescale(120);
+            fleet.lose(lost).rescale(120 - lost + back);
+            assertThat(fleet.mostSources()).as("seed %d", seed).isLessThanOrEqualTo(8);
+            assertThat(fleet.busiest()).as("seed %d", seed).isLessThan(1.2);
+        }
+    }
+
     /** On a cluster, such a shrink from 320 to 160 moved 52.9% of the keys. */
     @ParameterizedTest
     @ValueSource(doubles = {0, 0.1, 0.3})
