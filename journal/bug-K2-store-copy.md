@@ -28,4 +28,4 @@ each fail without the fix. On real processes the worker of the first reproductio
 
 ## Attacked
 Two attacks in the simulator succeeded: a fresh copy that is mounted under a running worker while no controller leads, and a leader that is started on one. The first loses committed state if the worker's disk goes too.
-So a copy no longer passes for ever, but it can still pass. That rest is open, as [P1](bug-P1-fresh-copy-of-the-store.md).
+So a copy no longer passes for ever, but it could still pass. That rest has since been fixed, as [P1](bug-P1-fresh-copy-of-the-store.md).

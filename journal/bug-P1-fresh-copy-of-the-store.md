@@ -1,21 +1,29 @@
-# P1. A fresh copy of the store still passes for it under a running worker, or on a new leader
+# P1. A fresh copy of the store passed for it under a running worker, or on a new leader
 
-**Open.** Rank 2, lost data. If a fresh copy of the store is mounted under a running worker, its snapshots go to the copy until a controller has challenged it, and that state is lost if the copy and the worker's disk are then both lost. Copy a store only while all the job's nodes are stopped, and keep such a copy and the worker's disk until `status` reports no lost run.
+**Fixed.** Rank 2, lost data.
 
 ## How it showed
 It is what the fix of [K2](bug-K2-store-copy.md) left. In the simulator the controllers were down, a copy was mounted under the one worker, and that took a snapshot.
-The worker then lost its disk and got the right store back. Its range stayed blocked, and `status` named the lost run. With a leader the window is two collection intervals.
+The worker then lost its disk and got the right store back. Its range stayed blocked, and `status` named the lost run.
 
-A leader that is started on a fresh and complete copy also takes it for the job's store, and deletes from it, although its running workers have the original.
+A leader that was started on a fresh and complete copy also took it for the job's store, and deleted from it, although its running workers had the original.
 
 ## Cause
-A copy has every object that a node knows to look for. A snapshot replaces the journal's spans in a lineage as soon as its own worker has found it in its store.
-A leader cannot tell a copy from a store that has been moved on purpose.
+A copy has every object that a node knows to look for. A leader did not ask whether its workers had the same store.
 
 ## Fix
-Nothing has been built yet, and two ways were weighed. A worker could keep the spans in its lineage until a leader has seen the run, but then no job could go on for long without a controller.
-Or a directory store could notice that its device or inode has changed, and ask for a new challenge. That is cheap, but does nothing for S3 or for a leader.
-The first is the direction, perhaps with the spans kept only as a way back, since nothing trims the journal while no controller leads.
+- `PlaceWatch` remembers where a node last found its marker: the device and inode of a directory, or the object's `Last-Modified` in S3. A worker that sees this change counts no upload
+  until it has the old store back, or a leader has written a marker or a challenge to the new one.
+- A leader that is new, or whose own store has changed in that way, challenges its workers. It deletes nothing, keeps the marker and completes no savepoint until one of them has met the challenge and none
+  disputes it. A worker disputes it if its own store has not changed and lacks it. A store that is moved with all nodes stopped passes, since no worker of the old place is left.
+- After any worker has reported a wrong store, `status` is not healthy until the store has been audited again. It used to be for up to one interval, while a run was missing.
+
+What it cost: one `stat` of the directory for each check, and in S3 one more `HEAD` for each node and interval. A new leader writes one challenge. A directory that is mounted again under another device number stops
+its workers' snapshots until a leader next writes to it. Reports have one more field.
+
+What it does not cover: a replica that keeps the inode and device, or the objects' times, and that takes the store's place under a running worker. It is found out only by the next marker or challenge, as before.
+A mirror that is kept up to date passes those too. Closing that needs the journal's spans to be kept until a leader has seen each run, which was not built.
 
 ## Test
-`StoredStateTest.aFreshCopyThatIsMountedUnderARunningWorkerCostsNoState` and `WrongStoreTest.aLeaderThatIsStartedOnAFreshCopyDoesNotTakeItForTheStoreThatItsWorkersHave` are expected to fail.
+`StoredStateTest.aFreshCopyThatIsMountedUnderARunningWorkerCostsNoState` and `WrongStoreTest.aLeaderThatIsStartedOnAFreshCopyDoesNotTakeItForTheStoreThatItsWorkersHave` were expected to fail, and pass.
+`WrongStoreTest` also mounts a copy under a running leader, mounts the store again under all nodes, and moves it. `GuardedStoreTest` has a bucket's times, and `DirectoryStoreTest` a real directory's inode.

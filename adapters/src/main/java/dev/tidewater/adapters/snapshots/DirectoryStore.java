@@ -11,6 +11,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.OptionalLong;
@@ -93,6 +94,17 @@ final class DirectoryStore implements OpenStore {
             return OptionalLong.of(Files.size(objects.path(name)));
         } catch (NoSuchFileException _) {
             return OptionalLong.empty();
+        }
+    }
+
+    /** The directory's device and inode. */
+    @Override
+    public String place() throws IOException {
+        try {
+            return String.valueOf(
+                    Files.readAttributes(directory, BasicFileAttributes.class).fileKey());
+        } catch (NoSuchFileException _) {
+            return "";
         }
     }
 

@@ -16,6 +16,7 @@ import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,6 +27,7 @@ import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.UploadPartRequest;
@@ -136,12 +138,21 @@ final class S3Store implements OpenStore {
 
     @Override
     public OptionalLong size(String name) throws IOException {
+        return lookUp(name, HeadObjectResponse::contentLength);
+    }
+
+    @Override
+    public OptionalLong writtenMillis(String name) throws IOException {
+        return lookUp(
+                name,
+                head -> head.lastModified() == null ? 0 : head.lastModified().toEpochMilli());
+    }
+
+    private OptionalLong lookUp(String name, ToLongFunction<HeadObjectResponse> property) throws IOException {
         return call("look up", name, () -> {
             try {
-                return OptionalLong.of(s3.headObject(request -> request.bucket(bucket)
-                                .key(keyPrefix + name)
-                                .overrideConfiguration(within(READ_PATIENCE, 0)))
-                        .contentLength());
+                return OptionalLong.of(property.applyAsLong(s3.headObject(request ->
+                        request.bucket(bucket).key(keyPrefix + name).overrideConfiguration(within(READ_PATIENCE, 0)))));
             } catch (S3Exception e) {
                 if (e.statusCode() == HttpURLConnection.HTTP_NOT_FOUND) {
                     return OptionalLong.empty();

@@ -61,6 +61,20 @@ final class SpreadStore implements OpenStore {
     }
 
     @Override
+    public OptionalLong writtenMillis(String name) throws IOException {
+        return holder(name).writtenMillis(name);
+    }
+
+    @Override
+    public String place() throws IOException {
+        StringBuilder places = new StringBuilder();
+        for (OpenStore share : shares) {
+            places.append(share.place());
+        }
+        return places.toString();
+    }
+
+    @Override
     public String location() {
         return shares.stream().map(OpenStore::location).collect(Collectors.joining(" and "));
     }

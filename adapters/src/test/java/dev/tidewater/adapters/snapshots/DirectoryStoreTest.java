@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.stream.Stream;
@@ -28,6 +29,22 @@ class DirectoryStoreTest extends OpenStoreContract {
         assertThat(store.list("")).isEmpty();
         upload("b", 10);
         assertThat(store.list("")).containsExactly("b");
+    }
+
+    @Test
+    void aCopyThatTakesTheDirectorysNameIsAnotherPlace() throws IOException {
+        Path original = Path.of(location());
+        String place = store.place();
+        upload("a", 10);
+        assertThat(store.place()).isEqualTo(place);
+
+        Path aside = Files.move(original, directory.resolve("aside"));
+        Files.copy(aside, original, StandardCopyOption.COPY_ATTRIBUTES);
+        assertThat(store.place()).isNotEqualTo(place);
+
+        Files.delete(original);
+        Files.move(aside, original);
+        assertThat(store.place()).isEqualTo(place);
     }
 
     @Test

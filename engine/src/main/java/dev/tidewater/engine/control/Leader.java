@@ -65,6 +65,7 @@ final class Leader implements Exchange.Handler {
     private final StuckWorkers stuck;
     private final HungCalls hungCalls;
     private final Planning planning;
+    private final StoreAudit audit;
     private final Collector collector;
     private final Markers markers;
     private final Challenges challenges;
@@ -84,9 +85,9 @@ final class Leader implements Exchange.Handler {
         this.decisions = context.decisions();
         this.roster = new Roster(context);
         this.markers = new Markers(unguarded, guard, generation);
-        this.challenges = new Challenges(context, roster, generation);
+        this.challenges = new Challenges(context, roster, guard, generation);
         this.savepoints = new SavepointTaker(context, roster, guard);
-        StoreAudit audit = new StoreAudit(context, roster, guard, markers, savepoints::failIfItNeeds);
+        this.audit = new StoreAudit(context, roster, guard, markers, savepoints::failIfItNeeds);
         this.collector = new Collector(context, roster, audit);
         this.admissions = new Admissions(context, challenges, collector::jobRoots);
         this.assignments = new Assignments(context, roster);
@@ -218,6 +219,7 @@ final class Leader implements Exchange.Handler {
                 }
             }
             report.released().forEach(this::close);
+            audit.onCheck(report.store());
             report.vitals().ifPresent(vitals -> overview.onVitals(term, vitals));
             assignments.acknowledge(member.get(), heartbeat.version());
         }
@@ -301,6 +303,7 @@ final class Leader implements Exchange.Handler {
     private void tick() {
         assignments.tick();
         detector.tick();
+        challenges.tick();
         replies.tick();
         closingTerms.tick();
         remedies.tick();

@@ -35,6 +35,19 @@ public interface Store {
         return size == null ? OptionalLong.empty() : OptionalLong.of(size);
     }
 
+    /**
+     * When an object was written, if it exists, by the store's own clock. It is only compared for equality, to tell the object from a
+     * copy of it. A store whose {@link #place} does that gives zero.
+     */
+    default OptionalLong writtenMillis(String name) throws IOException {
+        return size(name).isPresent() ? OptionalLong.of(0) : OptionalLong.empty();
+    }
+
+    /** Changes when something else is mounted at the {@link #location}. Only answers to the same process can be compared. */
+    default String place() throws IOException {
+        return "";
+    }
+
     default List<String> list(String prefix) throws IOException {
         return List.copyOf(sizes(prefix).keySet());
     }

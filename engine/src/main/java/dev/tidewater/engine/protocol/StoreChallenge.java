@@ -33,6 +33,10 @@ public record StoreChallenge(
 
     /** Starts the names of all the job's challenges. */
     public String prefix() {
+        return prefixOf(marker);
+    }
+
+    public static String prefixOf(StoreMarker marker) {
         return marker.instance() + ".challenge.";
     }
 

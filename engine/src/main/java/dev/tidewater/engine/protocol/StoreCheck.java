@@ -10,11 +10,14 @@ import java.util.Optional;
  * @param wrong whether the store's last answer showed that it is not the job's
  * @param problem what to tell an operator, if the store is wrong, failing or slow
  * @param met the latest challenge that it has found
+ * @param disputes whether its store has the marker and has not changed since it met a challenge, but lacks the latest
  */
 public record StoreCheck(
         @Field(1) Optional<StoreMarker> found,
         @Field(2) boolean wrong,
         @Field(3) Optional<String> problem,
-        @Field(70) Optional<StoreChallenge> met) {
-    public static final StoreCheck NONE = new StoreCheck(Optional.empty(), false, Optional.empty(), Optional.empty());
+        @Field(70) Optional<StoreChallenge> met,
+        @Field(value = 53, optional = true) boolean disputes) {
+    public static final StoreCheck NONE =
+            new StoreCheck(Optional.empty(), false, Optional.empty(), Optional.empty(), false);
 }

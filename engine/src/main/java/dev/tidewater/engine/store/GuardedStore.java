@@ -8,6 +8,7 @@ import dev.tidewater.engine.protocol.StoreChallenge;
 import dev.tidewater.engine.protocol.StoreMarker;
 import java.io.IOException;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -33,6 +34,7 @@ final class GuardedStore implements Store {
     }
 
     private final Store store;
+    private final PlaceWatch place;
     private final Set<Call> calls = ConcurrentHashMap.newKeySet();
     private volatile Optional<StoreMarker> expected = Optional.empty();
     private volatile Optional<String> mismatch = Optional.empty();
@@ -40,9 +42,14 @@ final class GuardedStore implements Store {
     private volatile Optional<StoreChallenge> challenge = Optional.empty();
     private volatile Optional<StoreChallenge> met = Optional.empty();
     private volatile boolean needsChallenge;
+    private volatile boolean disputes;
+
+    /** On a leader: how often its store had been exchanged when its workers last showed that they have the same. */
+    private volatile long sharedAt = -1;
 
     GuardedStore(Store store) {
         this.store = store;
+        this.place = new PlaceWatch(store);
     }
 
     Optional<StoreMarker> expected() {
@@ -69,6 +76,23 @@ final class GuardedStore implements Store {
         needsChallenge = true;
     }
 
+    long exchanges() {
+        return place.exchanges();
+    }
+
+    void sharedAt(long exchanges) {
+        sharedAt = exchanges;
+    }
+
+    /** A worker learns that from a challenge, and a leader from its workers. */
+    boolean isShared() {
+        return needsChallenge || sharedAt == place.exchanges();
+    }
+
+    boolean disputes() {
+        return disputes;
+    }
+
     /** Why the store was not the job's when it last answered, if it was not. */
     Optional<String> mismatch() {
         return mismatch;
@@ -81,20 +105,44 @@ final class GuardedStore implements Store {
     /** Returns the marker that it looked for. Listing costs more, and is needed only once that marker has been replaced. */
     StoreMarker verify() throws IOException {
         StoreMarker marker = expected.orElseThrow(() -> new IOException("the job's store has no marker yet"));
-        if (size(marker.name()).isEmpty()) {
+        Optional<PlaceWatch.Sighting> sighting = place.lookFor(marker);
+        if (sighting.isEmpty()) {
             List<String> markers = list(marker.prefix());
             if (!marker.isMetBy(markers)) {
                 throw wrongStore(
                         marker,
                         markers.isEmpty() ? "it has no marker of that job" : "it is a copy that is out of date");
             }
+            sighting = place.lookFor(markers.stream()
+                    .flatMap(name -> StoreMarker.parse(name).stream())
+                    .max(Comparator.comparingLong(StoreMarker::number))
+                    .orElse(marker));
         }
+        checkPlace(sighting.orElseThrow(() -> new IOException("the store's marker was replaced while it was read")));
         Optional<StoreChallenge> open = challenge;
         if (open.isPresent() && !open.equals(met)) {
             answer(open.get(), marker);
         }
         mismatch = Optional.empty();
+        disputes = false;
         return marker;
+    }
+
+    /** Also fails on a leader that may be alone with a copy. */
+    void verifyShared() throws IOException {
+        verify();
+        if (!isShared()) {
+            throw new IOException("the workers have yet to show that " + location() + " is their store too");
+        }
+    }
+
+    private void checkPlace(PlaceWatch.Sighting sighting) throws IOException {
+        if (!needsChallenge) {
+            place.follow(sighting);
+        } else if (!place.accepts(sighting)) {
+            throw wrongStore(
+                    sighting.marker(), "it has been exchanged for a copy, to which no controller has written since");
+        }
     }
 
     /** A later marker overrules a challenge, whose leader may itself have had a copy. */
@@ -105,11 +153,18 @@ final class GuardedStore implements Store {
             met = Optional.of(open);
         } else if (open.marker().isAtLeast(marker)) {
             throw wrongStore(
-                    marker, "it lacks what the leading controller has just written, so one of the two has a copy");
+                    marker,
+                    "it lacks what the leading controller has just written, so one of the two has a copy",
+                    met.isPresent());
         }
     }
 
     private IOException wrongStore(StoreMarker marker, String evidence) {
+        return wrongStore(marker, evidence, false);
+    }
+
+    private IOException wrongStore(StoreMarker marker, String evidence, boolean mayBeTheOriginal) {
+        disputes = mayBeTheOriginal;
         String why = "the store " + location() + " is not the one that job " + marker.instance() + " uses: " + evidence;
         mismatch = Optional.of(why);
         return new IOException(why);
@@ -148,7 +203,7 @@ final class GuardedStore implements Store {
 
     @Override
     public void deleteAll(List<String> names) throws IOException {
-        verify();
+        verifyShared();
         store.deleteAll(names);
     }
 
@@ -160,6 +215,16 @@ final class GuardedStore implements Store {
     @Override
     public OptionalLong size(String name) throws IOException {
         return store.size(name);
+    }
+
+    @Override
+    public OptionalLong writtenMillis(String name) throws IOException {
+        return store.writtenMillis(name);
+    }
+
+    @Override
+    public String place() throws IOException {
+        return store.place();
     }
 
     @Override

@@ -81,7 +81,21 @@ public final class StoreGuard {
 
     /** Throws unless the store is the job's now. It blocks, so it belongs in a task. */
     public void verify() throws IOException {
-        store.verify();
+        store.verifyShared();
+    }
+
+    /** How often a leader's store has been exchanged under it. */
+    public long exchanges() {
+        return store.exchanges();
+    }
+
+    /** Says that a leader's workers have the store that it had after so many exchanges. It deletes nothing from any other. */
+    public void sharedAt(long exchanges) {
+        store.sharedAt(exchanges);
+    }
+
+    public boolean isShared() {
+        return store.isShared();
     }
 
     public StoreCheck check() {
@@ -91,7 +105,8 @@ public final class StoreGuard {
                 mismatch.isPresent(),
                 mismatch.map(why -> why + ". Correct --store, or mount it")
                         .or(() -> delay.or(() -> failure).map(why -> "the store " + store.location() + " " + why)),
-                store.met());
+                store.met(),
+                store.disputes());
     }
 
     private void tick() {

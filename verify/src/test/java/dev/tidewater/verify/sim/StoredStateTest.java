@@ -63,7 +63,7 @@ class StoredStateTest extends StagedCounts {
         count(1);
         pass(60);
 
-        KnownBug.expectFailure("P1", "has lost", () -> assertRight(4));
+        assertRight(4);
     }
 
     @Test

@@ -2,7 +2,6 @@ package dev.tidewater.verify.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus;
@@ -96,7 +95,7 @@ class WrongStoreTest extends StagedJob {
         cluster.controllers().forEach(Machine::losePower);
         NavigableMap<String, byte[]> copy = store.copy();
         Set<String> copied = Set.copyOf(copy.keySet());
-        Runnable mend = store.mount(id, copy);
+        Runnable mend = store.mountReplica(id, copy);
         snapshotUntil(() -> !copied.containsAll(copy.keySet()));
         cluster.controllers().forEach(cluster::boot);
 
@@ -116,13 +115,61 @@ class WrongStoreTest extends StagedJob {
     void aLeaderThatIsStartedOnAFreshCopyDoesNotTakeItForTheStoreThatItsWorkersHave() {
         cluster.controllers().forEach(Machine::losePower);
         NavigableMap<String, byte[]> copy = store.copy();
-        for (Machine controller : cluster.controllers()) {
-            var _ = store.mount(controller.host(), copy);
-            cluster.boot(controller);
-        }
+        List<Runnable> mends = mount(cluster.controllers(), copy);
+        cluster.controllers().forEach(cluster::boot);
 
-        KnownBug.expectFailure(
-                "P1", "a store that is not the job's", () -> world.timeline().runFor(60 * Timeline.SECONDS));
+        assertThatTheLeaderKeepsOff(copy, mends);
+    }
+
+    @Test
+    void aLeaderUnderWhichAFreshCopyIsMountedDoesNotTakeItForTheStore() {
+        NavigableMap<String, byte[]> copy = store.copy();
+
+        assertThatTheLeaderKeepsOff(copy, mount(cluster.controllers(), copy));
+    }
+
+    /** The simulated store itself fails the test if anything is deleted from the copy. */
+    private void assertThatTheLeaderKeepsOff(NavigableMap<String, byte[]> copy, List<Runnable> mends) {
+        Set<String> before = markers();
+        world.timeline().runFor(60 * Timeline.SECONDS);
+        assertThat(copy.keySet())
+                .filteredOn(name -> StoreMarker.parse(name).isPresent())
+                .isSubsetOf(before);
+        awaitProblem("the leading controller collects no garbage", "may be a copy");
+
+        mends.forEach(Runnable::run);
+        await("the marker to be replaced", () -> Collections.disjoint(before, markers()));
+        progress.await("the job to be well", progress::unrest);
+        serveEveryKey();
+    }
+
+    @Test
+    void aStoreThatIsMountedAgainUnderAllNodesIsTakenUpByItself() {
+        Set<String> before = markers();
+        store.remount();
+
+        await("the marker to be replaced", () -> Collections.disjoint(before, markers()));
+        List<String> runs = store.runs();
+        snapshotUntil(() -> !runs.containsAll(store.runs()));
+        progress.await("the job to be well", progress::unrest);
+        assertThat(operator.status().orElseThrow().plan().number()).as("plans").isOne();
+    }
+
+    @Test
+    void aStoreThatIsMovedWhileAllNodesAreStoppedIsTheJobsFromThenOn() {
+        cluster.machines().forEach(Machine::losePower);
+        Set<String> before = markers();
+        store.remount();
+        cluster.machines().forEach(cluster::boot);
+
+        await("the marker to be replaced", () -> Collections.disjoint(before, markers()));
+        serveEveryKey();
+    }
+
+    private List<Runnable> mount(List<Machine> machines, NavigableMap<String, byte[]> other) {
+        return machines.stream()
+                .map(machine -> store.mount(machine.host(), other))
+                .toList();
     }
 
     @Test

@@ -8,10 +8,12 @@ import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Store;
 import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.StoreChallenge;
 import dev.tidewater.engine.protocol.StoreCheck;
 import dev.tidewater.engine.protocol.StoreMarker;
 import dev.tidewater.engine.savepoint.OneFile;
+import dev.tidewater.engine.store.StoreGuard;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +32,7 @@ public final class Challenges {
     private final LeaderContext context;
     private final ControlState state;
     private final Roster roster;
+    private final StoreGuard guard;
     private final long generation;
     private final Map<Address, Waiter> waiters = new LinkedHashMap<>();
     private Optional<StoreChallenge> written = Optional.empty();
@@ -37,8 +40,14 @@ public final class Challenges {
     private long nextSerial = 1;
     private boolean failed;
 
+    /** The first challenge since this leader has had its present store, and how often that had been exchanged by then. */
+    private long firstSerial;
+
+    private long exchanges = -1;
+
     /** @param context with a store that takes uploads only while it has the job's marker */
-    public Challenges(LeaderContext context, Roster roster, long generation) {
+    public Challenges(LeaderContext context, Roster roster, StoreGuard guard, long generation) {
+        this.guard = guard;
         this.context = context;
         this.state = context.state();
         this.roster = roster;
@@ -57,6 +66,36 @@ public final class Challenges {
             }
             start();
         });
+    }
+
+    /**
+     * Finds out whether the workers have this leader's store, which may be a fresh copy of theirs. One that has been moved on purpose
+     * passes, since the workers that knew the old place are gone.
+     */
+    public void tick() {
+        if (guard.isShared()) {
+            return;
+        }
+        List<Member> alive = state.members().stream()
+                .filter(member -> roster.isAlive(member.term()))
+                .toList();
+        if (exchanges != guard.exchanges()) {
+            exchanges = guard.exchanges();
+            firstSerial = nextSerial;
+            alive.forEach(
+                    member -> challenge(member.address(), member.admission().nonce(), firstSerial));
+        }
+        List<StoreCheck> checks = alive.stream()
+                .map(member -> roster.reportOf(member.term()).map(Report::store).orElse(StoreCheck.NONE))
+                .toList();
+        boolean noneObjects = checks.stream()
+                .allMatch(check -> !check.disputes()
+                        && (isMet(check, firstSerial) || check.problem().isPresent()));
+        if (noneObjects
+                && (checks.stream().anyMatch(check -> isMet(check, firstSerial))
+                        || checks.stream().allMatch(StoreCheck::wrong))) {
+            guard.sharedAt(exchanges);
+        }
     }
 
     /** The serial of a challenge that no store has yet. */

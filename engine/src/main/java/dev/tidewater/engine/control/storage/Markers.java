@@ -86,11 +86,12 @@ public final class Markers {
                 .min(Comparator.comparingLong(StoreMarker::number))
                 .orElse(current);
         Tasks.Task<Result.Done> task = () -> {
+            guard.verify();
             requireAll(found);
             store.upload(next.name(), OneFile.EMPTY, 0);
             // The mount may have changed meanwhile.
             requireAll(found, next);
-            store.deleteAll(old);
+            guard.ports().store().deleteAll(old);
             return Result.Done.DONE;
         };
         write(next, task, _ -> {});

@@ -59,6 +59,11 @@ public final class StoreAudit {
 
     private Optional<String> listingFailure = Optional.empty();
 
+    /** How often a worker has reported a wrong store, and how often it had when the last audit began that counted. */
+    private long wrongReports;
+
+    private long wrongReportsAudited;
+
     /** @param onSavepointLoss is told of a lost run that a savepoint has yet to copy, and that no range has any more */
     public StoreAudit(
             LeaderContext context, Roster roster, StoreGuard guard, Markers markers, Consumer<Run> onSavepointLoss) {
@@ -76,6 +81,7 @@ public final class StoreAudit {
      * @param then is given the names of the job's objects, if the listing is clean
      */
     public void run(List<Checkpoint> roots, List<Checkpoint> parts, Consumer<Optional<Set<String>>> then) {
+        long wrongReportsBefore = wrongReports;
         List<Member> audience = List.copyOf(state.members());
         String prefix = state.layout().instance() + ".";
         Optional<StoreMarker> marker = state.storeMarker();
@@ -112,14 +118,22 @@ public final class StoreAudit {
                                 new Message.DetachSavepoint(member.admission().nonce())));
             }
             borrowed.ifPresent(id -> renewClaim(id, marker.orElseThrow().generation(), objects.keySet()));
+            boolean shared = guard.isShared();
             // A deposed leader's roots are old. It would miss real losses, and take what its successor has collected
             // for lost.
             context.decisions().whenConfirmed(() -> {
                 note(found);
-                audience.forEach(member -> tell(member, found));
+                wrongReportsAudited = wrongReportsBefore;
+                if (shared || !found.isEmpty()) {
+                    audience.forEach(member -> tell(member, found));
+                }
                 reportSavepointLosses(ofParts);
             });
             if (!found.isEmpty()) {
+                then.accept(Optional.empty());
+                return;
+            }
+            if (!shared) {
                 then.accept(Optional.empty());
                 return;
             }
@@ -127,6 +141,12 @@ public final class StoreAudit {
             markers.advance(own);
             then.accept(Optional.of(own));
         });
+    }
+
+    public void onCheck(StoreCheck ofWorker) {
+        if (ofWorker.wrong()) {
+            wrongReports++;
+        }
     }
 
     public List<String> problems() {
@@ -146,6 +166,7 @@ public final class StoreAudit {
                             .map(why -> "the store " + location + " takes no writes: " + why))
                     .ifPresent(why -> problems.add("on the leading controller, " + why));
             describeLosses().ifPresent(problems::add);
+            describeDispute().ifPresent(problems::add);
         }
         Map<String, List<String>> workersByProblem = new TreeMap<>();
         for (Member member : state.members()) {
@@ -159,7 +180,25 @@ public final class StoreAudit {
         workersByProblem.forEach((why, ids) -> problems.add("on " + ids.getFirst()
                 + (ids.size() == 1 ? "" : " and " + (ids.size() - 1) + " more") + ", " + why
                 + ". A worker that cannot save snapshots stops when it has journaled twice snapshot-journal-bytes"));
+        if (problems.isEmpty() && wrongReports > wrongReportsAudited) {
+            problems.add("a worker has had the wrong store, and " + location
+                    + " has yet to be checked for files that went astray. Keep the workers' disks until it has been");
+        }
         return problems;
+    }
+
+    private Optional<String> describeDispute() {
+        return state.members().stream()
+                .filter(member -> !guard.isShared() && roster.isAlive(member.term()))
+                .filter(member -> roster.reportOf(member.term())
+                        .filter(report -> report.store().disputes())
+                        .isPresent())
+                .findFirst()
+                .map(member ->
+                        "the leading controller collects no garbage and completes no savepoint, because its store "
+                                + context.ports().store().location() + " is not the one that " + member.id()
+                                + " has been using, and may be a copy of it. Correct the controller's --store."
+                                + " To move a store, stop all the job's nodes before you copy it");
     }
 
     /** After a failure the next audit tries again. A claim that comes too late is withdrawn by the collector. */

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -35,6 +36,8 @@ public final class SimStore {
     private final Map<String, byte[]> backup = new TreeMap<>();
 
     private final Map<String, NavigableMap<String, byte[]>> wrongMounts = new HashMap<>();
+
+    private final IdentityHashMap<NavigableMap<String, byte[]>, String> places = new IdentityHashMap<>();
 
     public SimStore(World world) {
         this.world = world;
@@ -104,7 +107,19 @@ public final class SimStore {
     /** Gives a host another store, and returns what gives it the right one back. */
     public Runnable mount(String host, NavigableMap<String, byte[]> other) {
         wrongMounts.put(host, other);
+        places.putIfAbsent(other, "copy " + places.size());
         return () -> wrongMounts.remove(host);
+    }
+
+    /** The same with a store that a node cannot tell from the right one by itself, as a bucket's replica may be. */
+    public Runnable mountReplica(String host, NavigableMap<String, byte[]> other) {
+        places.put(other, "");
+        return mount(host, other);
+    }
+
+    /** The right store is found in a new place, with all that it had. */
+    public void remount() {
+        places.put(objects, "mount " + places.size());
     }
 
     /** How often it has served an object while that was damaged. */
@@ -175,6 +190,11 @@ public final class SimStore {
             SortedMap<String, Long> sizes = new TreeMap<>();
             mounted().subMap(prefix, prefix + '~').forEach((name, object) -> sizes.put(name, (long) object.length));
             return sizes;
+        }
+
+        @Override
+        public String place() {
+            return places.getOrDefault(mounted(), "");
         }
 
         @Override
