@@ -1,6 +1,6 @@
 # K10. One event from the future made its partition late for good
 
-**Open.** Rank 1, wrong answer. A record whose Kafka timestamp is from the future is believed if a worker first reads it when that time is near, as after a restart or in a backlog, and the events that were sent in between are then late. Set `message.timestamp.type=LogAppendTime` on inputs whose senders' clocks may be wrong.
+**Open.** Rank 1, wrong answer. A record whose Kafka timestamp is from the future is believed if its range first reads it when that time is near or past, as in a backlog, and the events that were sent in between are then late. Set `message.timestamp.type=LogAppendTime` on inputs whose senders' clocks may be wrong.
 
 ## How it showed
 After one event of the year 2100, all 220 events of 20 other keys went to the late topic, no window came, and the job was healthy.
@@ -19,12 +19,18 @@ ten such events in a row `status` says why. Only a job with state that expires i
 the watermark. `FutureRecords` therefore stops the partition before a record that is over two minutes ahead of both the worker's clock and the brokers', and `status` gives
 the `skip-record` command. The owner goes on waiting when the record's time has come, since the events behind it would still be late.
 
+So do later owners. The range commits the record's offset and time, and its checkpoint keeps them through splits, joins, resets, savepoints and exports, until its offset has passed the record.
+Both must match, so another record that takes the offset after a reset is not held. Checkpoints and the journal's sections each have one more field, which an older build skips.
+
 A clock before the year 2000 is taken for a test's, and judges nothing. The test kit's starts at 0.
 
 It costs a changed default, and availability: a sender whose records are stamped in the future stops its partition until each is skipped. `LogAppendTime` on the input prevents that.
+A restart no longer ends the wait. So the wait becomes final only if the record is still ahead two commits later, since after a pause both clocks can be behind until a commit tells the brokers' time
+(`aSoundRecordThatIsReadWhileBothClocksAreBehindIsNotHeldForGood`).
 
-It does not cover a time within the limit, which `aheadAtMost` can narrow, or a record with a wrong Kafka timestamp that its owner first reads when that time is near or past.
-Neither can put the watermark more than two minutes in the future. A watermark that an earlier build put there stays there.
+It does not cover a time within the limit, which `aheadAtMost` can narrow, or a record with a wrong Kafka timestamp that its range first reads when that time is near or past.
+That includes a range whose owner died before it could commit the wait, one that was behind the others of its partition, and a job that goes on in another topic.
+None of these can put the watermark more than two minutes in the future. A watermark that an earlier build put there stays there.
 
 ## Test
 `WrongTimesTest.anEventFromTheFutureMakesNoOtherLateAndCountsWhenItsTimeComes`, `anEventFromTheFutureExpiresNoState` and `aJobWhoseTimesAllLieAheadIsToldWhyItsWindowsStayOpen`, and
@@ -33,6 +39,20 @@ Neither can put the watermark more than two minutes in the future. A watermark t
 ## Attacked
 Events up to an hour ahead were sent among crashes, moves and clocks that were up to two hours wrong. No sound event was late or held (`TimeUnderFaultsTest.amongCrashesMovesAndWrongClocksNoSoundEventIsLateOrHeld`).
 
-The wait before a record with a wrong Kafka timestamp does not outlast its owner. If the range moves or its worker restarts once that time is under two minutes away, the record is believed, although `status` had named it.
-`aRecordFromTheFutureMakesNoEventLateThoughItIsReadOnlyWhenItsTimeHasCome` shows that, and is expected to fail. Commit `8fe13b7` keeps the held offset in the checkpoint, which mends the restart and the move. It passed its own tests, but is not part of this build, since it has yet to be attacked and to pass the full tests.
-It would not mend a backlog, where such a record looks just like a sound one that old events follow.
+The wait before a record with a wrong Kafka timestamp did not outlast its owner at first. After a move or a restart, once that time was under two minutes away, the record was believed, although `status` had named it.
+Checkpoints now keep it. `aRecordFromTheFutureMakesNoEventLateThoughItIsReadOnlyWhenItsTimeHasCome`, `theWaitBeforeARecordFromTheFutureOutlastsMovesUntilItIsSkippedOrAllowed` and
+`theWaitBeforeARecordFromTheFutureGoesOnInAJobFromASavepoint` fail without that.
+
+## Why a backlog cannot be mended
+Take two runs of a job that allows two seconds of lateness. In both, no worker runs from 12:00 to 12:05.
+
+| | first run | second run |
+| --- | --- | --- |
+| offset 0, with time and Kafka timestamp 12:03 | sent at 12:00, by a clock that is ahead | sent at 12:03, by a clock that is right |
+| offset 1, with time and Kafka timestamp 12:00 | sent at 12:00 | made at 12:00, and delivered after 12:03 |
+| the right answer for offset 1 | it counts | it is late |
+
+With `CreateTime`, a record does not say when it arrived. At 12:05 the two logs are the same byte for byte, and so are the clocks, so any rule does the same in both. To count offset 1 breaks the bound on lateness
+in the second run. To wait for an operator stops a sound job at every such late event, and needs a look at records that may not have been written yet. Only a witness of the arrival can tell them apart, and `LogAppendTime` is one.
+
+`anEventThatIsDeliveredLongAfterASoundOneIsLateInABacklog` is the second run. `aRecordFromTheFutureMakesNoEventLateInABacklog` is the first, and is expected to fail.

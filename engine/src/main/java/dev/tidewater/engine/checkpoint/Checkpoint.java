@@ -25,6 +25,7 @@ import java.util.stream.Stream;
  * @param spans oldest first
  * @param readEnds what its owners have seen of the partition, at or beyond the offset. There are none until something has been read
  * @param skippedTimers the nonces of the latest skips of timers that this state reflects, which no owner may use again
+ * @param futureRecords those that its owners have stopped before, at or beyond the offset
  */
 public record Checkpoint(
         @Field(1) Epoch epoch,
@@ -35,7 +36,8 @@ public record Checkpoint(
         @Field(6) List<Layer> layers,
         @Field(7) List<Span> spans,
         @Field(8) List<ReadEnd> readEnds,
-        @Field(30) List<Long> skippedTimers) {
+        @Field(30) List<Long> skippedTimers,
+        @Field(31) List<FutureRecord> futureRecords) {
     /** As many as can stand at once. */
     private static final int MOST_SKIPPED_TIMERS = 256;
 
@@ -48,7 +50,7 @@ public record Checkpoint(
             List<Lead> leads,
             List<Layer> layers,
             List<Span> spans) {
-        this(epoch, range, offset, watermark, leads, layers, spans, List.of(), List.of());
+        this(epoch, range, offset, watermark, leads, layers, spans, List.of(), List.of(), List.of());
     }
 
     public static Checkpoint empty(Epoch epoch, Range range, long offset) {
@@ -87,6 +89,7 @@ public record Checkpoint(
         }
         return new Checkpoint(epoch, range, offset, watermark, leads, layers, spans)
                 .withReadEnds(predecessors.stream().flatMap(part -> part.readEnds.stream()))
+                .stoppingBefore(predecessors.stream().flatMap(part -> part.futureRecords.stream()))
                 .afterSkipping(predecessors.stream()
                         .flatMap(part -> part.skippedTimers.stream())
                         .toList());
@@ -105,13 +108,29 @@ public record Checkpoint(
                 layers,
                 spans,
                 ReadEnd.from(newOffset, readEnds.stream()),
-                skippedTimers);
+                skippedTimers,
+                notBefore(newOffset, futureRecords.stream()));
     }
 
     /** In place of those that it has. Any that its offset has passed are left out. */
     public Checkpoint withReadEnds(Stream<ReadEnd> ends) {
         return new Checkpoint(
-                epoch, range, offset, watermark, leads, layers, spans, ReadEnd.from(offset, ends), skippedTimers);
+                epoch,
+                range,
+                offset,
+                watermark,
+                leads,
+                layers,
+                spans,
+                ReadEnd.from(offset, ends),
+                skippedTimers,
+                futureRecords);
+    }
+
+    /** Besides those that it has. Any that its offset has passed are left out. */
+    public Checkpoint stoppingBefore(Stream<FutureRecord> records) {
+        List<FutureRecord> all = notBefore(offset, Stream.concat(futureRecords.stream(), records));
+        return new Checkpoint(epoch, range, offset, watermark, leads, layers, spans, readEnds, skippedTimers, all);
     }
 
     /** @param nonces of skips of timers that have been used */
@@ -123,7 +142,7 @@ public record Checkpoint(
                 .distinct()
                 .toList();
         List<Long> latest = List.copyOf(all.subList(Math.max(0, all.size() - MOST_SKIPPED_TIMERS), all.size()));
-        return new Checkpoint(epoch, range, offset, watermark, leads, layers, spans, readEnds, latest);
+        return new Checkpoint(epoch, range, offset, watermark, leads, layers, spans, readEnds, latest, futureRecords);
     }
 
     /** Adds commits of this epoch to the lineage. */
@@ -144,7 +163,8 @@ public record Checkpoint(
                 List.copyOf(newLayers),
                 List.copyOf(newSpans),
                 readEnds,
-                skippedTimers);
+                skippedTimers,
+                futureRecords);
     }
 
     /** Its slice in order, cut wherever the offset or the watermark may differ. */
@@ -162,8 +182,8 @@ public record Checkpoint(
     }
 
     /**
-     * The same state, with each of its {@link #segments} going on from another offset. No key's watermark falls. What had been
-     * seen of the partition is forgotten.
+     * The same state, with each of its {@link #segments} going on from another offset. No key's watermark falls. Its read
+     * ends are forgotten.
      */
     public Checkpoint withOffsets(LongUnaryOperator change) {
         List<Lead> moved = segments().stream()
@@ -177,7 +197,9 @@ public record Checkpoint(
                 .orElseThrow();
         List<Lead> ahead =
                 moved.stream().filter(segment -> segment.offset() > lowest).toList();
-        return new Checkpoint(epoch, range, lowest, highestThere, ahead, layers, spans).afterSkipping(skippedTimers);
+        return new Checkpoint(epoch, range, lowest, highestThere, ahead, layers, spans)
+                .afterSkipping(skippedTimers)
+                .stoppingBefore(futureRecords.stream());
     }
 
     /** The next input offset for one key. */
@@ -199,6 +221,10 @@ public record Checkpoint(
     /** The least that one key's watermark is. */
     public long watermarkOf(int hash) {
         return highestWatermark(lead -> lead.slice().contains(hash));
+    }
+
+    private static List<FutureRecord> notBefore(long offset, Stream<FutureRecord> records) {
+        return records.filter(record -> record.offset() >= offset).distinct().toList();
     }
 
     private long highestWatermark(Predicate<Lead> counts) {

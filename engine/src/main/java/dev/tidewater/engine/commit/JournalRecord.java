@@ -1,5 +1,6 @@
 package dev.tidewater.engine.commit;
 
+import dev.tidewater.engine.checkpoint.FutureRecord;
 import dev.tidewater.engine.checkpoint.ReadEnd;
 import dev.tidewater.engine.checkpoint.Restatement;
 import dev.tidewater.engine.keyspace.Epoch;
@@ -49,7 +50,8 @@ public sealed interface JournalRecord {
             @Field(3) long watermark,
             @Field(4) byte[] groups,
             @Field(5) List<ReadEnd> readEnds,
-            @Field(30) List<Long> skippedTimers) {}
+            @Field(30) List<Long> skippedTimers,
+            @Field(31) Optional<FutureRecord> futureRecord) {}
 
     /**
      * Output records for one partition. Sequences here never wrap; Kafka gets their low 31 bits.

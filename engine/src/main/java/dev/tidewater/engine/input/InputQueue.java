@@ -1,6 +1,7 @@
 package dev.tidewater.engine.input;
 
 import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.checkpoint.FutureRecord;
 import dev.tidewater.engine.checkpoint.Lead;
 import dev.tidewater.engine.checkpoint.ReadEnd;
 import dev.tidewater.engine.keyspace.Range;
@@ -108,7 +109,7 @@ public final class InputQueue {
         clear();
         start = checkpoint;
         rule = watermarkRule.orElse(null);
-        watermarkRule.ifPresent(it -> it.onStart(checkpoint.watermark()));
+        watermarkRule.ifPresent(it -> it.onStart(checkpoint));
         readOffset = checkpoint.offset();
         readEnds = new ReadEnds(checkpoint.readEnds());
         readWatermark = checkpoint.watermark();
@@ -167,6 +168,16 @@ public final class InputQueue {
     /** What has been seen of its partition, for a checkpoint at that position. */
     public List<ReadEnd> readEnds() {
         return readEnds.ends();
+    }
+
+    /** The record that it has stopped before, if later owners must do so too. */
+    public Optional<FutureRecord> futureRecord() {
+        return rule == null ? Optional.empty() : rule.futureRecord();
+    }
+
+    /** See {@link WatermarkRule#awaitsCommit}. */
+    public boolean awaitsCommit() {
+        return rule != null && rule.awaitsCommit();
     }
 
     /** The watermark at that position. */

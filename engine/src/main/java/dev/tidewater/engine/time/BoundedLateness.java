@@ -1,6 +1,8 @@
 package dev.tidewater.engine.time;
 
 import dev.tidewater.api.EventTime;
+import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.checkpoint.FutureRecord;
 import dev.tidewater.engine.port.Records;
 import java.time.Duration;
 import java.util.Optional;
@@ -44,8 +46,19 @@ public final class BoundedLateness implements WatermarkRule {
     }
 
     @Override
-    public void onStart(long watermark) {
-        inheritedWatermark = watermark;
+    public void onStart(Checkpoint checkpoint) {
+        inheritedWatermark = checkpoint.watermark();
+        future.inherit(checkpoint.futureRecords());
+    }
+
+    @Override
+    public Optional<FutureRecord> futureRecord() {
+        return future.certainlyHeld();
+    }
+
+    @Override
+    public boolean awaitsCommit() {
+        return future.awaitsCommit();
     }
 
     @Override

@@ -1,9 +1,12 @@
 package dev.tidewater.engine.time;
 
 import dev.tidewater.api.EventTime;
+import dev.tidewater.engine.checkpoint.FutureRecord;
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 
 /**
  * Stops a range before a record that would put its watermark in the future, and that the log cannot expose, because its Kafka
@@ -13,41 +16,68 @@ import java.util.Optional;
 public final class FutureRecords {
     private static final long NO_OFFSET = -1;
 
+    /** After a pause both clocks may be behind, until a commit tells the brokers' time. The first may have been under way already. */
+    private static final int COMMITS_UNTIL_CERTAIN = 2;
+
     private final boolean allowed;
     private final long mostAheadMillis;
     private final JobClock clock;
+    private final LongSupplier commits;
     private final String remedy;
 
     /** A time that a record has had and the clock has reached. The clock is read only for a later one. */
     private long boundMillis = Long.MIN_VALUE;
 
+    /** What earlier owners found, and the clock may no longer show. */
+    private List<FutureRecord> inherited = List.of();
+
     private long heldOffset = NO_OFFSET;
     private long heldMillis;
+    private long heldAtCommit;
 
     /** If so, the record stays held when its time has come, since those behind it would still be late. */
     private boolean certain;
 
-    /** @param remedy the command that skips a record of the partition, without the offset */
-    public FutureRecords(EventTime<?> time, JobClock clock, String remedy) {
+    /**
+     * @param commits how many of the term's commits count
+     * @param remedy the command that skips a record of the partition, without the offset
+     */
+    public FutureRecords(EventTime<?> time, JobClock clock, LongSupplier commits, String remedy) {
         this.allowed = time.allowsFutureTimes();
         this.mostAheadMillis = Objects.requireNonNullElse(time.mostAhead(), EventTime.USUALLY_AHEAD_AT_MOST)
                 .plus(EventTime.USUALLY_AHEAD_AT_MOST)
                 .toMillis();
         this.clock = clock;
+        this.commits = commits;
         this.remedy = remedy;
+    }
+
+    void inherit(List<FutureRecord> records) {
+        inherited = allowed ? List.of() : records;
     }
 
     /** @param millis the record's time, which is {@link WatermarkRule#NONE} once an operator has skipped it */
     boolean holds(long offset, long millis) {
-        boolean staysHeld = certain && offset == heldOffset && millis == heldMillis;
+        boolean staysHeld = (certain && offset == heldOffset && millis == heldMillis) || isInherited(offset, millis);
         if (!staysHeld && (allowed || !isAhead(millis))) {
             heldOffset = NO_OFFSET;
             return false;
         }
+        heldAtCommit = offset == heldOffset ? heldAtCommit : commits.getAsLong();
         heldOffset = offset;
         heldMillis = millis;
-        certain = clock.knowsBrokersTime();
+        certain = staysHeld || commits.getAsLong() - heldAtCommit >= COMMITS_UNTIL_CERTAIN;
         return true;
+    }
+
+    boolean awaitsCommit() {
+        return heldOffset != NO_OFFSET && !certain && commits.getAsLong() - heldAtCommit < COMMITS_UNTIL_CERTAIN;
+    }
+
+    Optional<FutureRecord> certainlyHeld() {
+        return certain && heldOffset != NO_OFFSET
+                ? Optional.of(new FutureRecord(heldOffset, heldMillis))
+                : Optional.empty();
     }
 
     Optional<String> problem() {
@@ -59,6 +89,10 @@ public final class FutureRecords {
                                 + " Mend its sender's clock and run '%s %d', or if such times are right, upgrade the job with"
                                 + " allowingFutureTimes()")
                         .formatted(heldOffset, Instant.ofEpochMilli(heldMillis), remedy, heldOffset));
+    }
+
+    private boolean isInherited(long offset, long millis) {
+        return !inherited.isEmpty() && inherited.contains(new FutureRecord(offset, millis));
     }
 
     private boolean isAhead(long millis) {

@@ -48,15 +48,11 @@ public final class JobClock implements TimeOfDay {
         return Math.max(loop.wallMillis(), brokersMillis.getAsLong());
     }
 
-    boolean knowsBrokersTime() {
-        return knowsBrokersTime.getAsBoolean();
-    }
-
     private long read(boolean latest) {
         long own = loop.wallMillis();
         long brokers = brokersMillis.getAsLong();
         if (Math.abs(own - brokers) < BrokerClock.TOLERANCE_MILLIS) {
-            haveAgreed = knowsBrokersTime();
+            haveAgreed = knowsBrokersTime.getAsBoolean();
             agreedMillis = own;
             agreedNanos = loop.nanos();
             return own;

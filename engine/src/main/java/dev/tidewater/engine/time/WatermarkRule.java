@@ -1,5 +1,7 @@
 package dev.tidewater.engine.time;
 
+import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.checkpoint.FutureRecord;
 import dev.tidewater.engine.port.Records;
 import java.util.Optional;
 
@@ -11,8 +13,8 @@ public interface WatermarkRule {
     /** Says that the range must not read past a record for now. {@link #problem} has the reason. */
     long HOLD = Long.MAX_VALUE;
 
-    /** Tells the watermark with which the last owner left the range. */
-    default void onStart(long watermark) {}
+    /** Tells how the last owner left the range. */
+    default void onStart(Checkpoint checkpoint) {}
 
     /** A watermark that holds after this record, or {@link #HOLD}. */
     long after(Records records, int index);
@@ -28,6 +30,16 @@ public interface WatermarkRule {
     /** Why the watermark does not follow the records. */
     default Optional<String> problem() {
         return Optional.empty();
+    }
+
+    /** The record that it holds the range before, once that is certain. This it may not forget, so checkpoints keep it. */
+    default Optional<FutureRecord> futureRecord() {
+        return Optional.empty();
+    }
+
+    /** Whether it needs the brokers' time afresh, which the answer to a commit tells. */
+    default boolean awaitsCommit() {
+        return false;
     }
 
     /** Whether the record is for the job, and not only for this rule. */

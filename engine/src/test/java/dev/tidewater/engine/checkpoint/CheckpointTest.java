@@ -12,6 +12,7 @@ import dev.tidewater.engine.run.Family;
 import dev.tidewater.engine.run.Layer;
 import dev.tidewater.engine.run.Run;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class CheckpointTest {
@@ -54,6 +55,19 @@ class CheckpointTest {
         assertThat(joined.watermarkAt(150)).isEqualTo(9);
         assertThat(joined.watermarkOf(999)).isEqualTo(9);
         assertThat(joined.watermarkOf(1000)).isEqualTo(7);
+    }
+
+    @Test
+    void aRecordFromTheFutureIsRememberedThroughJoinsSplitsAndResetsUntilItIsPassed() {
+        FutureRecord record = new FutureRecord(130, 5_000);
+        Checkpoint joined =
+                Checkpoint.inherit(new Epoch(4), WHOLE, List.of(low.stoppingBefore(Stream.of(record)), high));
+        Checkpoint split = Checkpoint.inherit(new Epoch(5), HIGH, List.of(joined));
+
+        assertThat(split.withOffsets(_ -> 120).advancedTo(130, 0).futureRecords())
+                .containsExactly(record);
+        assertThat(split.withOffsets(_ -> 131).futureRecords()).isEmpty();
+        assertThat(split.advancedTo(131, 0).futureRecords()).isEmpty();
     }
 
     @Test

@@ -10,6 +10,7 @@ import dev.tidewater.api.StoredExpiry;
 import dev.tidewater.engine.cell.CellNames;
 import dev.tidewater.engine.cell.CellReader;
 import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.checkpoint.FutureRecord;
 import dev.tidewater.engine.checkpoint.Lead;
 import dev.tidewater.engine.checkpoint.ReadEnd;
 import dev.tidewater.engine.keyspace.Keys;
@@ -129,6 +130,16 @@ final class Export {
                 out.writeStartObject();
                 out.writeNumberField("offset", read.offset());
                 out.writeNumberField("leader_epoch", read.leaderEpoch());
+                out.writeEndObject();
+            }
+            out.writeEndArray();
+        }
+        if (!part.futureRecords().isEmpty()) {
+            out.writeArrayFieldStart("future_records");
+            for (FutureRecord record : part.futureRecords()) {
+                out.writeStartObject();
+                out.writeNumberField("offset", record.offset());
+                out.writeNumberField("millis", record.millis());
                 out.writeEndObject();
             }
             out.writeEndArray();

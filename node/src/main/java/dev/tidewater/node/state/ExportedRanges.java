@@ -1,6 +1,7 @@
 package dev.tidewater.node.state;
 
 import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.checkpoint.FutureRecord;
 import dev.tidewater.engine.checkpoint.Lead;
 import dev.tidewater.engine.checkpoint.ReadEnd;
 import dev.tidewater.engine.keyspace.Epoch;
@@ -57,7 +58,8 @@ final class ExportedRanges implements StartPositions {
         Range range = new Range(stage.firstPartition() + (int) partition, whole.slice());
         parts.computeIfAbsent(range.partition(), _ -> new ArrayList<>())
                 .add(new Checkpoint(new Epoch(0), range, whole.offset(), whole.watermark(), leads, List.of(), List.of())
-                        .withReadEnds(readEndsOf(line)));
+                        .withReadEnds(readEndsOf(line))
+                        .stoppingBefore(futureRecordsOf(line)));
     }
 
     @Override
@@ -98,6 +100,13 @@ final class ExportedRanges implements StartPositions {
             }
             return new ReadEnd(end.number("offset"), (int) epoch);
         });
+    }
+
+    private static Stream<FutureRecord> futureRecordsOf(ExportLine line) {
+        List<?> records = line.fields().get("future_records") instanceof List<?> listed ? listed : List.of();
+        return records.stream()
+                .map(ExportLine::of)
+                .map(record -> new FutureRecord(record.number("offset"), record.number("millis")));
     }
 
     private static Lead leadOf(ExportLine line) {

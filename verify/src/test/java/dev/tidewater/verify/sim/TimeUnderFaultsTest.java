@@ -11,6 +11,7 @@ import dev.tidewater.api.Timer;
 import dev.tidewater.api.Ttl;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.engine.KnownBug;
+import dev.tidewater.engine.control.savepoints.Origin;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
@@ -20,6 +21,10 @@ import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Response;
+import dev.tidewater.engine.protocol.SaveStatus;
+import dev.tidewater.engine.schema.JobSchema;
 import dev.tidewater.verify.sim.clients.Operator;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
@@ -36,6 +41,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -270,6 +276,120 @@ class TimeUnderFaultsTest {
         assertThat(published).isEmpty();
 
         cluster.workers().forEach(Machine::kill);
+        cluster.workers().forEach(cluster::boot);
+        runSeconds(20);
+
+        assertThat(published).doesNotContain("late ann");
+        assertThat(problems()).anyMatch(problem -> problem.contains("came from the future"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theWaitBeforeARecordFromTheFutureOutlastsMovesUntilItIsSkippedOrAllowed(boolean allowed) {
+        start(() -> timed(byField()), 0);
+        int partition = scenario.partitionOf("ann");
+        long offset = produce(partition, "ann", now() + 130_000, now() + 130_000);
+        send("ann", now());
+        runSeconds(20);
+
+        cluster.ensureWorkers(2);
+        for (int workers : List.of(2, 1, 2)) {
+            runSeconds(10);
+            operator.client().command(new Command.Rescale(workers), _ -> {});
+        }
+        runSeconds(10);
+        List<Machine> all = cluster.machines();
+        all.forEach(Machine::kill);
+        all.forEach(cluster::boot);
+        runSeconds(90);
+        assertThat(published).isEmpty();
+
+        if (allowed) {
+            Job upgraded = timed(byField().allowingFutureTimes());
+            cluster.deploy(() -> new Cluster.Build(upgraded, "allows", Assertions::fail), (_, _) -> {});
+            cluster.workers().forEach(Machine::kill);
+            cluster.workers().forEach(cluster::boot);
+        } else {
+            CallSite site = CallSite.ofRecord("in", new Partition("in", partition), offset);
+            operator.client().remedy(new Remedy.SkipRecord(site, true, true), true, _ -> {});
+        }
+        runSeconds(30);
+        assertThat(published).containsExactlyInAnyOrder("out ann", allowed ? "late ann" : "bad ann");
+    }
+
+    /** So it is after a pause in which the machine's clocks stood still, until a commit tells the brokers' time. */
+    @Test
+    void aSoundRecordThatIsReadWhileBothClocksAreBehindIsNotHeldForGood() {
+        start(() -> timed(byField()), 0);
+        setWorkersClocks(-HOUR);
+        brokersSkewMillis = -HOUR;
+        send("ann", now());
+        world.timeline().runFor(Timeline.SECONDS / 2);
+        assertThat(published).isEmpty();
+
+        brokersSkewMillis = 0;
+        runSeconds(5);
+
+        assertThat(published).containsExactly("out ann");
+    }
+
+    @Test
+    void theWaitBeforeARecordFromTheFutureGoesOnInAJobFromASavepoint() {
+        start(() -> timed(byField()), 0);
+        produce(scenario.partitionOf("ann"), "ann", now() + 130_000, now() + 130_000);
+        send("ann", now());
+        runSeconds(2);
+        operator.client().save("", _ -> {});
+        runSeconds(20);
+        List<Result<Response.Saves>> answers = new ArrayList<>();
+        operator.client().saves(new Request.DescribeSaves(), answers::add);
+        runSeconds(1);
+        SaveStatus saved = ((Result.Ok<Response.Saves>) answers.getFirst())
+                .value()
+                .latest()
+                .getFirst();
+
+        cluster.machines().forEach(Machine::losePower);
+        runSeconds(130);
+        cluster.kafka().empty(Cluster.TOPICS.control());
+        cluster.kafka().empty(Cluster.TOPICS.journal());
+        cluster.store().names().removeIf(name -> !name.startsWith("savepoint."));
+        cluster.startFrom(new Origin(saved.id(), JobSchema.of(cluster.job(), List.of()), false, why -> {
+                    throw new AssertionError(why);
+                })
+                .allowingRepeats());
+        cluster.machines().forEach(cluster::boot);
+        runSeconds(30);
+        operator.client().command(new Command.Rescale(1), _ -> {});
+        runSeconds(20);
+
+        assertThat(published).isEmpty();
+        assertThat(problems()).anyMatch(problem -> problem.contains("came from the future"));
+    }
+
+    /** This leaves the same log as the next test, and no worker runs while the two differ. */
+    @Test
+    void anEventThatIsDeliveredLongAfterASoundOneIsLateInABacklog() {
+        start(() -> timed(byField()), 0);
+        cluster.workers().forEach(Machine::kill);
+        long madeMillis = now();
+        runSeconds(130);
+        produce(scenario.partitionOf("ann"), "ann", madeMillis + 130_000, madeMillis + 130_000);
+        produce(scenario.partitionOf("ann"), "ann", madeMillis, madeMillis);
+        cluster.workers().forEach(cluster::boot);
+        runSeconds(20);
+
+        assertThat(published).containsExactlyInAnyOrder("out ann", "late ann");
+    }
+
+    @Test
+    void aRecordFromTheFutureMakesNoEventLateInABacklog() {
+        start(() -> timed(byField()), 0);
+        cluster.workers().forEach(Machine::kill);
+        long madeMillis = now();
+        produce(scenario.partitionOf("ann"), "ann", madeMillis + 130_000, madeMillis + 130_000);
+        produce(scenario.partitionOf("ann"), "ann", madeMillis, madeMillis);
+        runSeconds(130);
         cluster.workers().forEach(cluster::boot);
         runSeconds(20);
 

@@ -3,6 +3,7 @@ package dev.tidewater.engine.control.savepoints;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.checkpoint.FutureRecord;
 import dev.tidewater.engine.checkpoint.ReadEnd;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Keys;
@@ -223,7 +224,7 @@ final class StageStart {
                     Checkpoint resumed = lossIn(partition).isEmpty()
                             ? placed
                             : placed.withOffsets(offset -> nearestInLog(partition, offset));
-                    return resumed.withReadEnds(readEndsOf(partition));
+                    return resumed.withReadEnds(readEndsOf(partition)).stoppingBefore(futureRecordsOf(partition));
                 })
                 .toList();
     }
@@ -252,7 +253,8 @@ final class StageStart {
                                 List.of(),
                                 within,
                                 List.of())
-                        .withReadEnds(readEndsOf(partition)));
+                        .withReadEnds(readEndsOf(partition))
+                        .stoppingBefore(futureRecordsOf(partition)));
                 from = until;
             }
         }
@@ -361,6 +363,13 @@ final class StageStart {
         boolean holds = mode == Mode.RESUME
                 && saved.furthest(partition) <= extentOf(partition).end();
         return holds ? saved.readEndsOf(partition).stream() : Stream.empty();
+    }
+
+    /** What one range has found goes for all of its partition. */
+    private Stream<FutureRecord> futureRecordsOf(int partition) {
+        return mode == Mode.RESUME && partition < saved.partitions()
+                ? savepoint.partsOf(number, partition).stream().flatMap(part -> part.futureRecords().stream())
+                : Stream.empty();
     }
 
     private long nearestInLog(int partition, long offset) {

@@ -21,6 +21,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -101,10 +102,12 @@ public final class Stages {
     }
 
     /** Empty for a stage that reads a Kafka topic without event time. */
-    public Optional<WatermarkRule> newWatermarkRule(int partition, UnaryOperator<BoundedLateness.Timestamps> guard) {
+    public Optional<WatermarkRule> newWatermarkRule(
+            int partition, LongSupplier commits, UnaryOperator<BoundedLateness.Timestamps> guard) {
         Stage<?, ?> stage = of(partition).stage();
         if (!stage.isInternal()) {
-            return Optional.ofNullable(stage.eventTime()).map(time -> boundedLateness(stage, time, partition, guard));
+            return Optional.ofNullable(stage.eventTime())
+                    .map(time -> boundedLateness(stage, time, partition, commits, guard));
         }
         return Optional.of(new Frontier(sendersTo(stage).boxed().toList()));
     }
@@ -116,12 +119,18 @@ public final class Stages {
     }
 
     private WatermarkRule boundedLateness(
-            Stage<?, ?> stage, EventTime<?> time, int partition, UnaryOperator<BoundedLateness.Timestamps> guard) {
+            Stage<?, ?> stage,
+            EventTime<?> time,
+            int partition,
+            LongSupplier commits,
+            UnaryOperator<BoundedLateness.Timestamps> guard) {
         int index = layout.locate(partition).index();
         int partitions = layout.inputs().get(layout.stageOf(partition)).partitions();
         String skip = "tidewater skip-record --force --stage %s --topic %s --partition %d --offset"
                 .formatted(stage.name(), stage.input(), index);
         return new BoundedLateness(
-                time, guard.apply(new RecordTimes<>(stage, index, partitions)), new FutureRecords(time, clock, skip));
+                time,
+                guard.apply(new RecordTimes<>(stage, index, partitions)),
+                new FutureRecords(time, clock, commits, skip));
     }
 }

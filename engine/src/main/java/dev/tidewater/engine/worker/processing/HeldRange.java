@@ -227,7 +227,10 @@ public final class HeldRange implements Participant {
         if (!start.leads().isEmpty()) {
             witness(Rare.JOINED_AT_DIFFERENT_OFFSETS);
         }
-        input.start(start, workshop.stages().newWatermarkRule(start.range().partition(), this::watched));
+        input.start(
+                start,
+                workshop.stages()
+                        .newWatermarkRule(start.range().partition(), workshop.committer()::counted, this::watched));
         RangeState state = new RangeState(workshop.facilities(), start, grant, workshop.committer()::restateSoon);
         processor = new Processor(workshop, start, input, state);
         phase = Phase.OPEN;

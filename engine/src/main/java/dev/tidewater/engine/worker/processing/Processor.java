@@ -2,6 +2,7 @@ package dev.tidewater.engine.worker.processing;
 
 import dev.tidewater.api.Timer;
 import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.checkpoint.FutureRecord;
 import dev.tidewater.engine.checkpoint.ReadEnd;
 import dev.tidewater.engine.commit.JournalRecord;
 import dev.tidewater.engine.input.InputBatch;
@@ -117,7 +118,10 @@ public final class Processor {
         if (timers != null) {
             timers.deleteFired();
         }
-        if (input.position() != sealed.offset() || !changes.isEmpty()) {
+        if (input.position() != sealed.offset()
+                || !changes.isEmpty()
+                || input.awaitsCommit()
+                || unsealedFutureRecord().isPresent()) {
             workshop.committer().commitSoon();
         }
         return window.runAhead(deadlineNanos) || more;
@@ -154,14 +158,20 @@ public final class Processor {
         long watermark = watermark();
         List<ReadEnd> readEnds = input.readEnds();
         boolean firstSight = sealed.readEnds().isEmpty() && !readEnds.isEmpty();
-        if (offset == sealed.offset() && watermark == sealed.watermark() && changes.isEmpty() && !firstSight) {
+        Optional<FutureRecord> future = unsealedFutureRecord();
+        if (offset == sealed.offset()
+                && watermark == sealed.watermark()
+                && changes.isEmpty()
+                && !firstSight
+                && future.isEmpty()) {
             return Optional.empty();
         }
         List<Long> skipped = List.copyOf(skippedTimers);
         skippedTimers.clear();
         sealed = sealed.advancedTo(offset, watermark)
                 .withReadEnds(readEnds.stream())
-                .afterSkipping(skipped);
+                .afterSkipping(skipped)
+                .stoppingBefore(future.stream());
         byte[] groups = changes.drain();
         if (groups.length > 0) {
             workshop.facilities().shelf().uploadPace().onChanges(groups.length);
@@ -172,7 +182,12 @@ public final class Processor {
             counted = counted.advancedTo(offset, watermark);
             tally.commitsBeforeLanding += beforeLanding ? 1 : 0;
         });
-        return Optional.of(new JournalRecord.Section(sealed.epoch(), offset, watermark, groups, readEnds, skipped));
+        return Optional.of(
+                new JournalRecord.Section(sealed.epoch(), offset, watermark, groups, readEnds, skipped, future));
+    }
+
+    private Optional<FutureRecord> unsealedFutureRecord() {
+        return input.futureRecord().filter(record -> !sealed.futureRecords().contains(record));
     }
 
     /** As of the last commit sealed. */
