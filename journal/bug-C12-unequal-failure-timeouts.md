@@ -1,6 +1,6 @@
 # C12. Workers with a longer `failure-timeout` than the controller's are fenced for ever
 
-**Open.** Rank 3, broken promise. Workers whose `failure-timeout` is several times the leading controller's are fenced over and over, and nothing names the cause. Raise it on the controllers first, and lower it on the workers first.
+**Fixed.** Rank 3, broken promise.
 
 ## How it showed
 On real processes, with 1.5 s on the controller and 10 s on the workers, healthy workers were fenced 6 to 10 times in 20 s. Between two fences the job was called healthy. No answer was wrong.
@@ -9,7 +9,9 @@ On real processes, with 1.5 s on the controller and 10 s on the workers, healthy
 `Settings.heartbeatInterval` is a sixth of the worker's own timeout, and `Admissions` does not compare the two.
 
 ## Fix
-Nothing has been tried yet. Send the leader's timeout with the admission and beat by the shorter one, or refuse the worker with both values named.
+A worker names its `failure-timeout` when it asks to join. The leader logs it with the admission, and waits for that worker for the longer of the two. That also covers the thread that speaks for a busy worker, and the next leader.
+
+It adds a field to the join and to the control log, which an older controller drops. A worker with a long timeout is failed over as late as that timeout says.
 
 ## Test
-`UnequalTimeoutsTest.workersWithALongerTimeoutAreNotFencedOverAndOver`, in the simulator, is expected to fail: nine workers have 41 terms in a minute. Its control, with a shorter timeout, passes.
+`UnequalTimeoutsTest.workersWithALongerTimeoutAreNotFencedOverAndOver`, which was an expected failure before the fix, and `theNextLeaderWaitsAsLongForThem`.

@@ -1,6 +1,6 @@
 # F5. A leader that hears the workers but cannot reach them fences them all
 
-**Open.** Rank 2, outage. If the leading controller hears the workers but its own packets do not reach them, it fences them one after another, and the job stops for as long as the cut lasts. Stop that controller, so that a standby takes over.
+**Fixed.** Rank 2, outage.
 
 ## How it showed
 On real processes, the leader's packets to the workers' ports were dropped, and one of four workers was restarted. After 14 s every partition was silent, and `status` said
@@ -10,7 +10,15 @@ On real processes, the leader's packets to the workers' ports were dropped, and 
 `FailureDetector.tick` suspects the controller itself only if it hears nobody. The fence for a worker that "does not hear the controller" has no such guard.
 
 ## Fix
-Nothing has been tried yet. Fence for not hearing only while some other worker has lately shown that it hears this leader. If none has, stop appending to the control log, so that a standby takes over, and say so in `status`.
+A heartbeat says whether its worker has had no answer for two failure timeouts. The leader fences a worker for not hearing it only while another worker does hear it: at once if at least half do, and otherwise after twenty timeouts.
+`status` says how many do not hear it.
+
+The standby decides on the takeover, since only it can tell whether that would help (`UnansweredWorkers`). It calls the workers that complain, and those who ask in vain to join. It claims the log when, for six timeouts, those that answer it outnumber the rest.
+That also covers a leader that is cut off in both directions. If no controller reaches the workers, nobody claims. A slow control log, which also leaves workers unanswered, starts the wait afresh.
+Each such claim doubles that controller's next wait, until two calm hours have passed.
+
+It adds a flag to the heartbeat. A worker of an older build counts as one that hears, so the old behaviour lasts until the workers are upgraded. If a partition leaves the leader with the smaller half of the workers, the job now fails over a second time, to the larger half.
+With one controller, ranges whose owner dies during such a cut wait until it is mended.
 
 ## Test
-`SickMembersTest.aLeaderThatCannotReachItsWorkersLeavesThemAtWork`, in the simulator, is expected to fail. A minute after the cut no worker is left and results are missing. It also requires every result once the cut is mended.
+In `SickMembersTest`, `aLeaderThatCannotReachItsWorkersLeavesThemAtWork` was an expected failure before the fix. Four more tests cover a cut in both directions, workers that are all restarted during the cut, a cut of every controller, and a single deaf worker.

@@ -1,6 +1,6 @@
 # F8. A worker that cannot reach Kafka or the store is given work
 
-**Open.** Rank 2, broken promise. A worker that cannot reach Kafka is fenced and given ranges again every few seconds, and a spare that cannot reach the store is chosen for a failover, so results stall although healthy workers could do the work. Stop the worker that `status` names.
+**Fixed.** Rank 2, broken promise.
 
 ## How it showed
 On real processes, one of three workers was cut from Kafka for 146 s. It was fenced 23 times, and each time it was given other ranges, so every partition stalled now and then.
@@ -10,8 +10,11 @@ In another run, the older of two spares was cut from the store. It got all the r
 `Candidates.idle` takes any term that has sent one heartbeat. It does not ask whether a commit of that term has counted, and it leaves out a wrong store but not one that fails.
 
 ## Fix
-Nothing has been tried yet. Make a term a candidate only once its first commit has counted and its store answers, unless no other worker is left.
+`Candidates.idle` takes only terms that are fit: a commit has counted, none has been stalled for a failure timeout, the leader is heard, and the worker reports no fault of its store or disk. If no worker at all is fit, the trouble is not one worker's,
+and nobody is passed over. A term makes its first commit at once and reports it at once, and spares have done so long before they are needed, so a failover is no slower. A spare that has never committed is fenced after twenty timeouts instead of two.
+
+It adds a field to the report. `status` lists a new spare one commit later. A spare that lost the store in the last few seconds can still be chosen; it is then replaced as in [K43](bug-K43-sick-worker-keeps-its-ranges.md).
+A worker that reaches its journal's broker but not an input's counts as fit.
 
 ## Test
-Two tests of `SickMembersTest`, in the simulator, are expected to fail. `aWorkerThatCannotReachKafkaIsNotGivenWorkAgainAndAgain` sees 24 plans in the second minute of the cut.
-`aSpareThatCannotReachTheStoreIsPassedOverForOneThatCan` misses results a minute after the failover. Both require every result once the cut is mended.
+`SickMembersTest.aWorkerThatCannotReachKafkaIsNotGivenWorkAgainAndAgain` and `aSpareThatCannotReachTheStoreIsPassedOverForOneThatCan`, which were expected failures before the fix.

@@ -1,6 +1,6 @@
 # K19. A worker is left active with no ranges
 
-**Open.** Rank 3, broken promise. If the leading controller dies within a failover and there is no spare, a worker can stay active with no ranges while the job is called healthy. Run `tidewater repartition rebalance`.
+**Fixed.** Rank 3, broken promise.
 
 ## How it showed
 On real processes, one worker had all four ranges after 90 s and the other none, and `status` said "healthy: 2 workers". No answer was wrong.
@@ -10,7 +10,7 @@ The plan that takes a silent worker's ranges is logged before its fence is writt
 `JoinsAndLeaves.tick` counts active workers, and not those that own something.
 
 ## Fix
-Nothing has been tried yet. When all have reported and an active worker owns nothing, plan a rebalance. Or log the decision to fence with the plan.
+Once a new leader has heard from every worker, it plans a rebalance if an active one owns nothing and would get something. It does so only at its takeover, and not if the last plan was an operator's merge.
 
 ## Test
-`UnfinishedFenceWithNoSpareTest`, in the simulator, is expected to fail. The worker has no range ten minutes after the last fault.
+`UnfinishedFenceWithNoSpareTest`, in the simulator, which was an expected failure before the fix.

@@ -1,6 +1,6 @@
 # K43. A sick worker keeps its ranges
 
-**Open.** Rank 3, outage. A worker whose disk is full keeps its ranges beside an idle spare, and they stop once it has journaled twice `snapshot-journal-bytes`. Free the disk, or drain or stop the worker that `status` names.
+**Fixed.** Rank 3, outage.
 
 ## How it showed
 It was found by reading, and the simulator confirms the case of a full disk. After a quarter of an hour the worker was still active beside four spares, and `status` said
@@ -11,7 +11,12 @@ A worker with no way to Kafka is [F8](bug-F8-work-for-a-worker-that-is-cut-off.m
 The controller replaces a worker only if it is silent or cannot commit. A problem that a worker reports is shown, and leads to no plan.
 
 ## Fix
-Nothing has been tried yet. Drain a worker whose own fault has lasted for some time, if a healthy spare is there, and do not choose it again until the fault has gone.
+A worker reports a fault of its own: that it cannot look for the store's marker, or that its disk refuses a trial file as large as the one that it last refused (`DiskWatch`). `SickWorkers` fences an active worker whose fault has lasted for twenty failure timeouts,
+if a spare has been sound for as long, or if its ranges wait and another active worker has been. It is fenced and not drained, because a drained worker exits. It joins again, and gets no ranges until the fault has gone.
+
+Nobody is fenced for this while the store lacks a file, since a sick worker's disk may have the last copy. Snapshots that it could not save are in the journal. State that is too large for every disk would go from one worker to the next, so each replacement doubles the pause before another, up to 16 minutes.
+
+The cost is one failover. A store that answers a worker's reads but refuses its uploads is only reported, as before. So is a worker that is always busy: that is load, and `rescale` or `rebalance` is the remedy.
 
 ## Test
-`SickMembersTest.aWorkerWithAFullDiskGivesItsRangesToASpare` is expected to fail.
+In `SickMembersTest`, `aWorkerWithAFullDiskGivesItsRangesToASpare` was an expected failure before the fix. Three more tests cover the worker's return, an active worker that loses the store, and a store that is down for all.

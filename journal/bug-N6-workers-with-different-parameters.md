@@ -13,6 +13,7 @@ The controller takes a worker with other parameters for an upgrade, and nothing 
 ## Fix
 The launcher sets `LC_ALL=C.UTF-8` unless the locale has UTF-8. A command refuses an argument or a variable that did not decode, and `Starter` refuses to pass on what its locale cannot encode,
 which covers a machine with no such locale. `Starter` removes every `TIDEWATER_` variable from its children's environment, except the launcher's own and two options that change no result.
+Workers that are started by hand can still differ, as they must in an upgrade, so `status` names them when ten minutes pass with no plan.
 
 It costs one more short process for each start. Arguments in Latin-1 are now refused. Other things that a job's code may read from its environment, such as `TZ`, are still those of the shell that starts the worker.
 
