@@ -55,6 +55,7 @@ public final class Roster {
         /** When it last began, or ceased, to report a fault of its own. */
         long faultChangedNanos;
 
+        private long firstHeardNanos = Long.MAX_VALUE;
         private long serial;
         /** When it would have been silent for too long, had it not said that it is busy. */
         private long reportDeadlineNanos = Long.MAX_VALUE;
@@ -115,8 +116,11 @@ public final class Roster {
                 != heartbeat.report().fault().isPresent()) {
             presence.faultChangedNanos = context.nanos();
         }
+        presence.firstHeardNanos = Math.min(presence.firstHeardNanos, context.nanos());
         presence.report = Optional.of(heartbeat.report());
-        presence.unanswered = heartbeat.unanswered();
+        // What it says to a new leader at first is about the time before.
+        presence.unanswered =
+                heartbeat.unanswered() && context.nanos() - presence.firstHeardNanos > presence.timeoutNanos;
         presence.deadlineNanos = context.nanos() + presence.timeoutNanos;
         presence.reportDeadlineNanos = Long.MAX_VALUE;
         presence.disconnects = 0;
