@@ -1,6 +1,6 @@
 # K22. Five defects that a new user meets
 
-**Open.** Rank 3, broken promise. A refused upgrade leaves its new topics behind, `up --bootstrap` creates a misspelt input, `get` on a job with no view says to try again, a dead letter loses its record's headers, and a job cannot emit a tombstone. Check the topics after `up` and a refused upgrade, read with `get --state`, and fetch headers from the input at the dead letter's offset.
+**Open.** Rank 3, broken promise. A refused upgrade leaves its new topics behind, `up --bootstrap` creates a misspelt input, and a dead letter loses its record's headers. Check the topics after `up` and a refused upgrade, and fetch headers from the input at the dead letter's offset.
 
 ## How it showed
 Each was seen on real processes.
@@ -19,8 +19,11 @@ Each was seen on real processes.
 5. The API has no way to say it.
 
 ## Fix
-Nothing has been tried yet. Create topics only after vetting, and inputs only on the cluster's own broker. Answer 400 for a job with no view, and point to `--state`. Carry headers in `Records`. Tombstones would be a new feature.
+Item 3 is fixed: a read of a job with no view gets a 400 that points to `--state`. Item 5 would be a new feature, and is among the README's limits.
+
+The others have not been tried. A new worker needs its topics before it can ask to be vetted, so item 1 means either joining first or deleting topics again, and deleting on somebody else's Kafka is worse than the bug.
+Item 2 needs a way to ask for an input to be created, since the benchmarks and many tests rely on that. Item 4 means carrying headers in `Records`, and binary header values in the journal.
 
 ## Test
-Four tests of `LocalClusterBugsIT` are expected to fail: `aRefusedUpgradeCreatesNoTopic`, `upDoesNotCreateAMisspeltInputOnSomebodyElsesKafka`, `aJobWithNoViewDoesNotTellAReaderToTryAgain`
-and `aDeadLetterKeepsItsRecordsHeaders`. The tombstone has none, since there is no call yet whose right behaviour a test could state.
+`LocalClusterBugsIT.aJobWithNoViewDoesNotTellAReaderToTryAgain` was an expected failure before its fix. Three tests of that class still are: `aRefusedUpgradeCreatesNoTopic`, `upDoesNotCreateAMisspeltInputOnSomebodyElsesKafka`
+and `aDeadLetterKeepsItsRecordsHeaders`.

@@ -1,6 +1,6 @@
 # K47. A stolen key cannot be revoked, and handshakes share a thread with heartbeats
 
-**Open.** Rank 3, security hole. The holder of a stolen node key keeps its open connections after the authority is replaced, and a flood of handshakes on `--listen` may get healthy workers fenced. Restart every node after replacing the authority, and put a firewall before that port.
+**Open.** Rank 3, security hole. Handshakes share a thread with heartbeats, so a flood of them on `--listen` may get healthy workers fenced, though none has in tests. Put a firewall before that port.
 
 ## How it showed
 Both were found by reading. A test now confirms the first: a node hears a message over an old connection after it has stopped trusting that peer's authority.
@@ -11,8 +11,11 @@ A certificate is checked only in the handshake, and `MutualTls.renew` leaves con
 Handshakes run on the transport's one I/O thread.
 
 ## Fix
-Nothing has been tried yet. On a renewal, close only the connections whose certificate is no longer trusted, and read a revocation list. Move handshakes to other threads, and limit their rate.
+The first half is fixed. When an authority is removed, a node closes the connections whose peer it no longer trusts. So that this hits no sound node, a node whose own certificate comes from another authority first closes the connections that it dialled,
+which its peers do not take for a death, and dials again. That costs a round of handshakes, and can lose the messages that were queued just then. A node of an older build does not dial again, and may be fenced once at the last step.
+
+Revocation lists are still not read; replacing the authority is the way to shut out a key. Nothing has been tried for the flood, which is unproved. The direction is to move handshakes to other threads, and to limit their rate.
 
 ## Test
-`MutualTlsTest.theHolderOfAStolenKeyIsNotHeardOnceItsAuthorityIsRemoved` is expected to fail. The test before it requires the present behaviour, so a fix must give that one both authorities.
-The flood has no test, since whether it fences anybody depends on the machine.
+`MutualTlsTest.theHolderOfAStolenKeyIsNotHeardOnceItsAuthorityIsRemoved`, which was an expected failure before the fix, and `aChangeOfAuthorityInThreeStepsLooksLikeNobodysDeath`.
+`aRenewalAdmitsTheNewAuthorityAndLeavesOpenConnectionsAlone` now keeps the old authority beside the new, as the documented steps do. The flood has no test, since whether it fences anybody depends on the machine.

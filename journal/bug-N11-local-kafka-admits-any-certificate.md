@@ -1,6 +1,6 @@
 # N11. The Kafka of `up --secrets` admits any certificate of the authority
 
-**Open.** Rank 3, security hole. The Kafka of `up --secrets` lets any certificate of the same authority read the journal and write events, and goes on with its old certificates after a renewal. Give a local cluster an authority of its own, as `tidewater certs` does, and run `down` and `up` after a renewal.
+**Fixed.** Rank 3, security hole.
 
 ## How it showed
 A certificate for `printer.example` from the same authority read the journal, and wrote an event that the job counted. After the documented three steps to change the authority, a new worker
@@ -10,7 +10,9 @@ exited with "SSL handshake failed", and the certificate of the removed authority
 `BrokerTls` sets `ssl.client.auth=required` with no check of the member name, and the broker reads its files only at its start.
 
 ## Fix
-Nothing has been tried yet. Make the broker check the member name, with a principal builder or a trust manager. Reload its stores when the files change, or have `status` ask for `down` and `up`.
+The broker of `up --secrets` serves only certificates with its own member name (`MembersOnly`), and builds each new connection from the secrets as they are then (`MemberEngines`), at the cost of reading three small files.
+
+Connections that are open stay open. Nodes read their settings for Kafka only at their start, as with any Kafka, so once the old authority is removed they cannot open new connections to it until `down` and `up`. A cluster that is running gets the fix at its next `down` and `up`.
 
 ## Test
-`LocalClusterBugsIT.itsKafkaTurnsAwayACertificateWithoutTheMemberName` is expected to fail. The renewal has no test yet.
+`LocalClusterBugsIT.itsKafkaTurnsAwayACertificateWithoutTheMemberName`, which was an expected failure before the fix, and `itsKafkaFollowsAChangeOfAuthority`.

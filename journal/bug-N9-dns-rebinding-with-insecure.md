@@ -1,6 +1,6 @@
 # N9. With `--insecure`, a web page can read keys and rescale
 
-**Open.** Rank 3, security hole. A web page in a browser that can reach a node with `--insecure` can read keys and give orders, by pointing its own name at that node. Use `--secrets` for any node beyond loopback.
+**Fixed.** Rank 3, security hole.
 
 ## How it showed
 A node had `--insecure --http 0.0.0.0:PORT`. With `Host` and `Origin` both `evil.example:PORT`, as a browser sends them after DNS rebinding, a read and a rescale were answered with 200. A node on loopback gave 403.
@@ -9,7 +9,7 @@ A node had `--insecure --http 0.0.0.0:PORT`. With `Host` and `Origin` both `evil
 `Defences.raise` uses `OtherOrigins.underAnyName()` there. Its reason, that a renamed page has no token, holds only with `--secrets`.
 
 ## Fix
-Nothing has been tried yet. Without secrets, answer only to addresses, `localhost`, the hosts of `--http` and `--advertise`, and names that an option lists.
+Without secrets, a node answers only to addresses, `localhost`, and the names in `--http`, `--advertise` and the new `--http-name`. Whoever reaches an `--insecure` node by another name, such as a load balancer's, must now list it.
 
 ## Test
-`DefencesTest.aTrustedNetworkDoesNotLetInAPageWhoseNameWasRebound` is expected to fail.
+`DefencesTest.aTrustedNetworkDoesNotLetInAPageWhoseNameWasRebound`, which was an expected failure before the fix, and `aTrustedNetworkMayUseTheNamesThatTheNodeIsToldOf`.

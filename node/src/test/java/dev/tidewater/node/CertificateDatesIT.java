@@ -3,7 +3,6 @@ package dev.tidewater.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.node.security.DevelopmentSecrets;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -26,8 +25,7 @@ class CertificateDatesIT {
     void aNodePastItsCertificatesDatesWaitsToo() {
         String output = firstWordsWith(Instant.now().minusSeconds(60));
 
-        KnownBug.expectFailure(
-                "K48", "must be in date", () -> assertThat(output).contains("Waiting"));
+        assertThat(output).contains("Waiting");
     }
 
     private String firstWordsWith(Instant expiry) {

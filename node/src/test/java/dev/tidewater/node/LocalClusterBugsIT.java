@@ -36,6 +36,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -142,10 +143,7 @@ class LocalClusterBugsIT {
         Identity printer = authority.issue(List.of("printer.example"), NEXT_MONTH);
         assertThat(topicsSeenBy(member)).contains("lines");
 
-        KnownBug.expectFailure(
-                "N11",
-                "Expecting code to raise a throwable",
-                () -> assertThatThrownBy(() -> topicsSeenBy(printer)).isInstanceOf(ExecutionException.class));
+        assertThatThrownBy(() -> topicsSeenBy(printer, Duration.ofSeconds(8))).isInstanceOf(ExecutionException.class);
     }
 
     @Test
@@ -155,7 +153,7 @@ class LocalClusterBugsIT {
         int code = get.exitCode();
         assertThat(get.output()).contains("view");
 
-        KnownBug.expectFailure("K22", "but was: 5", () -> assertThat(code).isOne());
+        assertThat(code).isOne();
     }
 
     @Test
@@ -281,6 +279,22 @@ class LocalClusterBugsIT {
         KnownBug.expectFailure("K22", "but found", () -> assertThat(topics).doesNotContain("more-lines"));
     }
 
+    @Test
+    @Order(6)
+    void itsKafkaFollowsAChangeOfAuthority() throws Exception {
+        Identity next = new Authority(NEXT_MONTH)
+                .issue(List.of("dev" + Membership.SUFFIX, "localhost", "127.0.0.1"), NEXT_MONTH);
+        Path secrets = directory.resolve("secrets");
+
+        Files.writeString(secrets.resolve(Secrets.AUTHORITIES), Pem.of(next.authorities()));
+        Files.writeString(secrets.resolve(Secrets.CHAIN), Pem.of(next.chain()));
+        Files.writeString(secrets.resolve(Secrets.KEY), Pem.of(next.key()));
+
+        assertThat(topicsSeenBy(next)).contains("lines");
+        Identity thief = new Identity(member.key(), member.chain(), next.authorities());
+        assertThatThrownBy(() -> topicsSeenBy(thief, Duration.ofSeconds(8))).isInstanceOf(ExecutionException.class);
+    }
+
     /** The script is given the whole command as its arguments. */
     private static Run inShell(String script, String name, String... options) {
         Stream<Object> command =
@@ -349,8 +363,15 @@ class LocalClusterBugsIT {
     }
 
     private static Set<String> topicsSeenBy(Identity identity) throws Exception {
+        return topicsSeenBy(identity, Duration.ofMinutes(1));
+    }
+
+    /** Kafka's client takes a closed connection for a passing fault, and tries until its time is up. */
+    private static Set<String> topicsSeenBy(Identity identity, Duration patience) throws Exception {
         try (Admin admin = Admin.create(as(identity))) {
-            return admin.listTopics().names().get();
+            return admin.listTopics(new ListTopicsOptions().timeoutMs((int) patience.toMillis()))
+                    .names()
+                    .get();
         }
     }
 

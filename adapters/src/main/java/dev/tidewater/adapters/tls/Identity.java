@@ -10,6 +10,7 @@ import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.KeyManagerFactory;
 
@@ -49,6 +50,22 @@ public record Identity(PrivateKey key, List<X509Certificate> chain, List<X509Cer
         KeyManagerFactory factory = KeyManagerFactory.getInstance("SunX509");
         factory.init(store, noPassword);
         return factory.getKeyManagers();
+    }
+
+    /** The one among the authorities that has signed this chain. */
+    public Optional<X509Certificate> issuer() {
+        return authorities.stream()
+                .filter(authority -> chain.stream().anyMatch(link -> isSignedBy(link, authority)))
+                .findFirst();
+    }
+
+    private static boolean isSignedBy(X509Certificate certificate, X509Certificate authority) {
+        try {
+            certificate.verify(authority.getPublicKey());
+            return true;
+        } catch (GeneralSecurityException _) {
+            return false;
+        }
     }
 
     public Instant expiry() {

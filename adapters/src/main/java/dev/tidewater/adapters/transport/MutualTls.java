@@ -3,12 +3,25 @@ package dev.tidewater.adapters.transport;
 import dev.tidewater.adapters.tls.Identity;
 import dev.tidewater.adapters.tls.Membership;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.Future;
+import java.io.IOException;
 import java.security.GeneralSecurityException;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +37,8 @@ public final class MutualTls {
 
     private record Contexts(SslContext dialling, SslContext accepting) {}
 
+    private final Map<Channel, SslHandler> open = new ConcurrentHashMap<>();
+    private volatile Identity current;
     private volatile Contexts contexts;
 
     public MutualTls(Identity identity) throws GeneralSecurityException {
@@ -33,11 +48,53 @@ public final class MutualTls {
                     String.valueOf(OpenSsl.unavailabilityCause()));
         }
         contexts = contextsOf(identity);
+        current = identity;
     }
 
-    /** Connections that are open stay open, since closing one would tell its peer that this node had died. */
+    /**
+     * Closing an accepted connection tells its peer that this node has died, so that is done only when the peer's authority
+     * is removed. A node that gets a certificate from another authority dials again, and so is not among those peers.
+     */
     public void renew(Identity identity) throws GeneralSecurityException {
+        boolean trustsFewer = !identity.authorities().containsAll(current.authorities());
+        boolean hasOtherIssuer = !identity.issuer().equals(current.issuer());
+        Membership membership = identity.membership();
         contexts = contextsOf(identity);
+        current = identity;
+        if (!trustsFewer && !hasOtherIssuer) {
+            return;
+        }
+        List<Future<?>> reviews = new ArrayList<>();
+        open.forEach((channel, handler) -> reviews.add(channel.eventLoop().submit(() -> {
+            var _ = handler.handshakeFuture().addListener(handshake -> {
+                SSLEngine engine = handler.engine();
+                if (handshake.isSuccess()
+                        && ((hasOtherIssuer && engine.getUseClientMode())
+                                || (trustsFewer && !isPeerAmong(membership, engine)))) {
+                    // Either end closes on this, and does not take it for the peer's doing.
+                    channel.pipeline().fireExceptionCaught(new IOException("the authority has changed"));
+                }
+            });
+        })));
+        reviews.forEach(Future::awaitUninterruptibly);
+    }
+
+    /** The connection is then reviewed at each renewal, until it is closed. */
+    void secure(Channel channel, BiFunction<MutualTls, ByteBufAllocator, SslHandler> end) {
+        SslHandler handler = end.apply(this, channel.alloc());
+        open.put(channel, handler);
+        var _ = channel.closeFuture().addListener(_ -> open.remove(channel));
+        channel.pipeline().addLast(handler);
+    }
+
+    private static boolean isPeerAmong(Membership membership, SSLEngine engine) {
+        try {
+            Certificate[] chain = engine.getSession().getPeerCertificates();
+            membership.checkClientTrusted(Arrays.copyOf(chain, chain.length, X509Certificate[].class), "");
+            return true;
+        } catch (SSLException | CertificateException _) {
+            return false;
+        }
     }
 
     SslHandler dialling(ByteBufAllocator allocator) {

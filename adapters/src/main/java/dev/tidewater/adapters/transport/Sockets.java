@@ -24,6 +24,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.Errors;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -173,12 +174,12 @@ final class Sockets implements AutoCloseable {
     }
 
     private ChannelHandler pipeline(
-            BiFunction<MutualTls, ByteBufAllocator, ChannelHandler> end, Supplier<ChannelHandler> handlers) {
+            BiFunction<MutualTls, ByteBufAllocator, SslHandler> end, Supplier<ChannelHandler> handlers) {
         return new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
                 tune(channel.config());
-                tls.ifPresent(secured -> channel.pipeline().addLast(end.apply(secured, channel.alloc())));
+                tls.ifPresent(secured -> secured.secure(channel, end));
                 channel.pipeline().addLast(handlers.get());
             }
         };

@@ -6,7 +6,6 @@ import static org.awaitility.Awaitility.await;
 import dev.tidewater.adapters.tls.Authority;
 import dev.tidewater.adapters.tls.Identity;
 import dev.tidewater.adapters.tls.Membership;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Network.Lane;
 import java.io.IOException;
@@ -126,7 +125,7 @@ class MutualTlsTest extends NetworkContract {
         old.send(node, Lane.URGENT, new byte[] {1});
         node.next();
 
-        renewed.renew(next);
+        renewed.renew(trusting(next, member));
 
         new Node(0, Optional.of(new MutualTls(next))).send(node, Lane.URGENT, new byte[] {2});
         assertThat(node.next()).isEqualTo(new byte[] {2});
@@ -148,12 +147,33 @@ class MutualTlsTest extends NetworkContract {
         await().atMost(Duration.ofSeconds(50)).until(() -> !node.mail.isEmpty() || !thief.mail.isEmpty());
         List.copyOf(node.mail).forEach(Runnable::run);
 
-        KnownBug.expectFailure(
-                "K47",
-                "Expecting empty but was: [[2]]",
-                () -> assertThat(node.heard)
-                        .filteredOn(byte[].class::isInstance)
-                        .isEmpty());
+        assertThat(node.heard).filteredOn(byte[].class::isInstance).isEmpty();
+    }
+
+    @Test
+    void aChangeOfAuthorityInThreeStepsLooksLikeNobodysDeath() throws Exception {
+        Identity next = new Authority(TOMORROW).issue(NAME, TOMORROW);
+        List<MutualTls> ends = List.of(new MutualTls(member), new MutualTls(member));
+        Node one = new Node(0, Optional.of(ends.getFirst()));
+        Node other = new Node(0, Optional.of(ends.getLast()));
+
+        for (Identity step : List.of(member, trusting(member, next), trusting(next, member), next)) {
+            for (MutualTls end : ends) {
+                end.renew(step);
+                one.send(other, Lane.URGENT, new byte[] {1});
+                assertThat(other.next()).isEqualTo(new byte[] {1});
+                other.send(one, Lane.URGENT, new byte[] {2});
+                assertThat(one.next()).isEqualTo(new byte[] {2});
+            }
+        }
+    }
+
+    private static Identity trusting(Identity own, Identity too) {
+        return new Identity(
+                own.key(),
+                own.chain(),
+                Stream.concat(own.authorities().stream(), too.authorities().stream())
+                        .toList());
     }
 
     /** The sender's socket fills only if TLS stops reading too, rather than decrypting into a queue of its own. */

@@ -68,6 +68,6 @@ final class NodeOptions {
                 listen,
                 http,
                 host,
-                security.toProtection());
+                security.toProtection(host));
     }
 }

@@ -3,7 +3,9 @@ package dev.tidewater.node.cli;
 import dev.tidewater.node.security.Protection;
 import dev.tidewater.node.security.Secrets;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -21,8 +23,18 @@ final class SecurityOptions {
     @Option(names = "--kafka-config", paramLabel = "FILE", description = KAFKA_CONFIG)
     private @Nullable Path kafkaConfig;
 
-    Protection toProtection() {
+    @Option(
+            names = "--http-name",
+            paramLabel = "HOST",
+            split = ",",
+            description = "Another name that the API answers to without --secrets.")
+    private List<String> httpNames = List.of();
+
+    Protection toProtection(String advertisedHost) {
         return new Protection(
-                Optional.ofNullable(secrets).map(Secrets::new), insecure, Optional.ofNullable(kafkaConfig));
+                Optional.ofNullable(secrets).map(Secrets::new),
+                insecure,
+                Optional.ofNullable(kafkaConfig),
+                Stream.concat(Stream.of(advertisedHost), httpNames.stream()).toList());
     }
 }

@@ -23,6 +23,9 @@ record BrokerTls(Secrets secrets) {
         settings.setProperty("listener.security.protocol.map", "SSL:SSL,CONTROLLER:SSL");
         settings.setProperty("inter.broker.listener.name", "SSL");
         settings.setProperty("ssl.client.auth", "required");
+        settings.setProperty("principal.builder.class", "dev.tidewater.broker.MembersOnly");
+        settings.setProperty("ssl.engine.factory.class", "dev.tidewater.broker.MemberEngines");
+        settings.setProperty("tidewater.secrets", secrets.directory().toString());
         return settings.stringPropertyNames().stream()
                 .sorted()
                 .map(name -> "--set=" + name + "=" + settings.getProperty(name))

@@ -4,7 +4,9 @@ import dev.tidewater.adapters.transport.MutualTls;
 import dev.tidewater.node.http.Guard;
 import dev.tidewater.node.problem.ProblemException;
 import dev.tidewater.node.setup.Endpoint;
+import java.time.Duration;
 import java.util.Optional;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,6 +19,7 @@ import org.slf4j.LoggerFactory;
  */
 public record Defences(Optional<MutualTls> peers, Optional<SSLContext> https, Guard guard) {
     private static final Logger LOG = LoggerFactory.getLogger(Defences.class);
+    private static final Duration BETWEEN_LOOKS_AT_THE_DATES = Duration.ofSeconds(5);
 
     /** Throws if a port would be open to other machines by oversight. */
     public static Defences raise(Protection protection, Endpoint listen, Endpoint http) {
@@ -26,13 +29,15 @@ public record Defences(Optional<MutualTls> peers, Optional<SSLContext> https, Gu
             if (insecure) {
                 throw new ProblemException("--secrets and --insecure contradict each other; give one");
             }
+            awaitDates(secrets.get());
             Keyring keyring = new Keyring(secrets.get());
             keyring.keepRereading();
             return with(keyring);
         }
         checkExposure("--listen", listen, insecure, "read and change the job's state");
         checkExposure("--http", http, insecure, "read keys and rescale the job");
-        Guard guard = isLoopback(http) ? OtherOrigins.underTheName(http.host()) : OtherOrigins.underAnyName();
+        Guard guard = OtherOrigins.underTheNames(Stream.concat(Stream.of(http.host()), protection.httpNames().stream())
+                .toList());
         return new Defences(Optional.empty(), Optional.empty(), guard);
     }
 
@@ -41,6 +46,19 @@ public record Defences(Optional<MutualTls> peers, Optional<SSLContext> https, Gu
         Guard both = (request, access) ->
                 origins.refusal(request, access).or(() -> keyring.tokens().refusal(request, access));
         return new Defences(Optional.of(keyring.peers()), Optional.of(keyring.https()), both);
+    }
+
+    /** A machine may start its services before it has set its clock. */
+    private static void awaitDates(Secrets secrets) {
+        for (Optional<String> why = secrets.untimeliness(); why.isPresent(); why = secrets.untimeliness()) {
+            LOG.warn("Waiting: {}", why.get());
+            try {
+                Thread.sleep(BETWEEN_LOOKS_AT_THE_DATES);
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new ProblemException(why.get(), e);
+            }
+        }
     }
 
     private static void checkExposure(String option, Endpoint endpoint, boolean insecure, String harm) {

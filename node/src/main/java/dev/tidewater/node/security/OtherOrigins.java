@@ -7,6 +7,7 @@ import dev.tidewater.node.http.Guard;
 import dev.tidewater.node.http.Request;
 import dev.tidewater.node.http.Response;
 import dev.tidewater.node.http.Route;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
@@ -17,7 +18,7 @@ import java.util.function.Predicate;
  * on it too. Each check stops one way in that the others miss:
  *
  * <ul>
- *   <li>{@code Host}: a page whose own name has been pointed at 127.0.0.1 is, to the browser, of the node's origin.
+ *   <li>{@code Host}: a page whose own name has been pointed at the node is, to the browser, of the node's origin.
  *   <li>{@code Origin}: a script or a form on another site.
  *   <li>{@code Sec-Fetch-Site}: an image or a script tag, which sends no origin but learns whether a key exists.
  *   <li>{@code Content-Type}: a form in a browser that sends neither header. No form can send JSON, and a script needs a
@@ -33,22 +34,23 @@ final class OtherOrigins implements Guard {
         this.isOwnName = isOwnName;
     }
 
-    /** For a node that cannot know its names. A renamed page has no token, and no certificate for its name. */
+    /** For a node with secrets. A renamed page has no token, and no certificate for its name. */
     static OtherOrigins underAnyName() {
         return new OtherOrigins(_ -> true);
     }
 
     /** Also answers to {@code localhost} and to addresses, which nobody can point elsewhere. */
-    static OtherOrigins underTheName(String host) {
-        return new OtherOrigins(
-                name -> name.equalsIgnoreCase(host) || name.matches("(?i)localhost|[0-9.]+|\\[[0-9a-f:.]+]"));
+    static OtherOrigins underTheNames(List<String> hosts) {
+        return new OtherOrigins(name -> hosts.stream().anyMatch(name::equalsIgnoreCase)
+                || name.matches("(?i)localhost|[0-9.]+|\\[[0-9a-f:.]+]"));
     }
 
     @Override
     public Optional<Response> refusal(Request request, Route.Access access) {
         String host = request.header("Host").orElse("localhost");
         if (!isOwnName.test(host.replaceFirst(":[0-9]*$", ""))) {
-            return forbidden("this node is on loopback, and answers only to localhost or an IP address");
+            return forbidden(
+                    "without --secrets, a node answers only to an IP address, localhost, and the names in --http, --advertise and --http-name");
         }
         if (request.header("Origin").filter(origin -> !isOf(origin, host)).isPresent()) {
             return forbidden("a page from another origin may not use this API");

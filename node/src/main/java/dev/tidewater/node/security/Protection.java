@@ -1,6 +1,7 @@
 package dev.tidewater.node.security;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -8,5 +9,11 @@ import java.util.Optional;
  *
  * @param insecure whether it may listen beyond loopback without secrets
  * @param kafkaConfig see {@link KafkaAccess}
+ * @param httpNames the names by which callers may know its API when it has no secrets, besides the one that it listens at
  */
-public record Protection(Optional<Secrets> secrets, boolean insecure, Optional<Path> kafkaConfig) {}
+public record Protection(
+        Optional<Secrets> secrets, boolean insecure, Optional<Path> kafkaConfig, List<String> httpNames) {
+    public Protection(Optional<Secrets> secrets, boolean insecure, Optional<Path> kafkaConfig) {
+        this(secrets, insecure, kafkaConfig, List.of());
+    }
+}

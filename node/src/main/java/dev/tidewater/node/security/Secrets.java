@@ -10,8 +10,11 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The directory that {@code --secrets} names. Its certificate files are named as Kubernetes and cert-manager name them. */
@@ -33,6 +36,23 @@ public record Secrets(Path directory) {
     public void check() {
         identity();
         Tokens.of(this);
+    }
+
+    /** Says so if this machine's clock is outside the certificate's dates, which time or a renewal may mend. */
+    Optional<String> untimeliness() {
+        X509Certificate own = read(CHAIN, Pem::certificates).getFirst();
+        try {
+            own.checkValidity();
+            return Optional.empty();
+        } catch (CertificateException _) {
+            return Optional.of(
+                    "%s is valid from %s until %s, and this machine's clock says %s; renew it, or set the clock"
+                            .formatted(
+                                    directory.resolve(CHAIN),
+                                    own.getNotBefore().toInstant(),
+                                    own.getNotAfter().toInstant(),
+                                    Instant.now()));
+        }
     }
 
     Identity identity() {

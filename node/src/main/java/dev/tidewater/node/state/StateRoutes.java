@@ -61,6 +61,10 @@ public final class StateRoutes {
      * @param isTyped whether a number is given in decimal
      */
     public static byte[] keyOfView(Job job, byte[] given, boolean isTyped) {
+        if (job.stages().stream().allMatch(stage -> stage.view() == null)) {
+            throw new IllegalArgumentException(
+                    "this job has no view; read a state by its name, with 'get --state NAME' or /v1/state");
+        }
         Stage<?, ?> stage = job.stages().get(Layout.stageNamed(job, "").orElseThrow());
         if (isTyped) {
             return KeyText.toKeyOfView(stage, given);

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.adapters.tls.Membership;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.node.http.ApiServer;
 import dev.tidewater.node.http.Response;
 import dev.tidewater.node.http.Route;
@@ -95,7 +94,20 @@ class DefencesTest {
 
         String answer = send("POST /operate", JSON, "Host: evil.example:8", "Origin: http://evil.example:8");
 
-        KnownBug.expectFailure("N9", "HTTP/1.1 200", () -> assertThat(answer).startsWith("HTTP/1.1 403"));
+        assertThat(answer).startsWith("HTTP/1.1 403");
+    }
+
+    @Test
+    void aTrustedNetworkMayUseTheNamesThatTheNodeIsToldOf() throws IOException {
+        serve(Defences.raise(
+                new Protection(Optional.empty(), true, Optional.empty(), List.of("ctl-1.example")),
+                EVERYWHERE,
+                EVERYWHERE));
+
+        assertThat(send("GET /read", "Host: CTL-1.example:8")).startsWith("HTTP/1.1 200");
+        assertThat(send("GET /read", "Host: ctl-2.example:8"))
+                .startsWith("HTTP/1.1 403")
+                .contains("--http-name");
     }
 
     @Test
