@@ -1,17 +1,25 @@
-# K32. A savepoint's objects can be deleted with no warning
+# K32. A savepoint's objects could be deleted with no warning
 
-**Open.** Rank 2, lost data. Nothing warns you when somebody else deletes a savepoint's manifest or all its objects, and on a store whose listings lag, a savepoint can be deleted just as a job starts from it. Check `savepoint list` regularly, keep lifecycle rules away from the store, and mount NFS with `noac` and `lookupcache=none`.
+**Fixed.** Rank 2, lost data.
 
 ## How it showed
-It was found by reading, and the simulator confirms the first half: ten minutes after a savepoint lost a run, its job had no problem.
+It was found by reading, and the simulator confirmed the first half: ten minutes after a savepoint had lost a run, its manifest or all its objects, its job had no problem.
+The second half is that on a store whose listings lag, a savepoint could be deleted just as a job started from it.
 
 ## Cause
-The leader audits only its job's own runs. A claim and a deletion rely on each seeing the other's mark in a listing.
+The leader audited only its job's own runs. A claim and a deletion rely on each seeing the other's mark in a listing.
 
 ## Fix
-It is partly fixed. Every 60 collection intervals the leader reads the store's manifests, and `status` names a savepoint of its job that lacks a run, until that is mended or deleted. A job that has never taken a savepoint does not look.
+Every 60 collection intervals the leader reads the store's manifests, and `status` names a savepoint of its job that lacks a run, until that is mended or deleted. A job that has never taken a savepoint does not look.
+A deletion now leaves a tombstone, so `status` also names a savepoint that has gone without one. `savepoint delete --force` writes the tombstone for it.
 
-A savepoint that has vanished whole looks like one that `savepoint delete --store` has removed, so a deletion would have to leave a trace. Nothing has been tried for listings that lag. A node could test its store at the start, by writing, listing and deleting.
+A claim and a deletion each trust a listing only if it has their own mark. Such a listing is no older than that mark, so at least one of the two sees the other's.
+
+What it cost: an empty object stays for each deleted savepoint, and the control log's record of a savepoint has one more field. One that is deleted with an older build's command line is reported as gone.
+
+What it does not cover: the control log remembers the last 16 savepoints. An older one, or one that an older build took, is missed only if the present leader has seen it. A store whose listings show a later write
+before an earlier one can still hide a claim. Nobody watches the savepoints of a job that does not run.
 
 ## Test
-`StoredStateTest.aSavepointThatLosesARunIsReportedUnasked` failed before the fix. `aSavepointThatVanishesWholeIsReportedUnasked` is expected to fail. A store whose listings lag has no test.
+`StoredStateTest.aSavepointThatLosesARunIsReportedUnasked` and `aSavepointThatVanishesWholeIsReportedUnasked` failed before the fix, and `aSavepointThatLosesItsManifestIsReportedByTheNextLeader` is new.
+`CatalogTest` has a deletion and a claim whose listings lag.

@@ -1,15 +1,24 @@
-# K5. Damage in the store goes unseen, and a restart destroys the last good copy
+# K5. Damage in the store went unseen, and a restart destroyed the last good copy
 
-**Open.** Rank 2, lost data. Bytes that change in a stored object are not noticed until it is needed, when a restarted worker has given up its own good copy, and a damaged savepoint is listed as complete. Use a store that keeps checksums, such as S3, and export each savepoint that you rely on, which reads all of it.
+**Fixed.** Rank 2, lost data.
 
 ## How it showed
 On real processes, four bytes of a run were changed in the store. The job stayed healthy. Its worker was restarted with a disk that had a good copy, and the range was then blocked for good: "damaged and no good copy is left". No wrong answer was given.
+A damaged savepoint was listed as complete.
 
 ## Cause
-`StoreAudit` and `Catalog` compare only lengths. A new term copies a run from the store over its own leftover, and `Repairs` is told only of runs that are missing or short.
+`StoreAudit` and `Catalog` compared only lengths. A new term copied a run from the store over its own leftover, and `Repairs` was told only of runs that were missing or short.
 
 ## Fix
-Nothing has been tried yet. Try an intact leftover before the store, and keep it until the store's copy has been read whole. Upload a good copy when a read finds a bad one. Scrub runs and savepoints slowly, or compare the store's own checksums.
+- Each worker's `Scrubber` reads its runs in the store, and reports a block that fails its checksum. The leader names it in `status` and tells all workers, and one that has a good copy uploads it again. The scrubber reads the disk's copies too.
+- A new term uses a leftover that is intact, and so writes nothing over it. It keeps all leftovers until every range has an owner that has read its inherited runs in the store, and no damage stands. A disk that has refused a write gives them up sooner.
+- The leader reads its job's savepoints in the same way. It leaves a note that names a bad block, and whoever looks at that savepoint reads the block again. So the savepoint is unreadable until the object is restored.
+
+What it cost: a worker reads at most 0.5 MiB/s from the store, in at most one request a second, and no run twice within 60 collection intervals. After a move or a failover it reads what it has inherited once, at up to 4 MiB/s and eight requests a second,
+but not that fast while state is still arriving. A leader reads savepoints at up to 1 MiB/s and two requests a second. All of that runs in the pool for upkeep, and unpacks no data. A restarted worker's disk holds its old files for longer. Reports and one notice have a new field.
+
+What it does not cover: a round takes about 35 minutes for each GiB of a worker, and as long again for its disk. Damage that comes after the last reading is lost state if the only good disk goes before the next. A savepoint has no second copy, so it is
+only reported, and only while its job runs. Reads that fail, as of an archived object, are not taken for damage.
 
 ## Test
-Two tests of `StoredStateTest`, in the simulator, are expected to fail: `aWorkerThatRestartsKeepsItsGoodCopyOfARunThatIsDamagedInTheStore` and `aDamagedSavepointIsNotCalledComplete`.
+In `StoredStateTest`, `aWorkerThatRestartsKeepsItsGoodCopyOfARunThatIsDamagedInTheStore` and `aDamagedSavepointIsNotCalledComplete` were expected to fail, and pass. Four more tests there have damage with no restart, just before one, under a failover, and on a disk.

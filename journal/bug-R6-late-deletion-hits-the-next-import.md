@@ -1,15 +1,16 @@
-# R6. A late request of a deletion destroys the next import of that id
+# R6. A late request of a deletion destroyed the next import of that id
 
-**Open.** Rank 2, lost data. A request of `savepoint delete` that the store carries out late can destroy a savepoint that has since been imported under the same `--id`. Give each import a new id.
+**Fixed.** Rank 2, lost data.
 
 ## How it showed
 On real processes and S3, one `DELETE` of a manifest was answered with 504, and carried out 25 s later. By then the id had been imported again and was complete. It turned incomplete.
 
 ## Cause
-A savepoint that a job takes has a random id, but `--id` lets an import use the names of a deleted one again.
+A savepoint that a job takes has a random id, but `--id` let an import use the names of a deleted one again.
 
 ## Fix
-Nothing has been tried yet. Leave a tombstone, and refuse an `--id` that has been deleted.
+A deletion leaves a tombstone before it deletes anything, and an import refuses an `--id` that has one, both when it begins and when its shards are joined.
+So an import that is given up with `savepoint delete --force` needs a new id. A deletion by an older build leaves no tombstone.
 
 ## Test
-`ImportTest.aLateRequestOfADeletionDoesNotHarmTheNextImport` is expected to fail.
+`ImportTest.aLateRequestOfADeletionDoesNotHarmTheNextImport` was expected to fail. It now checks the refusal, and that another id works.

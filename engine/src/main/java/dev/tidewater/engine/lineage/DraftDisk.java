@@ -27,6 +27,8 @@ final class DraftDisk implements Disk {
     private final Pace pace;
     private final Map<String, Checked> drafts = Collections.synchronizedMap(new HashMap<>());
 
+    private volatile boolean refused;
+
     DraftDisk(Disk disk, Pace pace) {
         this.pace = pace;
         this.disk = disk;
@@ -53,7 +55,17 @@ final class DraftDisk implements Disk {
         if (file != null) {
             file.remember(new Piece(position, length, checksum(bytes, length)));
         }
-        disk.write(name, position, bytes, length);
+        try {
+            disk.write(name, position, bytes, length);
+        } catch (IOException e) {
+            refused = true;
+            throw e;
+        }
+    }
+
+    /** Whether a write has ever failed, as on a full disk. */
+    boolean hasRefused() {
+        return refused;
     }
 
     @Override

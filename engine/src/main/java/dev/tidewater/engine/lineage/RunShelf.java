@@ -32,6 +32,7 @@ public final class RunShelf {
     private final Set<String> deleting = new HashSet<>();
     private final TreeSet<Long> unsettled = new TreeSet<>();
     private final Set<String> toRewrite = new HashSet<>();
+    private final Set<String> leftovers = new TreeSet<>();
     private long nextNumber;
     private boolean detachesSavepoint;
     private boolean closed;
@@ -92,6 +93,20 @@ public final class RunShelf {
     /** The runs that the store has lost, and of which this disk has only a part. Each range writes its part as a new run. */
     public Set<String> toRewrite() {
         return toRewrite;
+    }
+
+    /** The files of earlier terms that are still kept. Any part of one may be missing or damaged. */
+    public Set<String> leftovers() {
+        return leftovers;
+    }
+
+    /** Writes a piece of a run that is being copied here. It blocks. */
+    public void write(String name, long position, byte[] bytes) throws IOException {
+        disk.write(name, position, bytes, bytes.length);
+    }
+
+    public boolean mayBeFull() {
+        return disk.hasRefused();
     }
 
     /** From now on a savepoint's runs are rewritten as soon as they are here. Until then they wait for an ordinary merge. */

@@ -11,6 +11,7 @@ import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.run.Family;
 import dev.tidewater.engine.run.Layer;
+import dev.tidewater.engine.run.RunCheck;
 import dev.tidewater.engine.run.RunFiles;
 import dev.tidewater.engine.run.RunFiles.Extent;
 import java.io.IOException;
@@ -27,7 +28,7 @@ import java.util.stream.Stream;
 
 /**
  * Copies to this disk the runs of a lineage that it lacks, values first and newest first, and of each only the pieces that the range
- * needs. Every piece comes from an earlier owner if one will give it, and from the store if not. The same work replaces
+ * needs. Every piece comes from an earlier owner if one will give it, and from the store if not, unless an earlier term has left the layer here intact. The same work replaces
  * a local file that has turned out to be damaged.
  */
 final class RunCopy {
@@ -41,6 +42,8 @@ final class RunCopy {
 
     /** A request to the store costs about as much as a chunk's bytes do. */
     private static final int CHUNKS_PER_LARGE_PIECE = 4;
+
+    private static final int STEPS_PER_TASK = 16;
 
     private final Facilities facilities;
     private final Sources sources;
@@ -164,6 +167,41 @@ final class RunCopy {
 
         void start() {
             facilities.shelf().hold(name);
+            if (facilities.shelf().leftovers().contains(name) && !copied.contains(layer)) {
+                tryLeftover(new RunCheck(layer, facilities.ports().disk()::read));
+            } else {
+                fetch();
+            }
+        }
+
+        /** An earlier term's file may be the last good copy, which no other must be written over. */
+        private void tryLeftover(RunCheck check) {
+            Tasks.Task<Boolean> task = () -> {
+                for (int step = 0; step < STEPS_PER_TASK && !check.isDone(); step++) {
+                    if (check.step().isPresent()) {
+                        return false;
+                    }
+                }
+                return true;
+            };
+            facilities.ports().tasks().submit(kindOfTask(), task, result -> {
+                if (ended || !isInLineage(layer)) {
+                    end();
+                } else if (!result.equals(new Result.Ok<>(true))) {
+                    fetch();
+                } else if (check.isDone()) {
+                    finish();
+                } else {
+                    tryLeftover(check);
+                }
+            });
+        }
+
+        private Tasks.Kind kindOfTask() {
+            return facilities.pacer().isHurried(rank()) ? Tasks.Kind.RECOVERY : Tasks.Kind.UPKEEP;
+        }
+
+        private void fetch() {
             Extent root = RunFiles.rootOf(layer.run());
             int chunkBytes =
                     facilities.settings().transferChunkBytes() * (isLostWorkingSet() ? CHUNKS_PER_LARGE_PIECE : 1);
@@ -261,12 +299,11 @@ final class RunCopy {
             Tasks.Task<List<Extent>> task = () -> {
                 byte[] bytes = content.run();
                 List<Extent> more = sequel.of(bytes);
-                facilities.ports().disk().write(name, piece.position(), bytes, bytes.length);
+                facilities.shelf().write(name, piece.position(), bytes);
                 return more;
             };
             facilities.shelf().hold(name);
-            Tasks.Kind kind = facilities.pacer().isHurried(rank()) ? Tasks.Kind.RECOVERY : Tasks.Kind.UPKEEP;
-            facilities.ports().tasks().submit(kind, task, result -> {
+            facilities.ports().tasks().submit(kindOfTask(), task, result -> {
                 switch (result) {
                     case Result.Ok<List<Extent>>(List<Extent> more) -> written(piece, more);
                     case Result.Failed<List<Extent>> failed -> onFailure.accept(failed.detail());
@@ -289,13 +326,17 @@ final class RunCopy {
                 copy(toCopy.removeFirst(), bytes -> List.of());
             }
             if (inFlight == 0) {
-                facilities.shelf().files().markLocal(layer);
-                copied.removeIf(part -> !isInLineage(part));
-                copied.add(layer);
-                end();
-                restore.startIfReady();
-                resume();
+                finish();
             }
+        }
+
+        private void finish() {
+            facilities.shelf().files().markLocal(layer);
+            copied.removeIf(part -> !isInLineage(part));
+            copied.add(layer);
+            end();
+            restore.startIfReady();
+            resume();
         }
     }
 }

@@ -181,9 +181,12 @@ public sealed interface Message {
     @Case(70)
     record Challenge(@Field(1) long nonce, @Field(2) StoreChallenge challenge) implements Notice {}
 
-    /** Controller to worker: some of the runs that the job needs and the store lacks; none only if it lacks none. */
+    /** Controller to worker: some of the runs that the job needs and the store lacks; none only if it lacks none. The same goes for damage. */
     @Case(16)
-    record LostRuns(@Field(1) long nonce, @Field(2) List<Run> runs) implements Notice {}
+    record LostRuns(
+            @Field(1) long nonce,
+            @Field(2) List<Run> runs,
+            @Field(53) Optional<ScrubStatus> scrub) implements Notice {}
 
     /** Controller to worker: the operator wants the runs of the savepoint that the job started from to be rewritten now. */
     @Case(17)

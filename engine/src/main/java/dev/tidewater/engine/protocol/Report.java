@@ -33,6 +33,7 @@ public record Report(
         @Field(9) Optional<Vitals> vitals,
         @Field(10) List<Long> skippedTimers,
         @Field(15) StoreCheck store,
+        @Field(53) Optional<ScrubStatus> scrub,
         @Field(20) boolean throttled,
         @Field(21) long commitTimeoutMillis,
         @Field(12) List<OutputDoubt> outputDoubts,

@@ -48,7 +48,7 @@ final class BlockFormat {
         return read(bytes, 0, bytes.length, run, position);
     }
 
-    static Block read(byte[] bytes, int offset, int length, String run, long position) {
+    static void verify(byte[] bytes, int offset, int length, String run, long position) {
         int checked = length - Integer.BYTES;
         if (checked < 1 || length > bytes.length - offset) {
             throw new MalformedException("the block at " + position + " is cut short");
@@ -57,7 +57,11 @@ final class BlockFormat {
         if (checksum(run, position, bytes, offset, checked) != expected) {
             throw new MalformedException("the block at " + position + " fails its checksum");
         }
-        ByteReader in = new ByteReader(bytes, offset, checked);
+    }
+
+    static Block read(byte[] bytes, int offset, int length, String run, long position) {
+        verify(bytes, offset, length, run, position);
+        ByteReader in = new ByteReader(bytes, offset, length - Integer.BYTES);
         return switch (in.readByte()) {
             case PLAIN -> new Block(bytes, in.position(), in.remaining());
             case LZ4 -> decompress(in, position);

@@ -3,6 +3,7 @@ package dev.tidewater.engine.savepoint;
 import dev.tidewater.engine.checkpoint.RunName;
 import dev.tidewater.engine.port.Store;
 import dev.tidewater.engine.port.TopicId;
+import dev.tidewater.engine.run.Damage;
 import dev.tidewater.engine.run.Run;
 import dev.tidewater.engine.wire.ByteReader;
 import dev.tidewater.engine.wire.ByteWriter;
@@ -17,6 +18,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * The savepoints in a store, whichever jobs they were taken of.
@@ -30,7 +33,7 @@ public final class Catalog {
         COMPLETE,
         /** It has no manifest: it is being taken or imported, or that was stopped for good meanwhile. */
         INCOMPLETE,
-        /** A run is missing, or this build cannot read its manifest. */
+        /** A run is missing or known to be damaged, or this build cannot read its manifest. */
         UNREADABLE,
         DELETING
     }
@@ -42,12 +45,16 @@ public final class Catalog {
     public record Entry(
             SavepointId id, Condition condition, Optional<Savepoint> manifest, String problem, List<String> usedBy) {}
 
+    /** Outside the savepoints' prefix, so that no build lists it as one. */
+    private static final String TOMBSTONE = "deleted-savepoint.";
+
     private static final String MANIFEST = "manifest";
     private static final String DELETING = "deleting";
     private static final String DETACH = "detach";
     private static final String CLAIM = ".claim";
     private static final String HEIR = ".heir";
     private static final String COPYING = ".copying";
+    private static final Pattern DAMAGE = Pattern.compile("(.+)\\.p(\\d{1,18})\\.n(\\d{1,9})\\.damaged");
     private static final int MOST_MANIFEST_BYTES = 256 << 20;
 
     private final Store store;
@@ -89,6 +96,25 @@ public final class Catalog {
                 .findFirst();
     }
 
+    /** Has every later look at a savepoint read this block of its run, so that it is not called complete until that is mended. */
+    public void noteDamage(Damage damage) throws IOException {
+        put(damage.run().name() + ".p" + damage.position() + ".n" + damage.length() + ".damaged", new byte[1]);
+    }
+
+    private Optional<String> damagedRunOf(Savepoint savepoint, Set<String> names) throws IOException {
+        for (String name : names) {
+            Matcher note = DAMAGE.matcher(name);
+            for (Run run : note.matches() ? savepoint.runs() : List.<Run>of()) {
+                if (run.name().equals(note.group(1))
+                        && new Damage(run, Long.parseLong(note.group(2)), Integer.parseInt(note.group(3)))
+                                .isIn(store::read)) {
+                    return Optional.of(run.name());
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
     /** Makes a savepoint exist. All its runs must be in the store. */
     public void publish(Savepoint savepoint) throws IOException {
         putManifest(savepoint.id().prefix() + MANIFEST, savepoint);
@@ -114,7 +140,12 @@ public final class Catalog {
     public Optional<String> claim(SavepointId id, String instance, long generation) throws IOException {
         String claim = id.prefix() + instance + "." + generation + CLAIM;
         put(claim, new byte[1]);
-        Entry entry = find(id).orElseThrow(() -> new IOException("the store does not list the claim on " + id));
+        Map<String, Long> objects = store.sizes(id.prefix());
+        // A listing that is older than the claim may lack a deletion's mark.
+        if (!objects.containsKey(claim)) {
+            throw new IOException("the store does not list the claim on " + id);
+        }
+        Entry entry = entryOf(id, objects);
         if (entry.condition() == Condition.COMPLETE) {
             return Optional.empty();
         }
@@ -201,10 +232,20 @@ public final class Catalog {
         String mark = id.prefix() + DELETING;
         put(mark, new byte[1]);
         List<String> names = store.list(id.prefix());
+        if (!force && !names.contains(mark)) {
+            // Unless another deletion has just ended, this listing is older than the mark, and may lack a claim.
+            return store.size(mark).isEmpty()
+                    ? Optional.empty()
+                    : Optional.of(
+                            "the store's listings lag behind its writes, so a job may just have started from savepoint "
+                                    + id
+                                    + ". Delete it again in a moment. On NFS, mount the store with noac and lookupcache=none");
+        }
         if (!force && !claimsAmong(id, names).isEmpty()) {
             // The mark stays, since another deletion may be relying on it.
             return Optional.of(inUse(id, claimsAmong(id, names)));
         }
+        leaveTombstone(id);
         store.delete(id.prefix() + MANIFEST);
         for (String name : names) {
             if (!name.equals(mark)) {
@@ -213,6 +254,16 @@ public final class Catalog {
         }
         store.delete(mark);
         return Optional.empty();
+    }
+
+    /** Notes for ever that a savepoint is gone on purpose. */
+    public void leaveTombstone(SavepointId id) throws IOException {
+        put(TOMBSTONE + id, new byte[0]);
+    }
+
+    /** If so, its id must not be used again, since a request of that deletion may yet be carried out. */
+    public boolean wasDeleted(SavepointId id) throws IOException {
+        return store.size(TOMBSTONE + id).isPresent();
     }
 
     /**
@@ -238,8 +289,11 @@ public final class Catalog {
         Set<String> names = objects.keySet();
         List<String> usedBy = claimsAmong(id, names);
         String subject = "savepoint " + id;
-        // A request to detach, or an heir's note whose upload timed out, may land after the deletion.
-        boolean hasLateMark = asksToDetach(id, names) || names.stream().anyMatch(name -> name.endsWith(HEIR));
+        // A request to detach, or a note whose upload timed out, may land after the deletion.
+        boolean hasLateMark = asksToDetach(id, names)
+                || names.stream()
+                        .anyMatch(name ->
+                                name.endsWith(HEIR) || DAMAGE.matcher(name).matches());
         if (names.contains(id.prefix() + DELETING) || (hasLateMark && !names.contains(id.prefix() + MANIFEST))) {
             return new Entry(id, Condition.DELETING, Optional.empty(), subject + " is being deleted", usedBy);
         }
@@ -252,6 +306,11 @@ public final class Catalog {
                     .map(run -> subject + " has lost its run " + run)
                     .or(() -> savepoint.gap().map(gap -> subject + " does not cover its job: " + gap))
                     .orElse("");
+            if (problem.isEmpty()) {
+                problem = damagedRunOf(savepoint, names)
+                        .map(run -> subject + " has a damaged run, " + run)
+                        .orElse("");
+            }
             Condition condition = problem.isEmpty() ? Condition.COMPLETE : Condition.UNREADABLE;
             return new Entry(id, condition, Optional.of(savepoint), problem, usedBy);
         } catch (MalformedException e) {

@@ -7,6 +7,8 @@ import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.protocol.ScrubStatus;
+import dev.tidewater.engine.run.Damage;
 import dev.tidewater.engine.run.Layer;
 import dev.tidewater.engine.run.Run;
 import dev.tidewater.engine.run.RunFiles;
@@ -14,19 +16,20 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Puts back what the store has lost, from this worker's disk. A file that is whole is uploaded again. After a split a worker may
+ * Puts back what the store has lost or damaged, from this worker's disk. A file that is whole is uploaded again. After a split a worker may
  * have only its own part of one, and then the range writes that part as a new run.
  *
- * <p>The files that an earlier term left on the disk stay until the controller has seen that the store lacks nothing. Nothing
+ * <p>The files that an earlier term left on the disk stay until the controller has seen that the store lacks nothing, and the new owners have read their runs there. Nothing
  * says how old such a file is or whether it is whole, so it is trusted only as far as its checksums have been read.
  */
 final class Repairs {
@@ -38,6 +41,7 @@ final class Repairs {
     private final Supplier<Restatement> restatement;
     private final Set<String> leftovers;
     private final Deque<Run> waiting = new ArrayDeque<>();
+    private List<Damage> damage = List.of();
     private boolean busy;
 
     Repairs(Facilities facilities, List<String> leftovers, Supplier<Restatement> restatement) {
@@ -45,12 +49,18 @@ final class Repairs {
         this.blockBytes = facilities.settings().blockBytes();
         this.shelf = facilities.shelf();
         this.restatement = restatement;
-        this.leftovers = new TreeSet<>(leftovers);
+        this.leftovers = shelf.leftovers();
+        this.leftovers.addAll(leftovers);
         this.leftovers.forEach(shelf::hold);
     }
 
-    void onLost(List<Run> lost) {
-        if (lost.isEmpty()) {
+    void onLost(List<Run> missing, ScrubStatus scrub) {
+        damage = scrub.damage();
+        List<Run> lost = Stream.concat(missing.stream(), damage.stream().map(Damage::run))
+                .distinct()
+                .toList();
+        // A range that cannot land for want of room would never be read.
+        if (lost.isEmpty() && (!scrub.unread() || shelf.mayBeFull())) {
             leftovers.forEach(shelf::release);
             leftovers.clear();
         }
@@ -85,15 +95,18 @@ final class Repairs {
                 .flatMap(checkpoint -> checkpoint.layers().stream())
                 .filter(layer -> layer.run().equals(run) && !shelf.files().isLocal(layer))
                 .toList();
+        Optional<Damage> known =
+                damage.stream().filter(it -> it.run().equals(run)).findFirst();
         Tasks.Task<List<Layer>> task = () -> {
-            if (ports.store().size(run.name()).equals(OptionalLong.of(run.size()))) {
+            if (ports.store().size(run.name()).equals(OptionalLong.of(run.size()))
+                    && !(known.isPresent() && known.get().isIn(ports.store()::read))) {
                 return List.of(whole);
             }
             if (!isIntact(whole)) {
                 return ownParts.stream().filter(this::isIntact).toList();
             }
             ports.store().upload(run.name(), ports.disk(), run.size());
-            LOG.warn("Uploaded {} again, which the store had lost", run.name());
+            LOG.warn("Uploaded {} again, which the store had lost or damaged", run.name());
             return List.of(whole);
         };
         ports.tasks().submit(Tasks.Kind.UPKEEP, task, result -> {

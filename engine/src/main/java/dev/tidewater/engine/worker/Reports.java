@@ -26,6 +26,7 @@ final class Reports {
     private final Snapshots snapshots;
     private final Cuts cuts;
     private final StoreGuard guard;
+    private final Scrubber scrubber;
     private final Supplier<Stance> stance;
     private final TroubleLog troubleLog = new TroubleLog();
 
@@ -35,6 +36,7 @@ final class Reports {
             Snapshots snapshots,
             Cuts cuts,
             StoreGuard guard,
+            Scrubber scrubber,
             Supplier<Stance> stance) {
         this.workshop = workshop;
         this.facilities = workshop.facilities();
@@ -42,6 +44,7 @@ final class Reports {
         this.snapshots = snapshots;
         this.cuts = cuts;
         this.guard = guard;
+        this.scrubber = scrubber;
         this.stance = stance;
     }
 
@@ -85,6 +88,7 @@ final class Reports {
                 vitals,
                 workshop.skips().skippedTimers(),
                 guard.check(),
+                Optional.of(scrubber.status()),
                 committer.isThrottled(),
                 committer.timeoutMillis(),
                 committer.doubts(),

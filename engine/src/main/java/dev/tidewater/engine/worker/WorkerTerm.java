@@ -17,6 +17,7 @@ import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
+import dev.tidewater.engine.protocol.ScrubStatus;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Stance;
 import dev.tidewater.engine.protocol.StoreChallenge;
@@ -80,6 +81,7 @@ final class WorkerTerm implements Exchange.Handler {
     private final PartCopies partCopies;
     private final StoreGuard guard;
     private final Repairs repairs;
+    private final Scrubber scrubber;
     private final JournalWaiver waiver;
     private final ControllerLink link;
     private final Reports reports;
@@ -149,9 +151,13 @@ final class WorkerTerm implements Exchange.Handler {
         this.partCopies = new PartCopies(facilities);
         this.waiver = new JournalWaiver(committer, ranges.values());
         this.repairs = new Repairs(facilities, leftovers, committer::restatement);
+        this.scrubber = new Scrubber(
+                facilities,
+                committer::restatement,
+                () -> ranges.values().stream().anyMatch(range -> range.bytesToMove() > 0));
         this.marks = new Marks(workshop, job, layout, ranges.values(), cuts);
         this.reads = new Reads(workshop, ranges.values());
-        this.reports = new Reports(workshop, ranges.values(), snapshots, cuts, guard, stance);
+        this.reports = new Reports(workshop, ranges.values(), snapshots, cuts, guard, scrubber, stance);
     }
 
     /** @param leftovers the runs that earlier terms left on the disk */
@@ -172,6 +178,7 @@ final class WorkerTerm implements Exchange.Handler {
         exchange.handleWith(term);
         term.link.start();
         term.tick();
+        term.scrubber.start();
         term.onNotice(first);
         return term;
     }
@@ -204,8 +211,8 @@ final class WorkerTerm implements Exchange.Handler {
             when nonce == facilities.admission().nonce() -> guard.expect(marker);
             case Message.Challenge(long nonce, StoreChallenge challenge)
             when nonce == facilities.admission().nonce() -> guard.expect(challenge);
-            case Message.LostRuns(long nonce, List<Run> runs)
-            when nonce == facilities.admission().nonce() -> repairs.onLost(runs);
+            case Message.LostRuns(long nonce, List<Run> runs, Optional<ScrubStatus> scrub)
+            when nonce == facilities.admission().nonce() -> repairs.onLost(runs, scrub.orElse(ScrubStatus.CLEAN));
             case Message.DetachSavepoint(long nonce)
             when nonce == facilities.admission().nonce() -> facilities.shelf().detachSavepoint();
             case Message.Handover _,

@@ -24,6 +24,7 @@ import dev.tidewater.engine.wire.WireFormat;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -33,6 +34,7 @@ import org.junit.jupiter.api.Test;
 class CatalogTest {
     private static final SavepointId ID = new SavepointId("job-1");
     private static final String RUN = new RunName(ID.instance(), new Term(1), 0).toString();
+    private static final String TOMBSTONE = "deleted-savepoint.job-1";
     private static final String STRAY = new RunName(ID.instance(), new Term(2), 0).toString();
 
     private final Interruptible store = new Interruptible();
@@ -45,6 +47,7 @@ class CatalogTest {
     /** Runs an action just before one of its calls. */
     private static final class Interruptible implements Store {
         final TreeMap<String, byte[]> objects = new TreeMap<>();
+        TreeMap<String, byte[]> listed = objects;
         int callsUntilAction = -1;
         Action action = () -> {};
 
@@ -73,8 +76,14 @@ class CatalogTest {
         public SortedMap<String, Long> sizes(String prefix) throws IOException {
             call();
             SortedMap<String, Long> sizes = new TreeMap<>();
-            objects.subMap(prefix, prefix + '~').forEach((name, bytes) -> sizes.put(name, (long) bytes.length));
+            listed.subMap(prefix, prefix + '~').forEach((name, bytes) -> sizes.put(name, (long) bytes.length));
             return sizes;
+        }
+
+        @Override
+        public OptionalLong size(String name) throws IOException {
+            call();
+            return objects.containsKey(name) ? OptionalLong.of(objects.get(name).length) : OptionalLong.empty();
         }
 
         @Override
@@ -119,7 +128,7 @@ class CatalogTest {
 
             assertThat(entry().condition()).isEqualTo(Condition.DELETING);
             assertThat(catalog.delete(entry(), false)).isEmpty();
-            assertThat(store.objects).isEmpty();
+            assertThat(store.objects).containsOnlyKeys(TOMBSTONE);
         }
     }
 
@@ -134,7 +143,31 @@ class CatalogTest {
         store.objects.remove(ID.prefix() + "manifest");
         assertThat(catalog.delete(entry(), false).orElseThrow()).contains("is not complete");
         assertThat(catalog.delete(entry(), true)).isEmpty();
-        assertThat(store.objects).isEmpty();
+        assertThat(store.objects).containsOnlyKeys(TOMBSTONE);
+    }
+
+    @Test
+    void aDeletionWhoseListingLagsLeavesASavepointThatHasJustBeenClaimed() throws IOException {
+        Catalog.Entry entry = publish();
+        TreeMap<String, byte[]> before = new TreeMap<>(store.objects);
+        assertThat(catalog.claim(ID, "heir", 1)).isEmpty();
+        store.listed = before;
+
+        assertThat(catalog.delete(entry, false)).get().asString().contains("listings lag");
+        assertThat(store.objects).containsKey(RUN);
+    }
+
+    @Test
+    void aClaimWhoseListingLagsDoesNotMissADeletion() throws IOException {
+        Catalog.Entry entry = publish();
+        TreeMap<String, byte[]> before = new TreeMap<>(store.objects);
+        store.action = () -> {
+            store.listed = before;
+            assertThatThrownBy(() -> catalog.claim(ID, "heir", 1)).hasMessageContaining("does not list the claim");
+        };
+        store.callsUntilAction = 2;
+
+        assertThat(catalog.delete(entry, false)).isEmpty();
     }
 
     @Test

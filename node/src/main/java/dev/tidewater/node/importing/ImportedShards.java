@@ -35,15 +35,24 @@ public final class ImportedShards {
     }
 
     void requireUnwritten(int shard, int shards) throws IOException {
+        requireNeverDeleted();
         if (catalog.find(id)
                 .filter(entry -> entry.condition() != Catalog.Condition.INCOMPLETE)
                 .isPresent()) {
-            throw new ProblemException("the store has a savepoint " + id + " already; delete it, or give another --id");
+            throw new ProblemException("the store has a savepoint " + id + " already; give another --id");
         }
         if (written().contains(nameOf(shard, shards))) {
             throw new ProblemException(
-                    "shard %d/%d of %s is in the store already. Run 'tidewater savepoint finish-import', or start over after 'savepoint delete --force'"
+                    "shard %d/%d of %s is in the store already. Run 'tidewater savepoint finish-import', or start over with another --id"
                             .formatted(shard, shards, id));
+        }
+    }
+
+    private void requireNeverDeleted() throws IOException {
+        if (catalog.wasDeleted(id)) {
+            throw new ProblemException(
+                    "a savepoint " + id
+                            + " has been deleted, and a late request of that deletion could destroy a new one; give another --id");
         }
     }
 
@@ -66,6 +75,7 @@ public final class ImportedShards {
             case UNREADABLE, DELETING -> throw new ProblemException(entry.problem());
             case INCOMPLETE -> {
                 Savepoint joined = join();
+                requireNeverDeleted();
                 catalog.publish(joined);
                 yield joined;
             }
@@ -95,8 +105,8 @@ public final class ImportedShards {
                 id, first.job(), first.label(), System.currentTimeMillis(), first.inputs(), first.writers(), parts);
         Optional<String> lost = catalog.findLostRun(whole);
         if (lost.isPresent()) {
-            throw new ProblemException(
-                    "the store has lost " + lost.get() + ". Delete " + id + " with --force, and import it again");
+            throw new ProblemException("the store has lost " + lost.get() + ". Delete " + id
+                    + " with --force, and import it again with another --id");
         }
         return whole;
     }
@@ -107,7 +117,7 @@ public final class ImportedShards {
         for (int shard = 1; shard < shards; shard++) {
             if (!givenTo(shard, shards).equals(first)) {
                 throw new ProblemException(
-                        "shards 0 and %d of %s were given different keys or watermarks, or were written by different builds. Delete it with --force, and give every shard all the input"
+                        "shards 0 and %d of %s were given different keys or watermarks, or were written by different builds. Delete it with --force, and give every shard all the input and another --id"
                                 .formatted(shard, id));
             }
         }

@@ -47,6 +47,11 @@ public final class StoredSavepoints {
 
     /** Throws a {@link ProblemException} if it may not be deleted. */
     public void delete(SavepointId id, boolean force) throws IOException {
+        if (force && catalog.find(id).isEmpty() && !catalog.wasDeleted(id)) {
+            // Somebody else has removed it, and its job says so until there is a tombstone.
+            catalog.leaveTombstone(id);
+            return;
+        }
         Optional<String> refusal = catalog.delete(entryOf(id), force);
         if (refusal.isPresent()) {
             throw new ProblemException(refusal.get());

@@ -20,7 +20,6 @@ import dev.tidewater.api.StateGenerator;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.Ttl;
 import dev.tidewater.api.ValueSpec;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.cell.CellNames;
 import dev.tidewater.engine.cell.CellWriter;
 import dev.tidewater.engine.checkpoint.Checkpoint;
@@ -30,6 +29,7 @@ import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.run.Family;
 import dev.tidewater.engine.run.Layer;
+import dev.tidewater.engine.savepoint.Catalog;
 import dev.tidewater.engine.savepoint.RunSorter;
 import dev.tidewater.engine.savepoint.SavedCells;
 import dev.tidewater.engine.savepoint.Savepoint;
@@ -326,11 +326,23 @@ class ImportTest {
                 .findFirst()
                 .orElseThrow());
 
-        KnownBug.expectFailure("R6", "but was: \"incomplete\"", () -> {
-            if (!(refusal instanceof ProblemException)) {
-                assertThat(stored.find(id).orElseThrow().status()).isEqualTo("complete");
-            }
-        });
+        assertThat(refusal).isInstanceOf(ProblemException.class).hasMessageContaining("give another --id");
+        assertThat(stored.find(id)).isEmpty();
+        assertThat(stored.find(generate("again", ImportTest::everyKind).id())
+                        .orElseThrow()
+                        .status())
+                .isEqualTo("complete");
+    }
+
+    @Test
+    void aSavepointThatHasVanishedIsGivenUpOnlyByForce() throws IOException {
+        StoredSavepoints stored = new StoredSavepoints(store);
+        SavepointId id = new SavepointId("vanished");
+        assertThatThrownBy(() -> stored.delete(id, false)).hasMessageContaining("has no savepoint");
+        assertThat(new Catalog(store).wasDeleted(id)).isFalse();
+
+        stored.delete(id, true);
+        assertThat(new Catalog(store).wasDeleted(id)).isTrue();
     }
 
     @Test

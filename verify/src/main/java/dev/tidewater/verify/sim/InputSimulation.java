@@ -87,7 +87,7 @@ final class InputSimulation extends Simulation {
                     requireOnlyState(restored.starts());
                 }
                 case ControlEvent.SaveBegun begun -> saving = Optional.of(begun.id());
-                case ControlEvent.SaveEnded(Optional<String> failure) -> {
+                case ControlEvent.SaveEnded(Optional<String> failure, boolean _) -> {
                     saving.filter(_ -> failure.isEmpty()).ifPresent(savepoints::add);
                     saving = Optional.empty();
                 }

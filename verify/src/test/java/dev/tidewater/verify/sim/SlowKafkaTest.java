@@ -37,7 +37,7 @@ class SlowKafkaTest extends StagedJob {
     void watchTheLogs() {
         Trace.silence();
         fences.listen(event -> {
-            if (event instanceof ControlEvent.SaveEnded(Optional<String> failure)) {
+            if (event instanceof ControlEvent.SaveEnded(Optional<String> failure, boolean _)) {
                 saveEndings.add(failure);
             }
         });

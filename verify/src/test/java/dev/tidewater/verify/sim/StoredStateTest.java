@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.control.savepoints.Origin;
+import dev.tidewater.engine.port.Disk;
 import dev.tidewater.engine.port.Store;
 import dev.tidewater.engine.savepoint.Catalog;
 import dev.tidewater.engine.savepoint.Savepoint;
@@ -44,7 +45,66 @@ class StoredStateTest extends StagedCounts {
         count(1);
         pass(60);
 
-        KnownBug.expectFailure("K5", "no good copy", () -> assertRight(3));
+        assertRight(3);
+    }
+
+    @Test
+    void aRunThatIsDamagedInTheStoreIsMendedUnasked() {
+        cluster.store().runs().forEach(this::damage);
+        pass(TEN_MINUTES);
+
+        assertThatTheStoreAloneHasTheCount(2);
+    }
+
+    @Test
+    void aRunThatIsDamagedJustBeforeARestartIsMendedFromTheOldFile() {
+        cluster.store().runs().forEach(this::damage);
+        restart(cluster.workers());
+        pass(25);
+
+        assertThatTheStoreAloneHasTheCount(2);
+    }
+
+    @Test
+    void aRestartedWorkerKeepsItsOldFilesUntilTheNewOwnerHasReadTheStores() {
+        Machine first = cluster.workers().getFirst();
+        cluster.ensureWorkers(2);
+        pass(15);
+        List<String> runs = cluster.store().runs();
+        runs.forEach(this::damage);
+        first.kill();
+        pass(10);
+        assertThat(problems()).anyMatch(problem -> problem.contains("has damaged"));
+        cluster.boot(first);
+        pass(60);
+
+        assertThat(first.disk().list()).doesNotContainAnyElementsOf(runs);
+        assertThatTheStoreAloneHasTheCount(2);
+    }
+
+    @Test
+    void aRunThatIsDamagedOnADiskIsFetchedAgainBeforeTheStoreNeedsIt() throws IOException {
+        Disk disk = cluster.workers().getFirst().disk();
+        for (String run : cluster.store().runs()) {
+            disk.write(run, 20, new byte[] {(byte) ~disk.read(run, 20, 1)[0]}, 1);
+        }
+        pass(TEN_MINUTES);
+        var _ = cluster.store().lose(cluster.store().runs());
+        pass(20);
+
+        assertThatTheStoreAloneHasTheCount(2);
+    }
+
+    private void assertThatTheStoreAloneHasTheCount(long count) {
+        assertThat(problems()).isEmpty();
+        for (Machine worker : cluster.workers()) {
+            worker.losePower();
+            worker.disk().wipe();
+            cluster.boot(worker);
+        }
+        count(1);
+        pass(60);
+        assertRight(count + 1);
     }
 
     @Test
@@ -71,13 +131,14 @@ class StoredStateTest extends StagedCounts {
         Savepoint savepoint = save();
         savepoint.runs().forEach(run -> damage(run.name()));
         pass(TEN_MINUTES);
-        Catalog.Condition condition = catalog.find(savepoint.id()).orElseThrow().condition();
+        assertThat(catalog.find(savepoint.id()).orElseThrow().condition()).isEqualTo(Catalog.Condition.UNREADABLE);
+        assertThat(problems()).anyMatch(problem -> problem.contains(savepoint.id() + " has a damaged run"));
 
-        KnownBug.expectFailure("K5", "COMPLETE", () -> {
-            if (problems().isEmpty()) {
-                assertThat(condition).isNotEqualTo(Catalog.Condition.COMPLETE);
-            }
-        });
+        // The same bit is flipped back, as if from a backup.
+        savepoint.runs().forEach(run -> damage(run.name()));
+        pass(20);
+        assertThat(catalog.find(savepoint.id()).orElseThrow().condition()).isEqualTo(Catalog.Condition.COMPLETE);
+        assertThat(problems()).isEmpty();
     }
 
     @Test
@@ -104,10 +165,21 @@ class StoredStateTest extends StagedCounts {
                 .isTrue();
         pass(TEN_MINUTES);
 
-        KnownBug.expectFailure(
-                "K32",
-                "Expecting actual not to be empty",
-                () -> assertThat(problems()).isNotEmpty());
+        assertThat(problems()).anyMatch(problem -> problem.contains(savepoint.id() + " has gone from the store"));
+        catalog.leaveTombstone(savepoint.id());
+        pass(20);
+        assertThat(problems()).isEmpty();
+    }
+
+    @Test
+    void aSavepointThatLosesItsManifestIsReportedByTheNextLeader() throws IOException {
+        Savepoint savepoint = save();
+        assertThat(cluster.store().names().remove(savepoint.id().instance() + ".manifest"))
+                .isTrue();
+        restart(cluster.controllers());
+        pass(TEN_MINUTES);
+
+        assertThat(problems()).anyMatch(problem -> problem.contains(savepoint.id() + " has gone from the store"));
     }
 
     @Test

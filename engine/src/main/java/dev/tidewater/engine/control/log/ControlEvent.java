@@ -125,7 +125,13 @@ public sealed interface ControlEvent {
     record PartsSaved(@Field(1) List<Checkpoint> copies) implements OfSavepoint {}
 
     @Case(15)
-    record SaveEnded(@Field(1) Optional<String> failure) implements OfSavepoint {}
+    record SaveEnded(
+            @Field(1) Optional<String> failure,
+            @Field(value = 53, optional = true) boolean leavesTombstone) implements OfSavepoint {
+        public SaveEnded(Optional<String> failure) {
+            this(failure, true);
+        }
+    }
 
     /** The job is to stop at a savepoint, or has come a step further in that. The savepoint's failure undoes it, unless it is final. */
     @Case(70)

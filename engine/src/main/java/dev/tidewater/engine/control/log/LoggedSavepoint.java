@@ -22,6 +22,7 @@ import java.util.stream.Collectors;
  *
  * @param writers how many of the job's schemas had been at work by the cut
  * @param parts empty unless it is being copied
+ * @param leavesTombstone whether it was taken by a build whose deletions do. Otherwise its absence says nothing
  */
 public record LoggedSavepoint(
         @Field(1) SavepointId id,
@@ -30,7 +31,8 @@ public record LoggedSavepoint(
         @Field(4) SaveStatus.Phase phase,
         @Field(5) int writers,
         @Field(6) List<Checkpoint> parts,
-        @Field(7) String failure) {
+        @Field(7) String failure,
+        @Field(value = 53, optional = true) boolean leavesTombstone) {
     private static final int REMEMBERED = 16;
 
     public boolean isUnderWay() {
@@ -51,13 +53,13 @@ public record LoggedSavepoint(
         latest.add(
                 switch (event) {
                     case ControlEvent.SaveBegun(SavepointId id, String label, long millis) ->
-                        new LoggedSavepoint(id, label, millis, SaveStatus.Phase.CUTTING, 0, List.of(), "");
+                        new LoggedSavepoint(id, label, millis, SaveStatus.Phase.CUTTING, 0, List.of(), "", false);
                     case ControlEvent.SaveCut(int writers, List<Checkpoint> parts) ->
                         latest.removeLast().copying(writers, parts);
                     case ControlEvent.PartsSaved(List<Checkpoint> copies) ->
                         latest.removeLast().with(copies);
-                    case ControlEvent.SaveEnded(Optional<String> failure) ->
-                        latest.removeLast().ended(failure);
+                    case ControlEvent.SaveEnded(Optional<String> failure, boolean tombstone) ->
+                        latest.removeLast().ended(failure, tombstone);
                 });
         if (latest.size() > REMEMBERED) {
             latest.removeFirst();
@@ -65,7 +67,8 @@ public record LoggedSavepoint(
     }
 
     private LoggedSavepoint copying(int writersByNow, List<Checkpoint> newParts) {
-        return new LoggedSavepoint(id, label, startedMillis, SaveStatus.Phase.COPYING, writersByNow, newParts, "");
+        return new LoggedSavepoint(
+                id, label, startedMillis, SaveStatus.Phase.COPYING, writersByNow, newParts, "", false);
     }
 
     private LoggedSavepoint with(List<Checkpoint> copies) {
@@ -77,8 +80,8 @@ public record LoggedSavepoint(
                         .toList());
     }
 
-    private LoggedSavepoint ended(Optional<String> why) {
+    private LoggedSavepoint ended(Optional<String> why, boolean tombstone) {
         SaveStatus.Phase end = why.isPresent() ? SaveStatus.Phase.FAILED : SaveStatus.Phase.DONE;
-        return new LoggedSavepoint(id, label, startedMillis, end, writers, List.of(), why.orElse(""));
+        return new LoggedSavepoint(id, label, startedMillis, end, writers, List.of(), why.orElse(""), tombstone);
     }
 }

@@ -6,12 +6,15 @@ import dev.tidewater.engine.control.log.LeaderContext;
 import dev.tidewater.engine.control.log.Member;
 import dev.tidewater.engine.control.log.Tenure;
 import dev.tidewater.engine.control.membership.Roster;
+import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Store;
 import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.Report;
+import dev.tidewater.engine.protocol.ScrubStatus;
 import dev.tidewater.engine.protocol.StoreCheck;
 import dev.tidewater.engine.protocol.StoreMarker;
 import dev.tidewater.engine.run.Layer;
@@ -125,7 +128,8 @@ public final class StoreAudit {
                 note(found);
                 wrongReportsAudited = wrongReportsBefore;
                 if (shared || !found.isEmpty()) {
-                    audience.forEach(member -> tell(member, found));
+                    ScrubStatus scrub = scrubStatus();
+                    audience.forEach(member -> tell(member, found, scrub));
                 }
                 reportSavepointLosses(ofParts);
             });
@@ -167,6 +171,7 @@ public final class StoreAudit {
                     .ifPresent(why -> problems.add("on the leading controller, " + why));
             describeLosses().ifPresent(problems::add);
             describeDispute().ifPresent(problems::add);
+            describeDamage().ifPresent(problems::add);
         }
         Map<String, List<String>> workersByProblem = new TreeMap<>();
         for (Member member : state.members()) {
@@ -185,6 +190,37 @@ public final class StoreAudit {
                     + " has yet to be checked for files that went astray. Keep the workers' disks until it has been");
         }
         return problems;
+    }
+
+    /** Nobody reads the runs of a range that is between owners, and its last owner may just have been restarted. */
+    private ScrubStatus scrubStatus() {
+        List<Report> reports = state.members().stream()
+                .filter(member -> roster.isAlive(member.term()))
+                .flatMap(member -> roster.reportOf(member.term()).stream())
+                .toList();
+        Set<Epoch> watched = reports.stream()
+                .filter(report -> !report.scrub().orElse(ScrubStatus.CLEAN).unread())
+                .flatMap(report -> report.restatement().checkpoints().stream())
+                .map(Checkpoint::epoch)
+                .collect(Collectors.toSet());
+        return new ScrubStatus(
+                reports.stream()
+                        .flatMap(report -> report.scrub().orElse(ScrubStatus.CLEAN).damage().stream())
+                        .limit(MAX_RUNS_PER_NOTICE)
+                        .toList(),
+                state.tenures().stream().anyMatch(tenure -> tenure.isCurrent() && !watched.contains(tenure.epoch())));
+    }
+
+    private Optional<String> describeDamage() {
+        return state.members().stream()
+                .flatMap(member -> roster.reportOf(member.term()).flatMap(Report::scrub).stream())
+                .flatMap(scrub -> scrub.damage().stream())
+                .findFirst()
+                .map(first -> "the store " + context.ports().store().location() + " has damaged "
+                        + first.run().name()
+                        + " at byte " + first.position()
+                        + ". A worker that has a good copy uploads it again, so keep the workers' disks. If this lasts, no good copy is left:"
+                        + " restore the object from a backup, or start a new job from a savepoint");
     }
 
     private Optional<String> describeDispute() {
@@ -265,7 +301,7 @@ public final class StoreAudit {
     }
 
     /** The runs of a worker's own ranges come first. The others differ from one notice to the next, so all get their turn. */
-    private void tell(Member member, List<Loss> found) {
+    private void tell(Member member, List<Loss> found, ScrubStatus scrub) {
         List<Loss> order = new ArrayList<>(found);
         Collections.shuffle(order, context.ports().random());
         List<Range> own = found.isEmpty()
@@ -278,6 +314,6 @@ public final class StoreAudit {
                 .limit(MAX_RUNS_PER_NOTICE)
                 .toList();
         context.exchange()
-                .send(member.address(), new Message.LostRuns(member.admission().nonce(), runs));
+                .send(member.address(), new Message.LostRuns(member.admission().nonce(), runs, Optional.of(scrub)));
     }
 }

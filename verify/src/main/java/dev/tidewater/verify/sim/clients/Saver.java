@@ -111,7 +111,7 @@ public final class Saver {
                 copying = true;
                 observer.onCut(Objects.requireNonNull(underWay));
             }
-            case ControlEvent.SaveEnded(Optional<String> failure) -> {
+            case ControlEvent.SaveEnded(Optional<String> failure, boolean _) -> {
                 LOG.info("savepoint {} has ended: {}", underWay, failure);
                 world.coverage().reached(failure.isPresent() ? SaveSituation.FAILED : SaveSituation.COMPLETE);
                 if (failure.isEmpty()) {

@@ -153,6 +153,7 @@ public final class SimStore {
                 target.put(name, bytes);
                 if (right) {
                     backup.remove(name);
+                    damaged.remove(name);
                 }
             });
         }
