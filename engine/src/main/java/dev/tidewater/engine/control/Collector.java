@@ -11,6 +11,7 @@ import dev.tidewater.engine.control.log.LoggedSavepoint;
 import dev.tidewater.engine.control.log.Member;
 import dev.tidewater.engine.control.log.Tenure;
 import dev.tidewater.engine.control.membership.Roster;
+import dev.tidewater.engine.control.savepoints.SavepointTaker;
 import dev.tidewater.engine.control.storage.StageTrimmer;
 import dev.tidewater.engine.control.storage.StoreAudit;
 import dev.tidewater.engine.keyspace.Epoch;
@@ -20,7 +21,6 @@ import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.Report;
-import dev.tidewater.engine.protocol.SaveStatus;
 import dev.tidewater.engine.savepoint.Catalog;
 import dev.tidewater.engine.savepoint.SavepointId;
 import java.util.ArrayList;
@@ -53,12 +53,18 @@ final class Collector {
     private final ControlState state;
     private final Roster roster;
     private final StoreAudit audit;
+    private final SavepointTaker savepoints;
     private final StageTrimmer stages;
     private final Map<Partition, Long> trimmedTo = new HashMap<>();
+
+    /** The deletions of the last sweep, if they had to wait. */
+    private Runnable putOff = () -> {};
+
     private int deleting;
     private boolean releasing;
 
-    Collector(LeaderContext context, Roster roster, StoreAudit audit) {
+    Collector(LeaderContext context, Roster roster, StoreAudit audit, SavepointTaker savepoints) {
+        this.savepoints = savepoints;
         this.audit = audit;
         this.context = context;
         this.ports = context.ports();
@@ -69,24 +75,31 @@ final class Collector {
 
     void start() {
         everyInterval(then -> {
-            roots().ifPresent(roots -> {
-                trimJournals(roots);
-                stages.trimIfDue(state.layout(), roots);
-                state.provenance().origin().ifPresent(origin -> letGoOf(origin, roots));
-            });
+            trim();
             then.run();
         });
         everyInterval(this::sweepStore);
+        // The gap between two attempts is short, and every interval could miss it.
+        savepoints.afterEachAttempt(() -> {
+            trim();
+            putOff.run();
+        });
+    }
+
+    private void trim() {
+        roots().ifPresent(roots -> {
+            trimJournals(roots);
+            stages.trimIfDue(state.layout(), roots);
+            state.provenance().origin().ifPresent(origin -> letGoOf(origin, roots));
+        });
     }
 
     private void everyInterval(Consumer<Runnable> work) {
         ports.loop().schedule(context.settings().collectionInterval(), () -> work.accept(() -> everyInterval(work)));
     }
 
-    /** While a savepoint is being cut, its checkpoints are on their way here and may be older than any report. */
     private Optional<List<Checkpoint>> roots() {
-        Optional<LoggedSavepoint> saving = state.savingUnderWay();
-        if (saving.filter(it -> it.phase() == SaveStatus.Phase.CUTTING).isPresent()) {
+        if (savepoints.isCutting()) {
             return Optional.empty();
         }
         return jobRoots()
@@ -182,14 +195,20 @@ final class Collector {
             return;
         }
         audit.run(audited.get(), savepointParts(), listing -> {
-            if (listing.isPresent() && deleting == 0) {
-                // What replaced an audited run meanwhile has not been seen in the store, so both stay for now.
-                roots().map(latest -> Stream.concat(audited.get().stream(), latest.stream())
-                                .toList())
-                        .ifPresent(roots -> delete(garbageAmong(listing.get(), roots)));
-            }
+            putOff = () -> {};
+            listing.ifPresent(names -> deleteGarbage(names, audited.get()));
             then.run();
         });
+    }
+
+    private void deleteGarbage(Set<String> listing, List<Checkpoint> audited) {
+        putOff = savepoints.isCutting() ? () -> deleteGarbage(listing, audited) : () -> {};
+        if (deleting == 0) {
+            // What replaced an audited run meanwhile has not been seen in the store, so both stay for now.
+            roots().map(latest ->
+                            Stream.concat(audited.stream(), latest.stream()).toList())
+                    .ifPresent(roots -> delete(garbageAmong(listing, roots)));
+        }
     }
 
     private List<String> garbageAmong(Set<String> names, List<Checkpoint> roots) {

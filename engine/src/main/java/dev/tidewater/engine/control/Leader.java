@@ -88,7 +88,7 @@ final class Leader implements Exchange.Handler {
         this.challenges = new Challenges(context, roster, guard, generation);
         this.savepoints = new SavepointTaker(context, roster, guard);
         this.audit = new StoreAudit(context, roster, guard, markers, savepoints::failIfItNeeds);
-        this.collector = new Collector(context, roster, audit);
+        this.collector = new Collector(context, roster, audit, savepoints);
         this.admissions = new Admissions(context, challenges, collector::jobRoots);
         this.assignments = new Assignments(context, roster);
         this.detector = new FailureDetector(context, roster, admissions, this::fence);

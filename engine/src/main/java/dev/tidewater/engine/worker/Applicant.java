@@ -32,6 +32,7 @@ final class Applicant implements Exchange.Handler {
     private final Exchange exchange;
     private final List<Address> controllers;
     private final Trial trial;
+    private final Trial.Progress tried = new Trial.Progress();
     private final Outcome outcome;
     private Message.Join join;
     private long nextTrialNanos;
@@ -91,7 +92,7 @@ final class Applicant implements Exchange.Handler {
             }
             case Message.Trial(long nonce, List<Message.Sample> samples)
             when nonce == join.nonce() && loop.nanos() >= nextTrialNanos ->
-                trial.run(samples, this::putOffNextTrial, this::onTried);
+                trial.run(samples, tried, this::putOffNextTrial, this::onTried);
             case Message.ExpectMarker(long nonce, StoreMarker marker)
             when nonce == join.nonce() -> guard.expect(marker);
             case Message.Challenge(long nonce, StoreChallenge challenge)

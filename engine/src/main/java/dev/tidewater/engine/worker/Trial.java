@@ -3,6 +3,7 @@ package dev.tidewater.engine.worker;
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.cell.Groups;
 import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.migration.JournalReplay;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
@@ -16,6 +17,7 @@ import dev.tidewater.engine.run.Layer;
 import dev.tidewater.engine.run.RunFiles;
 import dev.tidewater.engine.schema.CellTrial;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -28,6 +30,24 @@ import org.slf4j.LoggerFactory;
 final class Trial {
     private static final Logger LOG = LoggerFactory.getLogger(Trial.class);
     private static final int GROUPS_PER_SOURCE = 2000;
+
+    /** What the attempts of one application have found sound. The collector can take a sample before a slow attempt gets to it. */
+    static final class Progress {
+        private final Set<Range> ranges = new HashSet<>();
+        private final Set<Integer> stages = new HashSet<>();
+
+        private boolean covers(Message.Sample sample) {
+            return stages.contains(sample.stage())
+                    || ranges.contains(sample.checkpoint().range());
+        }
+
+        private void add(Message.Sample sample, CellTrial trial) {
+            ranges.add(sample.checkpoint().range());
+            if (trial.hasSeenEnough()) {
+                stages.add(sample.stage());
+            }
+        }
+    }
 
     private final Ports ports;
     private final Job job;
@@ -48,12 +68,17 @@ final class Trial {
      *
      * @param onProgress runs as each sample is begun
      */
-    void run(List<Message.Sample> samples, Runnable onProgress, Consumer<Result<Optional<String>>> then) {
+    void run(
+            List<Message.Sample> samples,
+            Progress progress,
+            Runnable onProgress,
+            Consumer<Result<Optional<String>>> then) {
         run(
                 samples,
                 job.stages().stream()
                         .map(stage -> new CellTrial(stage, skipped))
                         .toList(),
+                progress,
                 onProgress,
                 then);
     }
@@ -61,11 +86,13 @@ final class Trial {
     private void run(
             List<Message.Sample> samples,
             List<CellTrial> byStage,
+            Progress progress,
             Runnable onProgress,
             Consumer<Result<Optional<String>>> then) {
         onProgress.run();
         List<Message.Sample> left = samples.stream()
-                .dropWhile(sample -> byStage.get(sample.stage()).hasSeenEnough())
+                .dropWhile(sample ->
+                        progress.covers(sample) || byStage.get(sample.stage()).hasSeenEnough())
                 .toList();
         if (left.isEmpty()) {
             then.accept(Result.ok(Optional.empty()));
@@ -82,9 +109,10 @@ final class Trial {
                                 failed.detail());
                         then.accept(failed);
                     } else if (result instanceof Result.Ok<Optional<String>>(Optional<String> obstacle)) {
-                        obstacle.ifPresentOrElse(
-                                _ -> then.accept(result),
-                                () -> run(left.subList(1, left.size()), byStage, onProgress, then));
+                        obstacle.ifPresentOrElse(_ -> then.accept(result), () -> {
+                            progress.add(left.getFirst(), trial);
+                            run(left.subList(1, left.size()), byStage, progress, onProgress, then);
+                        });
                     }
                 });
         if (sample.spans().isEmpty()) {

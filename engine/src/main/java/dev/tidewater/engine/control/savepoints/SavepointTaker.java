@@ -50,6 +50,8 @@ public final class SavepointTaker {
     private int pauses;
     private long drained;
     private String cutProblem = "";
+    private boolean betweenAttempts;
+    private Runnable afterAttempt = () -> {};
 
     public SavepointTaker(LeaderContext context, Roster roster, StoreGuard guard) {
         this.guard = guard;
@@ -76,6 +78,19 @@ public final class SavepointTaker {
                 context.topics().job(),
                 refusal,
                 state.savings().stream().map(this::statusOf).toList());
+    }
+
+    /** Whether checkpoints for a savepoint may be on their way here. They can be older than any report. */
+    public boolean isCutting() {
+        return !betweenAttempts
+                && state.savingUnderWay()
+                        .filter(saving -> saving.phase() == SaveStatus.Phase.CUTTING)
+                        .isPresent();
+    }
+
+    /** @param action runs whenever an attempt to cut has failed, before the next begins */
+    public void afterEachAttempt(Runnable action) {
+        afterAttempt = action;
     }
 
     public List<String> problems() {
@@ -172,6 +187,7 @@ public final class SavepointTaker {
     }
 
     private void tryToCut(SavepointId id) {
+        betweenAttempts = false;
         if (state.stopAt(id).isPresent()) {
             tryToStop(state.stopAt(id).get());
             return;
@@ -260,6 +276,8 @@ public final class SavepointTaker {
             end(Optional.of("no consistent cut could be made; the last attempt failed because " + why
                     + ". Try again when every range has an owner and later stages keep up with their input"));
         } else {
+            betweenAttempts = true;
+            afterAttempt.run();
             context.ports()
                     .loop()
                     .schedule(

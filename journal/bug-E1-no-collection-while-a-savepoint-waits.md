@@ -1,0 +1,16 @@
+# E1. Nothing was collected while a savepoint waited for its cut
+
+**Fixed.** Rank 3, broken promise.
+
+## How it showed
+In `chaos --job shop`, seed 867962, the job fell behind on crowded cores, and its savepoints found no cut. For 11 minutes no run was deleted and no journal trimmed.
+The store grew to 375 MB in 26,000 files, for 0.6 MB of state, which fails P7. It may also explain the earlier failure of P7 in [K63](bug-K63-unexplained-failed-runs.md).
+
+## Cause
+The collector stood still from a savepoint's beginning to its cut. That can be 20 attempts, each new leader starts the count again, and the next savepoint may follow at once.
+
+## Fix
+It stands still only during an attempt, and does what it has put off as soon as one fails. An attempt's checkpoints are asked for after that, so they need nothing that was garbage then. It costs nothing.
+
+## Test
+`CollectionRacesTest.theJournalIsTrimmedWhileASavepointFindsNoCut` and `runsAreDeletedWhileASavepointFindsNoCut`. Both fail without the fix.
