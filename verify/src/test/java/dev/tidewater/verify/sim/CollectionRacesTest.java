@@ -38,7 +38,7 @@ class CollectionRacesTest {
     private static final ValueSpec<Long> COUNT = new ValueSpec<>("count", Codecs.LONG);
     private static final int KEYS = 64;
 
-    private final Scenario scenario = Scenario.ofFleet(8, Sizes.settings(1 << 20, 64 << 20, 1500));
+    private final Scenario scenario = Scenario.ofFleet(8, Sizes.settings(1 << 20, 64 << 20, 12_000));
     private final World world = World.create(new Dice(1).fork());
     private final Cluster cluster = new Cluster(world, scenario, _ -> job());
     private final Operator operator = new Operator(world, scenario, cluster, Optional::empty);
