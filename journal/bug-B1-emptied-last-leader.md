@@ -23,7 +23,7 @@ the best one needs no help from Kafka. The other brokers call the waiting one, o
 
 `--give-up ID` ends the wait for a broker. The others then all catch up, and the first of them in a partition's order asks for an unclean election if Kafka is waiting only for that broker.
 
-**Cost.** Such a start waits for all replicas of those partitions, and copies whole logs. Each broker calls the others' controller ports twice a second, and the copy is in the clear, like the quorum.
+**Cost.** Such a start waits for all replicas of those partitions, and copies whole logs. Each broker calls the others' controller ports twice a second.
 `KafkaNode` reads two private fields of Kafka's server, and `QuorumLog` uses its internal classes, so a new version of Kafka may need changes there.
 
 **Not covered.** Kafka 3.9, a cluster with one voter, and a Kafka that is not `tidewater broker`. [The documents](../docs/brokers.md#your-own-kafka) give its operators the rule.
@@ -42,5 +42,5 @@ In the last case the two wait for ever, until one is restarted with `--give-up` 
 
 Two things did not hold: [a log that is deleted by hand](bug-D1-log-deleted-by-hand.md), and [a torn segment before the last](bug-D3-torn-earlier-segment.md).
 
-A stranger who listens on the controller port of a broker that is down is called by the others, and was given a partition's records for its topic id. That is as [the documents](../docs/security.md) say of the quorum's ports.
+A stranger who listens on the controller port of a broker that is down is called by the others, and was given a partition's records for its topic id. That is [Z1](bug-Z1-stranger-copies-a-log.md).
 A cluster of `up --secrets` is not exposed, since its Kafka is a single node and has no witness.

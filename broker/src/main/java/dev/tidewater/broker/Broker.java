@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import java.util.TreeSet;
@@ -69,6 +70,13 @@ public final class Broker implements Callable<Integer> {
                     + " Give it to all the others, for one start.")
     private Set<Integer> givenUp = new TreeSet<>();
 
+    @Option(
+            names = "--peer-secret",
+            paramLabel = "FILE",
+            description = "A secret that all the brokers have, and with which they copy logs from each other."
+                    + " Several voters need it if their clients must authenticate.")
+    private Optional<Path> peerSecret = Optional.empty();
+
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Overrides a Kafka broker setting.")
     private Map<String, String> overrides = new LinkedHashMap<>();
 
@@ -101,6 +109,11 @@ public final class Broker implements Callable<Integer> {
         }
         Properties settings = node.toProperties();
         settings.putAll(overrides);
+        if (node.hasDynamicQuorum() && peerSecret.isEmpty() && PeerSecret.isNeededFor(settings)) {
+            throw new IllegalArgumentException(
+                    "these brokers guard their records, and would copy them to any stranger who"
+                            + " poses as one of them. Give them all --peer-secret FILE, with the same random text in it");
+        }
         // Kafka locks its logs too, but only after they have been checked, and perhaps replaced.
         try (FileChannel lock =
                 FileChannel.open(Files.createDirectories(directory).resolve("broker.lock"), CREATE, WRITE)) {
@@ -116,7 +129,8 @@ public final class Broker implements Callable<Integer> {
 
     private KafkaRaftServer start(BrokerSettings node, Launch launch) throws IOException, InterruptedException {
         if (node.hasDynamicQuorum()) {
-            return new CarefulStart(node, clusterId, givenUp, launch).start();
+            PeerSecret secret = peerSecret.isPresent() ? PeerSecret.readFrom(peerSecret.get()) : PeerSecret.NONE;
+            return new CarefulStart(node, clusterId, givenUp, secret, launch).start();
         }
         if (node.disk().isEmpty()) {
             launch.format();

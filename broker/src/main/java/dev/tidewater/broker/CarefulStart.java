@@ -25,10 +25,13 @@ final class CarefulStart {
     private final String clusterId;
     private final GivenUp option;
     private final Set<Integer> givenUp;
+    private final PeerSecret secret;
     private final Steps steps;
     private final KafkaNode kafka = new KafkaNode();
 
-    CarefulStart(BrokerSettings node, String newClusterId, Set<Integer> named, Steps steps) throws IOException {
+    CarefulStart(BrokerSettings node, String newClusterId, Set<Integer> named, PeerSecret secret, Steps steps)
+            throws IOException {
+        this.secret = secret;
         this.node = node;
         option = new GivenUp(node.directory(), named);
         givenUp = option.ids();
@@ -38,7 +41,7 @@ final class CarefulStart {
 
     /** Returns once the node serves clients, and has its vote if it is a voter. */
     KafkaRaftServer start() throws IOException, InterruptedException {
-        new Witness(node.id(), clusterId, node.disk()).start(this::whereOthersMayWait);
+        new Witness(node.id(), clusterId, node.disk(), secret).start(this::whereOthersMayWait);
         Continuity continuity = new Continuity(node.self(), node.disk(), Continuity.SHARED_MEMORY);
         KafkaRaftServer server =
                 givenUp.isEmpty() && continuity.isProven() ? startAtOnce(continuity) : startAfterChecks(continuity);
@@ -57,12 +60,14 @@ final class CarefulStart {
 
     private KafkaRaftServer startAfterChecks(Continuity continuity) throws IOException, InterruptedException {
         continuity.forget();
+        // After a clean stop Kafka could elect this node while it is still catching up, should the leader fail.
+        node.disk().markAsCrashed();
         if (!node.disk().isEmpty()) {
             System.out.println("Nothing proves that this disk is up to date, so it is checked with the other brokers");
         }
         Leaderless leaderless = new Leaderless(node, givenUp, kafka);
         KafkaRaftServer server;
-        try (Witnesses witnesses = new Witnesses(clusterId, node.disk())) {
+        try (Witnesses witnesses = new Witnesses(clusterId, node.disk(), secret)) {
             RollCall.Verdict verdict = node.votes()
                     ? new RollCall(node, clusterId, givenUp, witnesses).hold()
                     : RollCall.Verdict.JOIN_THE_QUORUM;

@@ -141,9 +141,8 @@ final class Disk {
         }
         flush(incoming);
         Files.createDirectories(logs());
-        // The copy is of files that were open, so Kafka has to recover it as after a crash.
-        Files.deleteIfExists(logs().resolve(CLEAN_SHUTDOWN));
-        flush(logs());
+        // The copy is of files that were open.
+        markAsCrashed();
         Path place = child(logs(), log.name());
         if (Files.exists(place)) {
             Path aside = directory.resolve("set-aside").resolve(Long.toString(System.currentTimeMillis()));
@@ -151,6 +150,13 @@ final class Disk {
         }
         Files.move(incoming, place, ATOMIC_MOVE);
         flush(logs());
+    }
+
+    /** Has Kafka recover the logs, and stop counting them as complete until they have caught up. */
+    void markAsCrashed() throws IOException {
+        if (Files.deleteIfExists(logs().resolve(CLEAN_SHUTDOWN))) {
+            flush(logs());
+        }
     }
 
     /** For a name that came over the network. */

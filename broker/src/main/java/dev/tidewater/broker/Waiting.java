@@ -11,7 +11,7 @@ final class Waiting {
 
     void forBrokers(Collection<Integer> absent, String what) throws InterruptedException {
         because("brokers " + absent + " may have " + what
-                + " that this disk lacks. Start them. If one is gone for good,"
+                + " that this disk lacks. Start them, with the same --peer-secret if any. If one is gone for good,"
                 + " restart the others with --give-up ID, which loses whatever only that one had");
     }
 

@@ -1,7 +1,5 @@
 package dev.tidewater.broker;
 
-import java.io.BufferedInputStream;
-import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -35,9 +33,11 @@ final class Witness {
     private final int id;
     private final String clusterId;
     private final Disk disk;
+    private final PeerSecret secret;
     private final Set<Address> calling = ConcurrentHashMap.newKeySet();
 
-    Witness(int id, String clusterId, Disk disk) {
+    Witness(int id, String clusterId, Disk disk, PeerSecret secret) {
+        this.secret = secret;
         this.id = id;
         this.clusterId = clusterId;
         this.disk = disk;
@@ -61,14 +61,14 @@ final class Witness {
         });
     }
 
-    private void call(Address place) {
+    /** Returns when the call has ended. */
+    void call(Address place) {
         try (Socket socket = new Socket()) {
             if (Greeting.DO_YOU_NEED_A_WITNESS.ask(socket, place.host(), place.port())) {
                 socket.setSoTimeout(PATIENCE_MILLIS);
                 socket.setTcpNoDelay(true);
-                answerAll(
-                        new DataInputStream(new BufferedInputStream(socket.getInputStream())),
-                        new DataOutputStream(new BufferedOutputStream(socket.getOutputStream())));
+                PeerSecret.Streams streams = secret.asWitness(socket);
+                answerAll(streams.in(), streams.out());
             }
         } catch (IOException | KafkaException e) {
             // Nobody waits there, or Kafka has just deleted a file. The next call starts afresh.

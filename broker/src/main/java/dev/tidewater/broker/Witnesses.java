@@ -1,7 +1,5 @@
 package dev.tidewater.broker;
 
-import java.io.BufferedInputStream;
-import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -29,9 +27,11 @@ final class Witnesses implements AutoCloseable {
 
     private final String clusterId;
     private final Disk disk;
+    private final PeerSecret secret;
     private final Map<Integer, Line> lines = new ConcurrentHashMap<>();
 
-    Witnesses(String clusterId, Disk disk) {
+    Witnesses(String clusterId, Disk disk, PeerSecret secret) {
+        this.secret = secret;
         this.clusterId = clusterId;
         this.disk = disk;
     }
@@ -168,11 +168,9 @@ final class Witnesses implements AutoCloseable {
     private void admit(Socket socket) throws IOException {
         socket.setSoTimeout(Witness.PATIENCE_MILLIS);
         socket.setTcpNoDelay(true);
-        Line line = new Line(
-                socket,
-                new DataInputStream(new BufferedInputStream(socket.getInputStream())),
-                new DataOutputStream(new BufferedOutputStream(socket.getOutputStream())));
-        line.out().writeInt(Greeting.DO_YOU_NEED_A_WITNESS.yes());
+        new DataOutputStream(socket.getOutputStream()).writeInt(Greeting.DO_YOU_NEED_A_WITNESS.yes());
+        PeerSecret.Streams streams = secret.asWaitingNode(socket);
+        Line line = new Line(socket, streams.in(), streams.out());
         line.out().writeUTF(clusterId);
         line.out().flush();
         Line earlier = lines.put(line.in().readInt(), line);

@@ -108,6 +108,11 @@ final class BrokerProcess implements AutoCloseable {
         process.destroyForcibly().onExit().join();
     }
 
+    void stop() {
+        process.destroy();
+        process.onExit().join();
+    }
+
     void loseDisk() throws IOException {
         Utils.delete(directory.toFile());
     }

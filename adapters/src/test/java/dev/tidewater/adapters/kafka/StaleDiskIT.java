@@ -143,6 +143,27 @@ class StaleDiskIT {
         assertNothingIsLost();
     }
 
+    /** Kafka goes on counting a replica as complete if its broker was stopped in good order. */
+    @Test
+    void aLogThatWasDeletedAfterACleanStopIsNotElectedWhileItCatchesUp() throws Exception {
+        BrokerProcess leader = stale;
+        BrokerProcess emptied = whole;
+        throttleTheSecond(AlterConfigOp.OpType.SET);
+        behind.kill();
+        awaitInSync(1, 3);
+        send(8);
+        behind.restart();
+        emptied.stop();
+        awaitInSync(1);
+        Utils.delete(emptied.file("log/" + EVENTS).toFile());
+
+        emptied.restart();
+        leader.kill();
+        leader.launch();
+
+        assertNothingIsLost();
+    }
+
     @Test
     void anOptionLeftInAScriptDoesNotGiveUpABrokerThatHasComeBack() throws Exception {
         stale.kill();

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Properties;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Two sets of certificates and tokens. The job's nodes begin with the first, and can be taken to the second as
@@ -75,7 +76,10 @@ public record Secrets(Path directory) {
         settings.put("listener.security.protocol.map", "SSL:SSL,CONTROLLER:PLAINTEXT");
         settings.put("inter.broker.listener.name", "SSL");
         settings.put("ssl.client.auth", "required");
-        return settings.entrySet().stream().map(setting -> "--set=" + setting).toList();
+        return Stream.concat(
+                        settings.entrySet().stream().map(setting -> "--set=" + setting),
+                        Stream.of("--peer-secret=" + first().resolve("tls.key")))
+                .toList();
     }
 
     Path first() {
