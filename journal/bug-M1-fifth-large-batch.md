@@ -12,7 +12,7 @@ A batch of a megabyte can unpack to some 30 GB, and five of those would have tak
 ## Fix
 A read that finds no place free passes over 64 MiB at most. If that is not enough, it is answered as unavailable, and is tried again after a second. A place comes free when its batch ends, or after ten seconds without a read.
 
-What it cost: such a partition stands still until it has a place, and `status` says so. Places are not given out in turn, so four partitions that never run out of such batches can keep a fifth waiting.
+What it cost: such a partition stands still until it has a place, and `status` says so. Places are [given out in turn](bug-Z6-fifth-partition-starves.md).
 
 ## Test
 `FetchedRecordsTest.aFifthPartitionWaitsForAPlaceAndDoesNotUnpackAVeryLargeBatchAgainForEachRead`, which fails without the fix, and `rangesThatStandStillInVeryLargeBatchesLoseTheirPlaces`.

@@ -21,7 +21,7 @@ public interface Context extends KeyState {
      * <p>What the function does with the answer counts exactly once. The request itself is made again if the worker fails or
      * the key moves before the call is committed, or if the function throws and is tried again. So it should be safe to repeat.
      *
-     * <p>Change neither the request nor the answer. A function that is run again is given the same objects, and a change is
+     * <p>Change neither the request, even in the handler, nor the answer. A function that is run again is given the same objects, and a change is
      * noticed only if it alters their {@code hashCode}.
      *
      * @throws ServiceException if the service's handler throws, or does not return within the service's timeout

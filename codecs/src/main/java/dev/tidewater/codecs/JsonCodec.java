@@ -1,9 +1,11 @@
 package dev.tidewater.codecs;
 
 import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -28,7 +30,7 @@ public final class JsonCodec<T> implements Codec<T> {
     private JsonCodec(Class<T> type, ObjectMapper mapper) {
         this.type = type;
         this.mapper = mapper;
-        this.reader = mapper.readerFor(type);
+        this.reader = mapper.readerFor(type).with(withAnyNames(mapper));
         this.writer = mapper.writerFor(type);
     }
 
@@ -75,6 +77,9 @@ public final class JsonCodec<T> implements Codec<T> {
         try {
             bytes = writer.writeValueAsBytes(value);
         } catch (IOException e) {
+            if (e instanceof StreamConstraintsException || e.getCause() instanceof StreamConstraintsException) {
+                throw bad("it is nested too deeply");
+            }
             throw new IllegalArgumentException("cannot write a " + type.getName() + " as JSON", e);
         }
         // Jackson writes what it does not read: very long numbers and names, and names with half a surrogate pair.
@@ -104,6 +109,18 @@ public final class JsonCodec<T> implements Codec<T> {
             throw bad("it is null");
         }
         return value;
+    }
+
+    /**
+     * Jackson keeps the names that it has read in a table, and by default refuses a record when too many of them hash alike. That
+     * depends on other records and on a random seed. The table's size is bounded without that.
+     */
+    private static JsonFactory withAnyNames(ObjectMapper mapper) {
+        JsonFactory factory = mapper.getFactory()
+                .rebuild()
+                .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
+                .build();
+        return factory.setCodec(mapper);
     }
 
     /** It builds no value, since a type that is only published need not be readable. */

@@ -4,11 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tidewater.api.BadRecordException;
 import java.math.BigDecimal;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -70,6 +73,47 @@ class JsonCodecTest {
         assertThat(CodecChecks.decode(codec, codec.encode(whole))).isEqualTo(whole);
         assertThatThrownBy(() -> codec.encode(new Order(5, List.of(), Map.of("shoes\ud83d", 1))))
                 .isInstanceOf(BadRecordException.class);
+    }
+
+    /** Jackson's table of names hashes these alike, and by default takes that for an attack. */
+    @Test
+    void writesAndReadsAMapOfManySimilarNames() {
+        record Readings(Map<String, Integer> byMeter) {}
+        JsonCodec<Readings> codec = JsonCodec.of(Readings.class);
+        Readings readings = new Readings(IntStream.range(0, 20_000)
+                .boxed()
+                .collect(Collectors.toMap("tenant-0000-meter-%012d"::formatted, meter -> meter)));
+
+        byte[] bytes = codec.encode(readings);
+
+        assertThat(codec.decode(bytes, 0, bytes.length)).isEqualTo(readings);
+    }
+
+    @Test
+    void whetherARecordIsBadDoesNotDependOnThoseThatWereReadBefore() {
+        record Labels(Map<String, Integer> labels) {}
+        JsonCodec<Labels> codec = JsonCodec.of(Labels.class, new ObjectMapper());
+
+        for (int number = 0; number < 5_000; number++) {
+            String label =
+                    Integer.toBinaryString(1 << 16 | number).replace("0", "Ab").replace("1", "BA");
+            byte[] bytes = ("{\"labels\": {\"" + label + "\": 1}}").getBytes(UTF_8);
+
+            assertThat(codec.decode(bytes, 0, bytes.length).labels()).containsOnlyKeys(label);
+        }
+    }
+
+    /** A sender can nest its event as deeply as the parser allows, and the job then puts it inside something. */
+    @Test
+    void aValueThatIsTooDeepToWriteIsABadRecord() {
+        record Holder(Object held) {}
+        Object deep = List.of();
+        for (int depth = 1; depth < 1000; depth++) {
+            deep = List.of(deep);
+        }
+        Holder holder = new Holder(deep);
+
+        assertThatThrownBy(() -> JsonCodec.of(Holder.class).encode(holder)).isInstanceOf(BadRecordException.class);
     }
 
     @Test

@@ -12,9 +12,11 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.Ttl;
 import dev.tidewater.api.ValueSpec;
+import dev.tidewater.api.flow.Aggregate;
 import dev.tidewater.api.flow.KeyedFlow;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.ProcessFunction;
+import dev.tidewater.api.flow.Windows;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +49,36 @@ class AbandonedStateTest {
                         .onTimer((key, _, context) -> context.emit(OUT, key, "a timer"))
                         .process((_, _, _) -> {})))
                 .isEmpty();
+    }
+
+    @Test
+    void norIfItKeepsAStateThatIsNamedAfterThatOperator() {
+        assertThat(afterTimeOrderGivesWayTo(() -> timed().keeping(NAMESAKE)
+                        .writing(OUT)
+                        .onTimer((key, _, context) -> context.emit(OUT, key, "a timer"))
+                        .process((_, _, _) -> {})))
+                .isEmpty();
+    }
+
+    @Test
+    void aSlidingWindowIsNotClosedTwiceByTheTimerOfAnEarlierOperatorOfItsName() {
+        JobHarness harness = start(() -> silence(true));
+        send(harness, "1999");
+        OF_TIME_ORDER.forEach(harness::abandonState);
+        code.set(() -> {
+            Pipeline pipeline = new Pipeline();
+            pipeline.from(timed().keeping(NAMESAKE))
+                    .byKey()
+                    .window(Windows.sliding(Duration.ofSeconds(2), Duration.ofSeconds(1)))
+                    .aggregate("silence", Aggregate.count())
+                    .map(window -> window.startMillis() + ": " + window.value())
+                    .to(OUT);
+            return pipeline.job();
+        });
+
+        List.of("500", "1500", "20000").forEach(millis -> send(harness, millis));
+
+        assertThat(results(harness)).containsExactly("-1000: 1", "0: 2", "1000: 1");
     }
 
     @Test

@@ -3,10 +3,10 @@ package dev.tidewater.adapters.kafka;
 import dev.tidewater.engine.port.Partition;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.LongSupplier;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 
@@ -30,8 +30,11 @@ final class OpenBatches implements AutoCloseable {
     /** The oldest first. */
     private final List<Place> places = new ArrayList<>();
 
-    /** These have been seen to need a place, which would cost as much to find out again. */
-    private final Set<Partition> waiting = new HashSet<>();
+    /** Those that have been turned away, in the order of their turns, and when each last asked. */
+    private final Map<Partition, Long> waiting = new LinkedHashMap<>();
+
+    /** Whether the read under way has a place, or may take one. */
+    private boolean mayKeep;
 
     private final LongSupplier nanos;
 
@@ -43,43 +46,55 @@ final class OpenBatches implements AutoCloseable {
         this.nanos = nanos;
     }
 
-    /** How much a read may pass over. It must have taken its own place, if it has one. */
+    /** How much a read may pass over. It must have tried to {@link #take} its own place. */
     long allowanceOf(Partition partition) {
-        if (places.size() < MOST || isOldestIdle()) {
+        if (mayKeep) {
             waiting.remove(partition);
             return Long.MAX_VALUE;
         }
-        return waiting.contains(partition) ? FetchedRecords.MOST_PASSED_BYTES : MOST_BYTES_WITHOUT_PLACE;
+        return waiting.containsKey(partition) ? FetchedRecords.MOST_PASSED_BYTES : MOST_BYTES_WITHOUT_PLACE;
     }
 
     void onTurnedAway(Partition partition) {
-        waiting.add(partition);
+        waiting.put(partition, nanos.getAsLong());
     }
 
     Optional<BatchReader> take(Partition partition, DefaultRecordBatch batch, long fromOffset) {
         for (int index = places.size() - 1; index >= 0; index--) {
             Place place = places.get(index);
             if (place.partition().equals(partition) && place.reader().canServe(batch, fromOffset)) {
+                mayKeep = true;
                 return Optional.of(places.remove(index).reader());
             }
         }
+        mayKeep = hasItsTurn(partition);
         return Optional.empty();
     }
 
     /** Keeps the reader or closes it. */
     void keep(Partition partition, BatchReader reader) {
-        if (places.size() == MOST && isOldestIdle()) {
-            places.removeFirst().reader().close();
-        }
-        if (places.size() < MOST) {
+        if (mayKeep) {
+            if (places.size() == MOST) {
+                places.removeFirst().reader().close();
+            }
             places.add(new Place(partition, reader, nanos.getAsLong()));
         } else {
             reader.close();
         }
     }
 
-    private boolean isOldestIdle() {
-        return nanos.getAsLong() - places.getFirst().keptNanos() > IDLE_NANOS;
+    /** Free places are held for those that have waited longer, as long as they go on asking. */
+    private boolean hasItsTurn(Partition partition) {
+        long now = nanos.getAsLong();
+        waiting.computeIfPresent(partition, (_, _) -> now);
+        waiting.values().removeIf(asked -> now - asked > IDLE_NANOS);
+        long inUse = places.stream()
+                .filter(place -> now - place.keptNanos() <= IDLE_NANOS)
+                .count();
+        long ahead = waiting.keySet().stream()
+                .takeWhile(other -> !other.equals(partition))
+                .count();
+        return inUse + ahead < MOST;
     }
 
     @Override

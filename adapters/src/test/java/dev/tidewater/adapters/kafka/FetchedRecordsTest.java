@@ -148,6 +148,27 @@ class FetchedRecordsTest {
     }
 
     @Test
+    void aPlaceThatComesFreeGoesToThePartitionThatHasWaitedLongest() {
+        SimpleRecord[] records = new SimpleRecord[100];
+        Arrays.fill(records, new SimpleRecord(1, new byte[1 << 20]));
+        PartitionData share = shareOf(batchOf(Compression.zstd().build(), records));
+
+        try (OpenBatches open = new OpenBatches(() -> 0)) {
+            for (int partition = 0; partition < 6; partition++) {
+                readDeep(partition, 98, share, open);
+            }
+            readDeep(0, 99, share, open);
+
+            // The first goes straight on to another such batch, and the sixth asks again before the fifth.
+            assertThat(readDeep(0, 10, share, open)).isInstanceOf(Result.Ok.class);
+            assertThat(readDeep(5, 98, share, open)).isInstanceOf(Result.Failed.class);
+
+            assertThat(records(readDeep(4, 98, share, open)).offsets()).containsExactly(98);
+            assertThat(records(readDeep(1, 99, share, open)).offsets()).containsExactly(99);
+        }
+    }
+
+    @Test
     void rangesThatStandStillInVeryLargeBatchesLoseTheirPlaces() {
         SimpleRecord[] records = new SimpleRecord[100];
         Arrays.fill(records, new SimpleRecord(1, new byte[1 << 20]));

@@ -8,6 +8,7 @@ import dev.tidewater.api.Timer;
 import dev.tidewater.api.TimerFunction;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** A time to live or an operator that an upgrade removed leaves its timers behind. The job's own function never set them. */
 public final class AbandonedTimers {
@@ -67,17 +68,28 @@ public final class AbandonedTimers {
                 stage.onLate());
     }
 
-    /** The tags and the states of both kinds are named after their owner. */
     private static boolean belongsToAny(Timer timer, List<String> states) {
-        String tag = timer.tag();
-        String start;
+        return statesBehind(timer.tag()).anyMatch(start -> states.stream().anyMatch(state -> state.startsWith(start)));
+    }
+
+    /**
+     * How the names of the states that a timer works on begin. An operator's name alone does not do, since a job's own state,
+     * or that of another kind of operator, can be named after it too.
+     */
+    private static Stream<String> statesBehind(String tag) {
         if (tag.startsWith(OF_A_TIME_TO_LIVE)) {
-            start = tag.substring(1) + ".ttl";
-        } else if (tag.startsWith(OF_AN_OPERATOR) && tag.contains(".")) {
-            start = tag.substring(1, tag.indexOf('.') + 1);
-        } else {
-            return false;
+            return Stream.of(tag.substring(1) + ".ttl");
         }
-        return states.stream().anyMatch(state -> state.startsWith(start));
+        int partAt = tag.indexOf('.') + 1;
+        if (!tag.startsWith(OF_AN_OPERATOR) || partAt == 0) {
+            return Stream.empty();
+        }
+        Stream<String> parts = switch (tag.substring(partAt)) {
+            case "" -> Stream.of("panes-", "windows-", "sessions-");
+            case "w" -> Stream.of("waiting-counts");
+            case "left", "right" -> Stream.of(tag.substring(partAt));
+            default -> Stream.of("");
+        };
+        return parts.map(part -> tag.substring(1, partAt) + part);
     }
 }

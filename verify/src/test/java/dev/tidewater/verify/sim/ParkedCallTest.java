@@ -1,5 +1,6 @@
 package dev.tidewater.verify.sim;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.adapters.runtime.Continuations;
@@ -23,6 +24,7 @@ import dev.tidewater.engine.worker.call.JobCall;
 import dev.tidewater.engine.worker.call.Outcome;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -116,6 +118,25 @@ class ParkedCallTest {
         assertThat(failures.stream().filter(held -> !held.refersTo(null)).count())
                 .isLessThan(2000);
         assertThat(call.isParked()).isTrue();
+    }
+
+    /** To read a buffer is to change it. */
+    @Test
+    void aHandlerThatConsumesItsRequestIsAskedOnce() {
+        Service<ByteBuffer, String> echo =
+                Service.of("echo", buffer -> UTF_8.decode(buffer).toString());
+        List<String> answers = new ArrayList<>();
+        JobCall<?, ?> call =
+                callOf(Continuations::of, context -> answers.add(context.call(echo, UTF_8.encode("word"))));
+        int requests = 0;
+
+        for (Outcome outcome = start(call); outcome instanceof Outcome.Asks asks; outcome = call.resume()) {
+            requests++;
+            call.onReply(ServiceReply.of(asks.request()));
+        }
+
+        assertThat(answers).containsExactly("word");
+        assertThat(requests).isOne();
     }
 
     private void readAll(Context context) {

@@ -48,6 +48,10 @@ final class ServiceReplies {
     private final List<Answered> untaken = new LinkedList<>();
 
     private @Nullable Question asked;
+
+    /** A parked call is waking up to the last reply. Matching that would fail if the handler had consumed its request. */
+    private boolean isWaking;
+
     private int unclaimed;
     private int askedAgain;
     private long bytes;
@@ -58,6 +62,7 @@ final class ServiceReplies {
 
     /** Says that the call starts from its beginning. */
     void rewind() {
+        isWaking = false;
         keepsAll = hasDropped;
         if (!taken.isEmpty()) {
             untaken.addAll(0, taken);
@@ -70,7 +75,8 @@ final class ServiceReplies {
     ServiceReply take(Service<?, ?> service, @Nullable Object request) {
         for (Iterator<Answered> each = untaken.iterator(); each.hasNext(); ) {
             Answered answered = each.next();
-            if (answered.question().is(service, request)) {
+            if (isWaking ? !each.hasNext() : answered.question().is(service, request)) {
+                isWaking = false;
                 unclaimed = each.hasNext() ? unclaimed : 0;
                 each.remove();
                 int hash = hashOf(answered.reply().answer());
@@ -89,9 +95,10 @@ final class ServiceReplies {
             }
         }
         if (unclaimed == MAX_UNCLAIMED) {
-            throw new IllegalStateException("the function makes another request to service '" + service.name()
-                    + "' each time it is run for the same event. Give the request an equals method, put nothing"
-                    + " random in it, and make the service once, outside the function");
+            throw new IllegalStateException(
+                    "the function makes another request to service '" + service.name()
+                            + "' each time it is run for the same event. Give the request an equals method, put nothing"
+                            + " random in it, have the handler leave it unchanged, and make the service once, outside the function");
         }
         if (askedAgain > MAX_ASKED_AGAIN) {
             throw new IllegalStateException(
@@ -105,6 +112,7 @@ final class ServiceReplies {
     void add(ServiceReply reply, boolean isParked) {
         boolean isKept = !isParked || keepsAll || taken.size() < MOST_KEPT_WHILE_PARKED;
         untaken.add(new Answered(Objects.requireNonNull(asked), reply, isKept, OptionalInt.empty()));
+        isWaking = isParked;
         unclaimed++;
         bytes += sizeOf(reply);
     }
@@ -127,6 +135,7 @@ final class ServiceReplies {
         taken.clear();
         untaken.clear();
         asked = null;
+        isWaking = false;
         unclaimed = 0;
         bytes = 0;
         hasDropped = false;
