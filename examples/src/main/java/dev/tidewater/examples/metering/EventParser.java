@@ -16,8 +16,12 @@ import java.util.Set;
 
 /** Reads an event from any JSON, or says what is wrong with it. */
 final class EventParser {
-    private static final JsonFactory JSON =
-            JsonFactory.builder().disable(JsonFactory.Feature.CHARSET_DETECTION).build();
+    /** Jackson would refuse a sound event once the names in other events had crowded its table. */
+    private static final JsonFactory JSON = JsonFactory.builder()
+            .disable(JsonFactory.Feature.CHARSET_DETECTION)
+            .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
+            .build();
+
     private static final Set<String> FIELDS = Set.of("ts", "wh", "volts", "profile", "bill");
     private static final long NOT_AN_INTEGER = -1;
 

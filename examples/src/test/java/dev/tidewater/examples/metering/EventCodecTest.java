@@ -45,6 +45,17 @@ class EventCodecTest {
                 .hasMessage("volts appears twice");
     }
 
+    /** Jackson's table of names hashes these alike, and by default takes that for an attack. */
+    @Test
+    void ignoresUnknownFieldsWhateverOtherEventsHaveHad() {
+        for (int number = 0; number < 5_000; number++) {
+            String name =
+                    Integer.toBinaryString(1 << 16 | number).replace("0", "Ab").replace("1", "BA");
+
+            assertThat(decode("{'ts':1,'bill':true,'" + name + "':0}")).isEqualTo(new Event.Bill(1));
+        }
+    }
+
     @Test
     void minusZeroIsNotPlainDigits() {
         assertThatThrownBy(() -> decode("{'ts':1,'wh':-0,'volts':1}"))

@@ -26,6 +26,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.zip.CRC32C;
 
 /** One shard of an import. Each of its partitions belongs to one lane, which sorts and uploads it. */
 public final class Import {
@@ -144,6 +145,14 @@ public final class Import {
         given.increment();
         givenHashes.add((long) Keys.hash(key) + partition);
         return has(partition);
+    }
+
+    /** For a source that has all its input in hand, since shards can be given the same keys with different state. */
+    public void noteGiven(byte[] bytes, int offset, int length) {
+        CRC32C hash = new CRC32C();
+        hash.update(bytes, offset, length);
+        // Squared, or changes to a few lines could cancel out.
+        givenHashes.add(hash.getValue() * hash.getValue());
     }
 
     private boolean has(int partition) {

@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 
 /** The shards of one import that are whole in the store. Each is a manifest with only its own parts. */
 public final class ImportedShards {
-    /** What a shard was given, whether or not it was its own: how many keys or lines, the sum of their keys' hashes, and the watermark. */
+    /** What a shard was given, whether or not it was its own: how many keys or lines, the sum of their hashes, and the watermark. */
     record Given(long count, long hashes, long watermark) {}
 
     private static final String SHARD = "shard-";
@@ -107,7 +107,7 @@ public final class ImportedShards {
         for (int shard = 1; shard < shards; shard++) {
             if (!givenTo(shard, shards).equals(first)) {
                 throw new ProblemException(
-                        "shards 0 and %d of %s were given different keys or watermarks, or were written by different builds. Delete it with --force, and give every shard all the input"
+                        "shards 0 and %d of %s were given different keys, lines or watermarks, or were written by different builds. Delete it with --force, and give every shard all the input"
                                 .formatted(shard, id));
             }
         }

@@ -150,6 +150,7 @@ public final class ExportFiles implements Import.Source {
             for (; end < length && chunk[end] != '\n'; end++) {
                 blank &= chunk[end] == ' ' || chunk[end] == '\r';
             }
+            into.noteGiven(chunk, start, blank ? 0 : end - start);
             try {
                 Optional<Placed> found = blank
                         ? Optional.empty()

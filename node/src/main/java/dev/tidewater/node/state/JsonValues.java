@@ -6,6 +6,8 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamWriteConstraints;
 import dev.tidewater.api.Codec;
 import dev.tidewater.engine.port.JobFailure;
 import java.io.IOException;
@@ -26,7 +28,18 @@ import org.jspecify.annotations.Nullable;
  * are their fields. Any other class that describes itself, as those of Avro and Protobuf do, is taken at its word.
  */
 final class JsonValues {
-    static final JsonFactory FACTORY = new JsonFactory();
+    /** A value may be as deep as Jackson allows by default, and is shown inside an answer or a line. */
+    private static final int DEEPEST_DOCUMENT = StreamReadConstraints.DEFAULT_MAX_DEPTH + 16;
+
+    static final JsonFactory FACTORY = JsonFactory.builder()
+            .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxNestingDepth(DEEPEST_DOCUMENT)
+                    .build())
+            .streamWriteConstraints(StreamWriteConstraints.builder()
+                    .maxNestingDepth(DEEPEST_DOCUMENT)
+                    .build())
+            .build();
 
     private static final int DEEPEST = 32;
 

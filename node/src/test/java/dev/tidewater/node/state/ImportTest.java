@@ -294,6 +294,26 @@ class ImportTest {
     }
 
     @Test
+    void shardsThatWereGivenDifferentLinesOfTheSameKeysAreNotJoined() throws IOException {
+        SavepointId id = new SavepointId("days");
+        String line = "{'type':'entry','stage':'users','key':'u%d','state':'prices','at':'%s','value':1.0}"
+                .replace('\'', '"');
+        List<String> days = List.of("monday", "friday");
+        for (String day : days) {
+            Path file = file(
+                    day,
+                    IntStream.range(0, 20)
+                            .mapToObj(key -> line.formatted(key, day))
+                            .toList());
+            writeShard(id, days.indexOf(day), 2, new ExportFiles(List.of(file)), OFFSETS);
+        }
+
+        assertThatThrownBy(() -> new StoredSavepoints(store).finishImport(id))
+                .isInstanceOf(ProblemException.class)
+                .hasMessageContaining("give every shard all the input");
+    }
+
+    @Test
     void anExportThatLacksItsFirstFileIsRefused() throws IOException {
         List<String> lines = export(generate("made", ImportTest::everyKind));
         Path rest = file("b", lines.subList(5000, lines.size()));

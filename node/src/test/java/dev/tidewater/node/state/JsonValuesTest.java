@@ -15,6 +15,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class JsonValuesTest {
@@ -88,6 +90,35 @@ class JsonValuesTest {
 
         assertThat(json(giving(List.of(1, value)), "a"))
                 .isEqualTo("{\"base64\":\"YQ==\",\"error\":\"java.lang.StackOverflowError\"}");
+    }
+
+    @Test
+    void aMapOfManySimilarNamesIsShownAndCanBeImported() throws IOException {
+        String stored = IntStream.range(0, 20_000)
+                .mapToObj(number -> Integer.toBinaryString(1 << 16 | number)
+                        .replace("0", "Ab")
+                        .replace("1", "BA"))
+                .map("\"%s\":1"::formatted)
+                .collect(Collectors.joining(",", "{", "}"));
+        byte[] bytes = stored.getBytes(UTF_8);
+
+        assertThat(JsonTree.toBytes(JsonTree.parse(bytes, 0, bytes.length))).isEqualTo(bytes);
+        assertThat(json(giving(new Plain()), stored)).isEqualTo(stored);
+    }
+
+    /** A read's answer and an export's line each hold the value inside something. */
+    @Test
+    void aValueThatIsAsDeepAsJsonCodecAllowsIsShownAndCanBeImported() throws IOException {
+        byte[] stored = ("[".repeat(1000) + "]".repeat(1000)).getBytes(UTF_8);
+        ByteArrayOutputStream line = new ByteArrayOutputStream();
+
+        try (JsonGenerator out = JsonValues.FACTORY.createGenerator(line)) {
+            out.writeStartArray();
+            JsonValues.write(out, giving(new Plain()), stored, 0, stored.length);
+            out.writeEndArray();
+        }
+
+        assertThat(JsonTree.parse(line.toByteArray(), 0, line.size())).isInstanceOf(List.class);
     }
 
     @Test
