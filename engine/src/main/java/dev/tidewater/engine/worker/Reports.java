@@ -26,6 +26,7 @@ final class Reports {
     private final Snapshots snapshots;
     private final Cuts cuts;
     private final StoreGuard guard;
+    private final Scrubber scrubber;
     private final Supplier<Stance> stance;
     private final Supplier<Optional<String>> diskFault;
     private final TroubleLog troubleLog = new TroubleLog();
@@ -36,6 +37,7 @@ final class Reports {
             Snapshots snapshots,
             Cuts cuts,
             StoreGuard guard,
+            Scrubber scrubber,
             Supplier<Stance> stance,
             Supplier<Optional<String>> diskFault) {
         this.workshop = workshop;
@@ -44,6 +46,7 @@ final class Reports {
         this.snapshots = snapshots;
         this.cuts = cuts;
         this.guard = guard;
+        this.scrubber = scrubber;
         this.stance = stance;
         this.diskFault = diskFault;
     }
@@ -88,6 +91,7 @@ final class Reports {
                 vitals,
                 workshop.skips().skippedTimers(),
                 guard.check(),
+                Optional.of(scrubber.status()),
                 committer.isThrottled(),
                 committer.timeoutMillis(),
                 committer.doubts(),
