@@ -1,6 +1,6 @@
 # U4. An upgrade is not checked against code that described no fields
 
-**Open.** Rank 2, lost data. A renamed or retyped field of JSON or Protobuf state, a swapped join or a state that was abandoned and is declared again goes unnoticed in the step from an earlier release to this one, and fields are never compared with `protobuf-javalite` or a custom JSON serializer. Move to this release with your job unchanged, and change it afterwards; keep state in `Codecs.record`, plain JSON types or `protobuf-java`.
+**Open.** Rank 2, lost data. A swapped join or a state that was abandoned and is declared again goes unnoticed in the step from an earlier release to this one, and so does a retyped field with `protobuf-javalite`. Move to this release with your job unchanged, and change it afterwards; keep Protobuf state in `protobuf-java`.
 
 ## How it showed
 Code with any fields at all is accepted after a writer of the earlier build whose format is `json`.
@@ -10,10 +10,15 @@ The checks of [A1](bug-A1-fields-of-a-json-key.md), [V6](bug-V6-type-of-a-protob
 the lite runtime has no descriptors, and a custom serializer need not say what it writes.
 
 ## Fix
-Having the trial decode each sampled value and encode it again was weighed, and not built. An `int64` that is read as an `sint64`, and a join whose sides have one type, give the same bytes again, so it would miss them.
-It would find a renamed JSON field. But such a cell looks just like one with a field that the job dropped long ago, so it would also refuse sound savepoints, as the same check of keys [did](bug-U1-sound-keys-refused.md).
+Partly fixed. Code that describes the fields of a state or an internal topic is refused after code that did not, unless an operator gives `--same-fields NAME`. That is needed once, since later code is compared with the code that was vouched for.
+Descriptions come from the codecs in the job's jar, so the earlier jar itself needs no option, whether it is upgraded in place or starts from a savepoint.
+A jar that still describes nothing is held to the trial's [new rule](bug-K37-unchecked-state.md) that it must write again all that it reads, which finds most renamed fields of JSON.
 
-The direction is to refuse code that has descriptions after code that had none, unless its build is the same or an operator says that its types are. For the lite runtime, a decoded message could be refused if it has unknown fields.
+It costs an option, for an unchanged job too once it is rebuilt, and one field in the schema.
+
+The sides of a join are described by the node's own `api`, so the same refusal would stop every unchanged job with a join, and it was left out. The lite runtime keeps a retyped field among its unknown ones and writes it again, so the trial does not see that.
+The direction there is to describe a lite message by reflection on its generated class.
 
 ## Test
-`FieldChangesTest.aFieldIsNotErasedInTheStepFromCodeThatDescribedNone` is expected to fail.
+`FieldChangesTest.aFieldIsNotErasedInTheStepFromCodeThatDescribedNone` was an expected failure before the fix. `theStepFromCodeThatDescribedNoFieldsIsVouchedForOnceAndTheSameJarNeedsNothing` has the way out.
+`theSidesOfAJoinAreNotSwappedInTheStepFromCodeThatDescribedNone` is expected to fail.

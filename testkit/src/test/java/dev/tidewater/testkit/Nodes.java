@@ -79,8 +79,12 @@ final class Nodes {
         }
 
         Worker worker(String address) {
+            return worker(address, job);
+        }
+
+        Worker worker(String address, Job code) {
             WorkerInfo info = new WorkerInfo(address.replace(":", ""), new Address(address), "", 0, "");
-            return Worker.start(portsAt(address), settings, name, job, info, controllers, () -> {});
+            return Worker.start(portsAt(address), settings, name, code, info, controllers, () -> {});
         }
 
         private Ports portsAt(String address) {

@@ -10,7 +10,6 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.Ttl;
 import dev.tidewater.api.ValueSpec;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.schema.Compatibility;
 import dev.tidewater.engine.schema.JobSchema;
 import java.time.Duration;
@@ -74,21 +73,21 @@ class RecordUpgradeTest {
                 .contains("'visit.ttl': value.lastPage is declared as long, but stored as String");
     }
 
-    @Test
-    void aFieldOfUndeclaredStateIsNotErasedByAnUpgrade() {
+    @ParameterizedTest
+    @EnumSource(names = {"MOVE", "CRASH"})
+    void aFieldOfUndeclaredStateIsNotErasedByAnUpgrade(Disruption disruption) {
         record Before(long total) {}
         record After(long sum) {}
         AtomicReference<Supplier<Job>> code = new AtomicReference<>(
                 () -> undeclared(new Before(0), Before.class, old -> new Before(old.total() + 1)));
-        JobHarness harness = JobHarness.start(() -> code.get().get(), Disruption.MOVE);
+        JobHarness harness = JobHarness.start(() -> code.get().get(), disruption);
         Input<String, String> clicks = harness.input("clicks", Codecs.STRING, Codecs.STRING);
         clicks.send("ann", "/");
 
         code.set(() -> undeclared(new After(0), After.class, old -> new After(old.sum() + 1)));
         Throwable refusal = catchThrowable(() -> clicks.send("ann", "/cart").send("ann", "/pay"));
 
-        KnownBug.expectFailure(
-                "K37", "not to be null", () -> assertThat(refusal).hasMessageContaining("refuses"));
+        assertThat(refusal).hasMessageContaining("refuses").hasMessageContaining("--abandon-state visit.total");
     }
 
     private static <T> Job undeclared(T empty, Class<T> type, UnaryOperator<T> next) {

@@ -9,7 +9,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.LongUnaryOperator;
@@ -25,6 +27,7 @@ import java.util.stream.Stream;
  * @param spans oldest first
  * @param readEnds what its owners have seen of the partition, at or beyond the offset. There are none until something has been read
  * @param skippedTimers the nonces of the latest skips of timers that this state reflects, which no owner may use again
+ * @param notes of the undeclared states that its keys may have, oldest first
  */
 public record Checkpoint(
         @Field(1) Epoch epoch,
@@ -35,7 +38,8 @@ public record Checkpoint(
         @Field(6) List<Layer> layers,
         @Field(7) List<Span> spans,
         @Field(8) List<ReadEnd> readEnds,
-        @Field(30) List<Long> skippedTimers) {
+        @Field(30) List<Long> skippedTimers,
+        @Field(60) List<StateNote> notes) {
     /** As many as can stand at once. */
     private static final int MOST_SKIPPED_TIMERS = 256;
 
@@ -48,7 +52,7 @@ public record Checkpoint(
             List<Lead> leads,
             List<Layer> layers,
             List<Span> spans) {
-        this(epoch, range, offset, watermark, leads, layers, spans, List.of(), List.of());
+        this(epoch, range, offset, watermark, leads, layers, spans, List.of(), List.of(), List.of());
     }
 
     public static Checkpoint empty(Epoch epoch, Range range, long offset) {
@@ -89,6 +93,9 @@ public record Checkpoint(
                 .withReadEnds(predecessors.stream().flatMap(part -> part.readEnds.stream()))
                 .afterSkipping(predecessors.stream()
                         .flatMap(part -> part.skippedTimers.stream())
+                        .toList())
+                .noting(predecessors.stream()
+                        .flatMap(part -> part.notes.stream())
                         .toList());
     }
 
@@ -105,13 +112,23 @@ public record Checkpoint(
                 layers,
                 spans,
                 ReadEnd.from(newOffset, readEnds.stream()),
-                skippedTimers);
+                skippedTimers,
+                notes);
     }
 
     /** In place of those that it has. Any that its offset has passed are left out. */
     public Checkpoint withReadEnds(Stream<ReadEnd> ends) {
         return new Checkpoint(
-                epoch, range, offset, watermark, leads, layers, spans, ReadEnd.from(offset, ends), skippedTimers);
+                epoch,
+                range,
+                offset,
+                watermark,
+                leads,
+                layers,
+                spans,
+                ReadEnd.from(offset, ends),
+                skippedTimers,
+                notes);
     }
 
     /** @param nonces of skips of timers that have been used */
@@ -123,7 +140,28 @@ public record Checkpoint(
                 .distinct()
                 .toList();
         List<Long> latest = List.copyOf(all.subList(Math.max(0, all.size() - MOST_SKIPPED_TIMERS), all.size()));
-        return new Checkpoint(epoch, range, offset, watermark, leads, layers, spans, readEnds, latest);
+        return new Checkpoint(epoch, range, offset, watermark, leads, layers, spans, readEnds, latest, notes);
+    }
+
+    /** With these notes too, unless it has their layouts. */
+    public Checkpoint noting(List<StateNote> more) {
+        if (more.isEmpty()) {
+            return this;
+        }
+        Map<List<String>, StateNote> all = new LinkedHashMap<>();
+        Stream.concat(notes.stream(), more.stream())
+                .forEach(note -> all.putIfAbsent(List.of(note.state(), note.layout()), note));
+        return new Checkpoint(
+                epoch,
+                range,
+                offset,
+                watermark,
+                leads,
+                layers,
+                spans,
+                readEnds,
+                skippedTimers,
+                List.copyOf(all.values()));
     }
 
     /** Adds commits of this epoch to the lineage. */
@@ -144,7 +182,8 @@ public record Checkpoint(
                 List.copyOf(newLayers),
                 List.copyOf(newSpans),
                 readEnds,
-                skippedTimers);
+                skippedTimers,
+                notes);
     }
 
     /** Its slice in order, cut wherever the offset or the watermark may differ. */
@@ -177,7 +216,9 @@ public record Checkpoint(
                 .orElseThrow();
         List<Lead> ahead =
                 moved.stream().filter(segment -> segment.offset() > lowest).toList();
-        return new Checkpoint(epoch, range, lowest, highestThere, ahead, layers, spans).afterSkipping(skippedTimers);
+        return new Checkpoint(epoch, range, lowest, highestThere, ahead, layers, spans)
+                .afterSkipping(skippedTimers)
+                .noting(notes);
     }
 
     /** The next input offset for one key. */

@@ -2,6 +2,7 @@ package dev.tidewater.engine.commit;
 
 import dev.tidewater.engine.checkpoint.ReadEnd;
 import dev.tidewater.engine.checkpoint.Restatement;
+import dev.tidewater.engine.checkpoint.StateNote;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Partition;
@@ -49,7 +50,18 @@ public sealed interface JournalRecord {
             @Field(3) long watermark,
             @Field(4) byte[] groups,
             @Field(5) List<ReadEnd> readEnds,
-            @Field(30) List<Long> skippedTimers) {}
+            @Field(30) List<Long> skippedTimers,
+            @Field(60) List<StateNote> notes) {
+        public Section(
+                Epoch epoch,
+                long offset,
+                long watermark,
+                byte[] groups,
+                List<ReadEnd> readEnds,
+                List<Long> skippedTimers) {
+            this(epoch, offset, watermark, groups, readEnds, skippedTimers, List.of());
+        }
+    }
 
     /**
      * Output records for one partition. Sequences here never wrap; Kafka gets their low 31 bits.

@@ -13,6 +13,7 @@ import dev.tidewater.engine.cell.Groups;
 import dev.tidewater.engine.keyspace.Grains;
 import dev.tidewater.engine.port.JobFailure;
 import java.util.Arrays;
+import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -25,9 +26,13 @@ public final class CellTrial {
     /** After a stage's name, it stands for its keys. A stage is often named as one of its states is. */
     private static final String KEYS = ":keys";
 
+    /** Begins the format of {@link Codecs#record}, which lists its fields. */
+    private static final String RECORD_FORMAT = "record/";
+
     private final Stage<?, ?> stage;
     private final Map<String, StateSpec> states;
     private final boolean triesKeys;
+    private final IdentityHashMap<Codec<?>, Boolean> opaque = new IdentityHashMap<>();
     private final CellReader cell = new CellReader();
     private Optional<String> obstacle = Optional.empty();
     private int cellsTried;
@@ -107,7 +112,40 @@ public final class CellTrial {
                 yield map.valueCodec();
             }
         };
-        values.decode(cell.array(), cell.valueStart(), cell.valueLength());
+        // A copy, so that a codec which reads past the end fails here, and is not given its neighbour's bytes.
+        requireNothingLost(
+                values, Arrays.copyOfRange(cell.array(), cell.valueStart(), cell.valueStart() + cell.valueLength()));
+    }
+
+    /**
+     * A codec that describes no fields, and claims no other format, must write again all that it has read. The order may differ,
+     * as that of a set does, and it may write more, as for a new field.
+     */
+    private <T> void requireNothingLost(Codec<T> codec, byte[] stored) {
+        T value = codec.decode(stored, 0, stored.length);
+        if (!opaque.computeIfAbsent(codec, CellTrial::isOpaque)) {
+            return;
+        }
+        int[] written = new int[1 << Byte.SIZE];
+        for (byte each : codec.encode(value)) {
+            written[Byte.toUnsignedInt(each)]++;
+        }
+        for (byte each : stored) {
+            if (--written[Byte.toUnsignedInt(each)] < 0) {
+                throw new IllegalStateException(
+                        "its codec does not write again all that is stored, so its layout has changed;"
+                                + " give the new layout a format() of its own, and list the stored one in olderFormats()");
+            }
+        }
+    }
+
+    private static boolean isOpaque(Codec<?> codec) {
+        if (!codec.parts().isEmpty()) {
+            return codec.parts().stream().allMatch(CellTrial::isOpaque);
+        }
+        return codec.olderFormats().isEmpty()
+                && codec.describeFields().isEmpty()
+                && !codec.format().startsWith(RECORD_FORMAT);
     }
 
     private static <K> void requireSameKey(Codec<K> codec, byte[] stored, String otherwise) {

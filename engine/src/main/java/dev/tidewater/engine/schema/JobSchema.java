@@ -25,11 +25,13 @@ import java.util.stream.Stream;
  *
  * @param abandoned the names of state, and of fields of state, that it may leave unread
  * @param namesLostFields false if it is from a build that let code drop a stored field without naming it
+ * @param sameFields the states and internal topics of which an operator has said that no stored field is lost or retyped
  */
 public record JobSchema(
         @Field(1) List<StageSchema> stages,
         @Field(2) List<String> abandoned,
-        @Field(value = 3, optional = true) boolean namesLostFields) {
+        @Field(value = 3, optional = true) boolean namesLostFields,
+        @Field(60) List<String> sameFields) {
     private static final Pattern SOURCE = Pattern.compile("reads (\\S+) partitioned by (\\w+)");
     private static final String WITH_TIMERS = " and with onTimer(...)";
     private static final String WITHOUT_TIMERS = " and without onTimer(...)";
@@ -144,6 +146,24 @@ public record JobSchema(
                     || parts.stream().anyMatch(part -> RecordFormat.hasField(part.written() + part.fields(), path));
         }
 
+        /** Whether a codec in it lists fields that its format does not show. */
+        boolean describesFields() {
+            return parts.stream().anyMatch(part -> !part.fields().isEmpty());
+        }
+
+        /** Whether it describes the fields of some part whose stored fields nobody described, and claims no change of format. */
+        boolean cannotBeComparedWith(Formats stored) {
+            if (older.contains(stored.written())) {
+                return false;
+            }
+            return stored.parts().isEmpty()
+                    ? describesFields()
+                    : partsBeside(stored)
+                            .anyMatch(both -> !both.now().fields().isEmpty()
+                                    && both.then().fields().isEmpty()
+                                    && !both.now().older().contains(both.then().written()));
+        }
+
         /** Whether it claims the very format of something whose fields were described, and describes none itself. */
         boolean isSilentAbout(Formats stored) {
             if (parts.isEmpty()) {
@@ -189,6 +209,15 @@ public record JobSchema(
 
     private record Both<T>(T now, T then) {}
 
+    public JobSchema(List<StageSchema> stages, List<String> abandoned, boolean namesLostFields) {
+        this(stages, abandoned, namesLostFields, List.of());
+    }
+
+    public JobSchema withSameFields(List<String> names) {
+        return new JobSchema(
+                stages, abandoned, namesLostFields, names.stream().sorted().toList());
+    }
+
     public static JobSchema of(Job job, List<String> abandoned) {
         return new JobSchema(
                 job.stages().stream().map(stage -> describe(job, stage)).toList(),
@@ -208,7 +237,8 @@ public record JobSchema(
                         .map(stage -> stage.reading(heir.topicOf(stage.name())))
                         .toList(),
                 abandoned,
-                namesLostFields);
+                namesLostFields,
+                sameFields);
     }
 
     /** How a stage divides its keys among partitions, unless it reads an internal topic. */
@@ -291,7 +321,7 @@ public record JobSchema(
         return new Formats(values.format(), olderFormatsOf(values));
     }
 
-    private static StateSchema describe(StateSpec spec) {
+    static StateSchema describe(StateSpec spec) {
         return switch (spec) {
             case ValueSpec<?> value -> new StateSchema(spec.name(), Kind.VALUE, "", Formats.of(value.codec()), "");
             case ListSpec<?> list -> new StateSchema(spec.name(), Kind.LIST, "", Formats.of(list.codec()), "");

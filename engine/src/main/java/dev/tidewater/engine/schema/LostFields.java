@@ -40,6 +40,11 @@ final class LostFields {
                             "its stage %s does not describe the fields of %s, as earlier code did, so it might erase some; build it with this version's tidewater-codecs"
                                     .formatted(holder.stage(), holder.name()));
                 }
+                if (isUncompared(holder, reader, writers)) {
+                    return Optional.of(
+                            "its stage %s describes the fields of %s, but earlier code did not, so a renamed or retyped field would go unnoticed. Run the earlier jar as it is; or build the same types with this version's tidewater-codecs, give --same-fields %s, and change them only afterwards"
+                                    .formatted(holder.stage(), holder.name(), holder.name()));
+                }
             }
             for (Loss loss : between(reader, writer)) {
                 if (isGone(loss, writers, i)) {
@@ -65,6 +70,18 @@ final class LostFields {
             }
         }
         return Optional.empty();
+    }
+
+    /** An operator vouches for the first code that describes the fields. Later code is compared with that. */
+    private static boolean isUncompared(Holder holder, JobSchema reader, List<JobSchema> writers) {
+        return holder.declared().cannotBeComparedWith(holder.stored())
+                && !reader.sameFields().contains(holder.name())
+                && writers.stream()
+                        .flatMap(other -> holders(reader, other).stream())
+                        .noneMatch(other -> other.stage().equals(holder.stage())
+                                && other.name().equals(holder.name())
+                                && other.stored().describesFields()
+                                && !other.declared().cannotBeComparedWith(other.stored()));
     }
 
     /** Where one type is used in several places, its field is given up in all of them by the name of the first. */

@@ -9,6 +9,7 @@ import dev.tidewater.api.ListState;
 import dev.tidewater.api.ListWalks;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.MapState;
+import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.engine.cell.CellNames;
@@ -20,6 +21,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A job's view of one key for one call: its own writes over the pages in memory. Reused from call to call. */
@@ -64,6 +66,7 @@ public final class StateAccess implements KeyState {
     private final Shared shared;
     private final Misses misses;
     private final Runnable checkThread;
+    private final Consumer<StateSpec> checkSpec;
     private final WriteSet writes = new WriteSet();
     private final CellReader reader = new CellReader();
     private final List<byte[]> prefetches = new ArrayList<>(0);
@@ -78,11 +81,15 @@ public final class StateAccess implements KeyState {
     private boolean keyIsHot;
 
     public StateAccess(Shared shared, Misses misses) {
-        this(shared, misses, () -> {});
+        this(shared, misses, () -> {}, _ -> {});
     }
 
-    /** @param checkThread throws if the job's code has come on a thread of its own */
-    public StateAccess(Shared shared, Misses misses, Runnable checkThread) {
+    /**
+     * @param checkThread throws if the job's code has come on a thread of its own
+     * @param checkSpec throws if it must not touch that state
+     */
+    public StateAccess(Shared shared, Misses misses, Runnable checkThread, Consumer<StateSpec> checkSpec) {
+        this.checkSpec = checkSpec;
         this.checkThread = checkThread;
         this.shared = shared;
         this.misses = misses;
@@ -140,17 +147,17 @@ public final class StateAccess implements KeyState {
 
     @Override
     public <T> ValueState<T> state(ValueSpec<T> spec) {
-        return new StoredValue<>(this, startOf(spec.name(), ValueSpec.class), spec.codec());
+        return new StoredValue<>(this, startOf(spec, ValueSpec.class), spec.codec());
     }
 
     @Override
     public <K, V> MapState<K, V> state(MapSpec<K, V> spec) {
-        return new StoredMap<>(this, startOf(spec.name(), MapSpec.class), spec.keyCodec(), spec.valueCodec());
+        return new StoredMap<>(this, startOf(spec, MapSpec.class), spec.keyCodec(), spec.valueCodec());
     }
 
     @Override
     public <T> ListState<T> state(ListSpec<T> spec) {
-        byte[] start = startOf(spec.name(), ListSpec.class);
+        byte[] start = startOf(spec, ListSpec.class);
         return new StoredList<>(
                 new StoredValue<>(this, start, StoredList.Bounds.CODEC),
                 new StoredMap<>(this, start, Codecs.LONG, spec.codec()),
@@ -370,8 +377,10 @@ public final class StateAccess implements KeyState {
         }
     }
 
-    private byte[] startOf(String name, Class<?> kind) {
+    private byte[] startOf(StateSpec spec, Class<?> kind) {
         requireItsThread();
+        checkSpec.accept(spec);
+        String name = spec.name();
         DeclaredState state = shared.states.get(name);
         if (state == null) {
             if (name.equals(RangeDeletions.STATE)) {

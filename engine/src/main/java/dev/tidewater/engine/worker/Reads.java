@@ -141,6 +141,7 @@ final class Reads {
                     .ifPresent(query -> onMiss(reading, cache, key, query));
             return;
         }
+        call.serve(owner.undeclared());
         switch (call.view(key, nowMillis, watermark, reading.pins, view -> answer(owner, key, view, reading))) {
             case Outcome.Missed(PageQuery query) -> onMiss(reading, cache, key, query);
             case Outcome.Failed(Throwable error) -> decline(reading, "the job's view threw " + error);

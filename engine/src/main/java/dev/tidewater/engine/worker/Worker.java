@@ -236,6 +236,7 @@ public final class Worker {
                         settings,
                         topics,
                         AbandonedTimers.ignoredBy(job, code.schema().abandoned()),
+                        code,
                         exchange,
                         controllers,
                         assignment,

@@ -24,6 +24,7 @@ import dev.tidewater.engine.protocol.StoreMarker;
 import dev.tidewater.engine.protocol.TermFigures;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.run.Run;
+import dev.tidewater.engine.schema.Code;
 import dev.tidewater.engine.store.StoreGuard;
 import dev.tidewater.engine.time.JobClock;
 import dev.tidewater.engine.worker.call.RunningCall;
@@ -97,6 +98,7 @@ final class WorkerTerm implements Exchange.Handler {
             Settings settings,
             Topics topics,
             Job job,
+            Code code,
             Exchange exchange,
             List<Address> controllers,
             Message.Assignment first,
@@ -127,7 +129,7 @@ final class WorkerTerm implements Exchange.Handler {
                 committer::earliestMillis,
                 this::wake);
         JobClock clock = new JobClock(ports.loop(), ports.log()::nowMillis, () -> committer.counted() > 0);
-        Stages stages = new Stages(job, layout, ports.loop(), clock, draft::maxRecordBytes);
+        Stages stages = new Stages(job, code, layout, ports.loop(), clock, draft::maxRecordBytes);
         this.workshop = new Workshop(
                 facilities,
                 stages,
@@ -161,6 +163,7 @@ final class WorkerTerm implements Exchange.Handler {
             Settings settings,
             Topics topics,
             Job job,
+            Code code,
             Exchange exchange,
             List<Address> controllers,
             Message.Assignment first,
@@ -168,7 +171,18 @@ final class WorkerTerm implements Exchange.Handler {
             Runnable onGranted,
             Consumer<Ending> onEnded) {
         WorkerTerm term = new WorkerTerm(
-                guard, leftovers, settings, topics, job, exchange, controllers, first, stance, onGranted, onEnded);
+                guard,
+                leftovers,
+                settings,
+                topics,
+                job,
+                code,
+                exchange,
+                controllers,
+                first,
+                stance,
+                onGranted,
+                onEnded);
         exchange.handleWith(term);
         term.link.start();
         term.tick();

@@ -11,7 +11,6 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Ttl;
 import dev.tidewater.api.ValueSpec;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.cell.CellNames;
 import dev.tidewater.engine.cell.CellWriter;
 import dev.tidewater.engine.cell.Groups;
@@ -21,6 +20,7 @@ import dev.tidewater.engine.wire.ByteWriter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -261,6 +261,86 @@ class FieldChangesTest {
     @Test
     void aFieldIsNotErasedInTheStepFromCodeThatDescribedNone() {
         String refusal = obstacle(expiring("record/1[object(sum:long)]"), ofEarlierBuild(expiring("")));
+
+        assertThat(refusal).isNotEmpty().contains("--same-fields sum.ttl");
+    }
+
+    @Test
+    void theStepFromCodeThatDescribedNoFieldsIsVouchedForOnceAndTheSameJarNeedsNothing() {
+        JobSchema earlier = ofEarlierBuild(expiring(""));
+        JobSchema rebuilt = expiring("record/1[object(sum:long)]");
+        JobSchema vouched = rebuilt.withSameFields(List.of("sum.ttl"));
+
+        assertThat(obstacle(expiring(""), earlier)).isEmpty();
+        assertThat(obstacle(rebuilt, earlier, expiring(""))).contains("--same-fields");
+        assertThat(obstacle(vouched, earlier)).isEmpty();
+        assertThat(obstacle(rebuilt, earlier, vouched)).isEmpty();
+        assertThat(obstacle(
+                        expiring("record/1[object(total:long)]").withSameFields(List.of("sum.ttl")), earlier, vouched))
+                .contains("--abandon-state sum.ttl.sum");
+    }
+
+    @Test
+    void aHandWrittenCodecThatWouldEraseWhatIsStoredIsRefusedUnlessItNamesTheOldFormat() {
+        record Shorter(Set<String> olderFormats) implements Codec<String> {
+            @Override
+            public byte[] encode(String value) {
+                return new byte[0];
+            }
+
+            @Override
+            public String decode(byte[] bytes, int offset, int length) {
+                return "";
+            }
+        }
+        Function<Codec<String>, Stage<?, ?>> keeping = codec -> Job.reading("in", Codecs.STRING, Codecs.BYTES)
+                .keeping(new ValueSpec<>("stored", codec))
+                .process((_, _, _) -> {})
+                .stages()
+                .getFirst();
+        byte[] key = {'k'};
+
+        assertThat(tryOneByte(keeping.apply(new Shorter(Set.of())), key)).contains("its layout has changed");
+        assertThat(tryOneByte(keeping.apply(new Shorter(Set.of())), key, "stored"))
+                .isEmpty();
+        assertThat(tryOneByte(keeping.apply(new Shorter(Set.of("longer"))), key))
+                .isEmpty();
+        assertThat(tryOneByte(keeping.apply(Codecs.STRING), key)).isEmpty();
+    }
+
+    @Test
+    void aHandWrittenCodecThatGivesTheSameBytesAnotherMeaningIsRefused() {
+        Codec<Integer> negating = new Codec<>() {
+            @Override
+            public byte[] encode(Integer value) {
+                return new byte[] {(byte) ~value};
+            }
+
+            @Override
+            public Integer decode(byte[] bytes, int offset, int length) {
+                return ~bytes[offset];
+            }
+        };
+        Job job = Job.reading("in", Codecs.STRING, Codecs.BYTES)
+                .keeping(new ValueSpec<>("stored", negating))
+                .process((_, _, _) -> {});
+
+        String refusal = tryOneByte(job.stages().getFirst(), new byte[] {'k'});
+
+        KnownBug.expectFailure(
+                "K37",
+                "Expecting actual not to be empty",
+                () -> assertThat(refusal).isNotEmpty());
+    }
+
+    @Test
+    void theSidesOfAJoinAreNotSwappedInTheStepFromCodeThatDescribedNone() {
+        Function<String, JobSchema> joining = sides -> new JobSchema(
+                List.of(new JobSchema.StageSchema("join", "", "", Optional.empty(), List.of(), "", sides)),
+                List.of(),
+                !sides.isEmpty());
+
+        String refusal = obstacle(joining.apply("[payments] with [orders]"), joining.apply(""));
 
         KnownBug.expectFailure(
                 "U4",

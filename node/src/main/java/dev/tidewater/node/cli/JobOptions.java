@@ -18,6 +18,9 @@ final class JobOptions {
     static final String SKIP_TRIAL =
             "Does not try this code on the stored cells of a state, or on a stage's keys, as STAGE:keys.";
 
+    static final String SAME_FIELDS =
+            "Says that this code has all the stored fields of a state, where that cannot be compared.";
+
     @Mixin
     private CodeOptions code;
 
@@ -59,6 +62,9 @@ final class JobOptions {
     @Option(names = "--skip-trial", paramLabel = "NAME", description = SKIP_TRIAL)
     private List<String> untried = List.of();
 
+    @Option(names = "--same-fields", paramLabel = "NAME", description = SAME_FIELDS)
+    private List<String> sameFields = List.of();
+
     @Option(
             names = "--abandon-job",
             paramLabel = "INSTANCE",
@@ -89,7 +95,8 @@ final class JobOptions {
                         Optional.of(allowRepeats),
                         abandoned,
                         abandonedJobs,
-                        Optional.of(untried)));
+                        Optional.of(untried),
+                        Optional.of(sameFields)));
     }
 
     private void requireSavepointIf(boolean given, String option) {

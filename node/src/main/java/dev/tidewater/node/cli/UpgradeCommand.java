@@ -31,6 +31,9 @@ final class UpgradeCommand implements Runnable {
     @Option(names = "--skip-trial", paramLabel = "NAME", description = JobOptions.SKIP_TRIAL)
     private List<String> untried = List.of();
 
+    @Option(names = "--same-fields", paramLabel = "NAME", description = JobOptions.SAME_FIELDS)
+    private List<String> sameFields = List.of();
+
     @Mixin
     private Output output;
 
@@ -47,7 +50,8 @@ final class UpgradeCommand implements Runnable {
                         Optional.empty(),
                         abandoned,
                         List.of(),
-                        Optional.of(untried)));
+                        Optional.of(untried),
+                        Optional.of(sameFields)));
         new LocalCluster(directory).upgrade(choice, output.remarks()::println);
         long millis = (System.nanoTime() - startNanos) / 1_000_000;
         output.print(

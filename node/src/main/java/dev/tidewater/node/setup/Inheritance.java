@@ -17,6 +17,7 @@ import java.util.stream.Stream;
  * @param abandonedJobs the instances of earlier jobs of this name whose control log is gone
  * @param untried what this code is not tried on. Later code is, unless the operator says so again. The
  *     {@code cluster.json} of an earlier build has no such list
+ * @param sameFields the states whose stored fields this code is vouched to have. It holds for this code alone, too
  */
 public record Inheritance(
         Optional<String> savepoint,
@@ -26,9 +27,18 @@ public record Inheritance(
         Optional<Boolean> allowRepeats,
         List<String> abandoned,
         List<String> abandonedJobs,
-        Optional<List<String>> untried) {
+        Optional<List<String>> untried,
+        Optional<List<String>> sameFields) {
     public static final Inheritance NONE = new Inheritance(
-            Optional.empty(), false, Optional.empty(), false, Optional.empty(), List.of(), List.of(), Optional.empty());
+            Optional.empty(),
+            false,
+            Optional.empty(),
+            false,
+            Optional.empty(),
+            List.of(),
+            List.of(),
+            Optional.empty(),
+            Optional.empty());
 
     Inheritance over(Inheritance before) {
         Inheritance origin = savepoint.isPresent() ? this : before;
@@ -44,7 +54,8 @@ public record Inheritance(
                 Stream.concat(before.abandonedJobs.stream(), abandonedJobs.stream())
                         .distinct()
                         .toList(),
-                untried);
+                untried,
+                sameFields);
     }
 
     List<String> toArguments() {
@@ -65,6 +76,7 @@ public record Inheritance(
         abandoned.forEach(name -> arguments.add("--abandon-state=" + name));
         abandonedJobs.forEach(instance -> arguments.add("--abandon-job=" + instance));
         untried.orElse(List.of()).forEach(name -> arguments.add("--skip-trial=" + name));
+        sameFields.orElse(List.of()).forEach(name -> arguments.add("--same-fields=" + name));
         return arguments;
     }
 }

@@ -2,6 +2,7 @@ package dev.tidewater.node.setup;
 
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.schema.Code;
+import java.util.List;
 import java.util.function.Supplier;
 
 /**
@@ -24,7 +25,8 @@ public record LoadedJob(
     public record Copy(Job job, ClassLoader loader) {}
 
     public Code code() {
-        return Code.of(job, build, choice.inheritance().abandoned());
+        return Code.of(job, build, choice.inheritance().abandoned())
+                .withSameFields(choice.inheritance().sameFields().orElse(List.of()));
     }
 
     /**

@@ -146,7 +146,8 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
             Checkpoint checkpoint = Objects.requireNonNull(checkpoints.get(section.epoch()))
                     .advancedTo(section.offset(), section.watermark())
                     .withReadEnds(section.readEnds().stream())
-                    .afterSkipping(section.skippedTimers());
+                    .afterSkipping(section.skippedTimers())
+                    .noting(section.notes());
             Span span = new Span(
                     commit.term(),
                     section.epoch(),

@@ -4,6 +4,7 @@ import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.checkpoint.ReadEnd;
+import dev.tidewater.engine.checkpoint.StateNote;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Range;
@@ -210,13 +211,14 @@ final class StageStart {
                 .map(part -> {
                     int partition = savepoint.placeOf(part).partition();
                     Checkpoint placed = new Checkpoint(
-                            part.epoch(),
-                            rangeOf(partition, part.range().slice()),
-                            part.offset(),
-                            part.watermark(),
-                            part.leads(),
-                            part.layers(),
-                            List.of());
+                                    part.epoch(),
+                                    rangeOf(partition, part.range().slice()),
+                                    part.offset(),
+                                    part.watermark(),
+                                    part.leads(),
+                                    part.layers(),
+                                    List.of())
+                            .noting(part.notes());
                     if (mode != Mode.RESUME) {
                         return placed.withOffsets(_ -> offsetOf(partition, 0));
                     }
@@ -231,6 +233,8 @@ final class StageStart {
     /** A new partition's parts, over the runs that hold its keys. It is cut only where offsets or watermarks differ. */
     List<Checkpoint> newParts(int partition, List<Layer> layers) {
 
+        List<StateNote> notes =
+                savedParts().flatMap(part -> part.notes().stream()).distinct().toList();
         List<Checkpoint> parts = new ArrayList<>();
         int from = 0;
         for (int until : boundsOf(partition)) {
@@ -252,6 +256,7 @@ final class StageStart {
                                 List.of(),
                                 within,
                                 List.of())
+                        .noting(notes)
                         .withReadEnds(readEndsOf(partition)));
                 from = until;
             }

@@ -16,6 +16,7 @@ import dev.tidewater.api.Service;
 import dev.tidewater.api.ServiceException;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.StateAt;
+import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.TimerFunction;
 import dev.tidewater.api.ValueSpec;
@@ -29,6 +30,7 @@ import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.ServiceReply;
 import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.schema.UndeclaredStates;
 import dev.tidewater.engine.state.CachedKey;
 import dev.tidewater.engine.state.LoadedPages;
 import dev.tidewater.engine.state.PinnedPages;
@@ -64,7 +66,7 @@ public final class JobCall<K, V> implements Context {
 
     private final StateAccess access;
     private final Parking parking;
-    private final Supplier<Outcome> code = this::runCode;
+    private final Supplier<Outcome> code = () -> unlessRefused(runCode());
     private final PinnedPages pins = new PinnedPages();
     private final TimerChanges timers;
     private final Emissions emissions;
@@ -73,6 +75,10 @@ public final class JobCall<K, V> implements Context {
 
     private LoadedPages loaded = LoadedPages.NONE;
     private boolean pinning;
+    private UndeclaredStates.@Nullable OfRange undeclared;
+
+    /** Set once this attempt has been refused a state. It then fails, whatever the job makes of the exception. */
+    private @Nullable RuntimeException refusal;
 
     private @Nullable CachedKey key;
     private @Nullable Records records;
@@ -98,13 +104,18 @@ public final class JobCall<K, V> implements Context {
         }
         this.stage = stage;
         this.parking = new Parking(coroutines);
-        this.access = new StateAccess(shared, this::await, parking::requireItsThread);
+        this.access = new StateAccess(shared, this::await, parking::requireItsThread, this::check);
         this.emissions = new Emissions(job, stage, maxRecordBytes, this::hasHugeKey);
         this.firstPartition = layout.firstPartitionOf(number);
         this.partitions = layout.inputs().get(number).partitions();
         this.hasEventTime = job.hasEventTime(stage);
         this.rejectsDoubtfulTimes = job.expiresInEventTime();
         this.timers = new TimerChanges(stage, hasEventTime, clock, parking::requireItsThread);
+    }
+
+    /** Says which range its next calls are for. */
+    public void serve(UndeclaredStates.OfRange ofRange) {
+        undeclared = ofRange;
     }
 
     public Stage<K, V> stage() {
@@ -222,16 +233,17 @@ public final class JobCall<K, V> implements Context {
         }
         byte[][] answer = new byte[1][];
         Outcome outcome = parking.start(() -> {
+            refusal = null;
             access.begin(ofKey, readPins, false);
             try {
                 KeyState state = new StateAt(access, nowMillis, atWatermark);
                 answer[0] = view.read(stage.keyCodec().decode(ofKey.bytes(), 0, ofKey.bytes().length), state);
             } catch (BadRecordException e) {
-                return Outcome.DONE;
+                return unlessRefused(Outcome.DONE);
             } catch (Throwable e) {
                 return new Outcome.Failed(JobFailure.of(e));
             }
-            return Outcome.DONE;
+            return unlessRefused(Outcome.DONE);
         });
         if (outcome instanceof Outcome.Done) {
             then.accept(Optional.ofNullable(answer[0]));
@@ -268,6 +280,9 @@ public final class JobCall<K, V> implements Context {
         parking.requireItsThread();
         // A job may have caught the error that unwinds it. What it asks after that must not pass for what it waits for.
         parking.throwIfAbandoned();
+        if (refusal != null) {
+            throw refusal;
+        }
         ServiceReply reply;
         while ((reply = replies.take(service, request)) == null) {
             parking.await(new Outcome.Asks(service, () -> service.handler().handle(request)));
@@ -315,12 +330,25 @@ public final class JobCall<K, V> implements Context {
         return pages;
     }
 
+    private void check(StateSpec spec) {
+        Optional<String> obstacle = Objects.requireNonNull(undeclared).use(spec);
+        if (obstacle.isPresent()) {
+            refusal = new IllegalStateException(obstacle.get());
+            throw refusal;
+        }
+    }
+
+    private Outcome unlessRefused(Outcome outcome) {
+        return refusal == null ? outcome : new Outcome.Failed(refusal);
+    }
+
     private Outcome runCode() {
         CachedKey ofKey = Objects.requireNonNull(key);
         access.begin(ofKey, pinning ? pins : null, keyIsHot);
         timers.begin(watermark, leastNowMillis);
         emissions.clear();
         replies.rewind();
+        refusal = null;
         try {
             Outcome outcome = Outcome.DONE;
             if (timer != null) {

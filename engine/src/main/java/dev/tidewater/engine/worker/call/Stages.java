@@ -7,6 +7,8 @@ import dev.tidewater.engine.port.Coroutine;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.Layout;
+import dev.tidewater.engine.schema.Code;
+import dev.tidewater.engine.schema.UndeclaredStates;
 import dev.tidewater.engine.state.StateAccess;
 import dev.tidewater.engine.time.BoundedLateness;
 import dev.tidewater.engine.time.Frontier;
@@ -33,12 +35,13 @@ public final class Stages {
     private record Pool(Deque<JobCall<?, ?>> idle, Supplier<JobCall<?, ?>> factory) {}
 
     private final List<Pool> pools = new ArrayList<>();
+    private final List<UndeclaredStates> undeclared = new ArrayList<>();
     private final Job job;
     private final Layout layout;
     private final JobClock clock;
     private final List<JobCall<?, ?>> calls = new ArrayList<>();
 
-    public Stages(Job job, Layout layout, Loop loop, JobClock clock, IntUnaryOperator maxRecordBytes) {
+    public Stages(Job job, Code code, Layout layout, Loop loop, JobClock clock, IntUnaryOperator maxRecordBytes) {
         this.job = job;
         this.layout = layout;
         this.clock = clock;
@@ -48,6 +51,7 @@ public final class Stages {
                     + ", which are not those of the running job. Run the same job on every node");
         }
         for (Stage<?, ?> stage : job.stages()) {
+            undeclared.add(new UndeclaredStates(stage, code));
             StateAccess.Shared shared = new StateAccess.Shared();
             calls.add(new JobCall<>(job, stage, layout, clock, maxRecordBytes, shared, Coroutine::plain));
             pools.add(new Pool(
@@ -57,9 +61,16 @@ public final class Stages {
     }
 
     /** One for the caller alone, which can be parked. */
-    public JobCall<?, ?> borrow(int partition) {
+    public JobCall<?, ?> borrow(int partition, UndeclaredStates.OfRange ofRange) {
         Pool pool = pools.get(layout.stageOf(partition));
-        return pool.idle().isEmpty() ? pool.factory().get() : pool.idle().removeLast();
+        JobCall<?, ?> call =
+                pool.idle().isEmpty() ? pool.factory().get() : pool.idle().removeLast();
+        call.serve(ofRange);
+        return call;
+    }
+
+    public UndeclaredStates undeclaredIn(int partition) {
+        return undeclared.get(layout.stageOf(partition));
     }
 
     public void giveBack(int partition, JobCall<?, ?> call) {

@@ -5,6 +5,7 @@ import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.port.Witness;
 import dev.tidewater.engine.protocol.CallSite;
+import dev.tidewater.engine.schema.UndeclaredStates;
 import dev.tidewater.engine.state.ParkedCopies;
 import dev.tidewater.engine.state.RangeCache;
 import dev.tidewater.engine.worker.call.JobCall;
@@ -33,6 +34,7 @@ final class CallRunner {
     private final RangeCache cache;
     private final ParkedCopies copies;
     private final int partition;
+    private final UndeclaredStates.OfRange undeclared;
     private final Predicate<PendingCall> isHead;
     private final Predicate<PendingCall> isNextOfItsKey;
     private final Consumer<PendingCall> onWoken;
@@ -42,6 +44,7 @@ final class CallRunner {
             Workshop workshop,
             RangeCache cache,
             int partition,
+            UndeclaredStates.OfRange undeclared,
             Predicate<PendingCall> isHead,
             Predicate<PendingCall> isNextOfItsKey,
             Consumer<PendingCall> onWoken) {
@@ -51,6 +54,7 @@ final class CallRunner {
         this.cache = cache;
         this.copies = workshop.facilities().memory().parkedCopies();
         this.partition = partition;
+        this.undeclared = undeclared;
         this.isHead = isHead;
         this.isNextOfItsKey = isNextOfItsKey;
         this.onWoken = onWoken;
@@ -65,7 +69,7 @@ final class CallRunner {
         if (pending.phase == Phase.WAITING || pending.phase == Phase.DONE) {
             return;
         }
-        JobCall<?, ?> call = pending.call == null ? stages.borrow(partition) : pending.call;
+        JobCall<?, ?> call = pending.call == null ? stages.borrow(partition, undeclared) : pending.call;
         pending.call = call;
         enter(pending);
         onOutcome(pending, workshop.running().leave(call.isParked() ? call.resume() : start(pending, call, hot)));

@@ -6,6 +6,7 @@ import dev.tidewater.engine.input.InputQueue;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.protocol.CallSite;
+import dev.tidewater.engine.schema.UndeclaredStates;
 import dev.tidewater.engine.state.CachedKey;
 import dev.tidewater.engine.state.RangeCache;
 import dev.tidewater.engine.time.KeyedTimer;
@@ -48,6 +49,7 @@ final class CallWindow {
     private final RangeCache cache;
     private final @Nullable RangeTimers timers;
     private final RangeKeys keys;
+    private final UndeclaredStates.OfRange undeclared;
     private final PendingCalls calls;
     private final CallRunner runner;
 
@@ -64,7 +66,14 @@ final class CallWindow {
     private int timerTurnsUntilSearch;
     private boolean spareHoldsEvent;
 
-    CallWindow(Workshop workshop, InputQueue input, RangeCache cache, @Nullable RangeTimers timers, RangeKeys keys) {
+    CallWindow(
+            Workshop workshop,
+            InputQueue input,
+            RangeCache cache,
+            @Nullable RangeTimers timers,
+            RangeKeys keys,
+            UndeclaredStates.OfRange undeclared) {
+        this.undeclared = undeclared;
         this.partition = input.range().partition();
         this.running = workshop.running();
         this.workshop = workshop;
@@ -75,8 +84,14 @@ final class CallWindow {
         this.keys = keys;
         this.calls = new PendingCalls(workshop, input, timers);
         this.runner = new CallRunner(
-                workshop, cache, partition, pending -> pending == head, this::isNextOfItsKey, this::onWoken);
-        this.spare = workshop.stages().borrow(partition);
+                workshop,
+                cache,
+                partition,
+                undeclared,
+                pending -> pending == head,
+                this::isNextOfItsKey,
+                this::onWoken);
+        this.spare = workshop.stages().borrow(partition, undeclared);
     }
 
     /** What the head waits for, if it does. */
@@ -224,7 +239,7 @@ final class CallWindow {
     private Outcome park(PendingCall pending, Outcome outcome) {
         head = pending;
         runner.adopt(pending, spare, outcome);
-        spare = workshop.stages().borrow(partition);
+        spare = workshop.stages().borrow(partition, undeclared);
         headSinceNanos = loop.nanos();
         headWaitsSinceNanos = headSinceNanos;
         prefetchIfMissed(pending);

@@ -3,6 +3,7 @@ package dev.tidewater.engine.worker.processing;
 import dev.tidewater.api.Timer;
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.checkpoint.ReadEnd;
+import dev.tidewater.engine.checkpoint.StateNote;
 import dev.tidewater.engine.commit.JournalRecord;
 import dev.tidewater.engine.input.InputBatch;
 import dev.tidewater.engine.input.InputQueue;
@@ -17,6 +18,7 @@ import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.Tally;
 import dev.tidewater.engine.protocol.Wait;
+import dev.tidewater.engine.schema.UndeclaredStates;
 import dev.tidewater.engine.state.CachedKey;
 import dev.tidewater.engine.state.RangeCache;
 import dev.tidewater.engine.time.KeyedTimer;
@@ -57,6 +59,7 @@ public final class Processor {
     private final LoadMeter load;
     private final Blockage blockage;
     private final ChangedCells changes;
+    private final UndeclaredStates.OfRange undeclared;
     private final @Nullable RangeTimers timers;
     private final int[] nextHashes = new int[EVENTS_PER_CLOCK_READING];
 
@@ -88,7 +91,8 @@ public final class Processor {
                 ? new RangeTimers(workshop, start.range().slice(), cache, changes)
                 : null;
         this.keys = new RangeKeys(call, cache, partition, hash -> sealed.watermarkOf(hash));
-        this.window = new CallWindow(workshop, input, cache, timers, keys);
+        this.undeclared = workshop.stages().undeclaredIn(partition).ofRange(start.notes());
+        this.window = new CallWindow(workshop, input, cache, timers, keys, undeclared);
         this.load = new LoadMeter(start.range().slice(), loop.nanos());
         this.counted = start;
         this.blockage = new Blockage(workshop.facilities(), start);
@@ -97,6 +101,10 @@ public final class Processor {
 
     public RangeState state() {
         return state;
+    }
+
+    public UndeclaredStates.OfRange undeclared() {
+        return undeclared;
     }
 
     /** Returns whether it could go on at once. */
@@ -159,9 +167,11 @@ public final class Processor {
         }
         List<Long> skipped = List.copyOf(skippedTimers);
         skippedTimers.clear();
+        List<StateNote> notes = undeclared.drain();
         sealed = sealed.advancedTo(offset, watermark)
                 .withReadEnds(readEnds.stream())
-                .afterSkipping(skipped);
+                .afterSkipping(skipped)
+                .noting(notes);
         byte[] groups = changes.drain();
         if (groups.length > 0) {
             workshop.facilities().shelf().uploadPace().onChanges(groups.length);
@@ -172,7 +182,8 @@ public final class Processor {
             counted = counted.advancedTo(offset, watermark);
             tally.commitsBeforeLanding += beforeLanding ? 1 : 0;
         });
-        return Optional.of(new JournalRecord.Section(sealed.epoch(), offset, watermark, groups, readEnds, skipped));
+        return Optional.of(
+                new JournalRecord.Section(sealed.epoch(), offset, watermark, groups, readEnds, skipped, notes));
     }
 
     /** As of the last commit sealed. */
