@@ -11,7 +11,7 @@ The schema holds only what the job declares, and takes a format's name at its wo
 ## Fix
 Mostly fixed.
 
-**Undeclared state.** A range notes the layout of each undeclared state when its code first asks for it (`UndeclaredStates`). The note is in the commit that has the first write, or an earlier one, and so in every later checkpoint and savepoint.
+**Undeclared state.** A range notes the layout of each undeclared state when its code first asks for it (`UndeclaredStates`). The note is in the commit that has the first write, or an earlier one, and so in every later checkpoint, savepoint and export.
 Later code is compared with the notes when it first asks for the state, by the rules for declared state. If it does not suit, the call fails whatever the job does with the exception, the range blocks, and `status` names the state and the field.
 The way out is an upgrade to the earlier code or to mended code, or `--abandon-state STATE.FIELD`. Having the controller log the layouts was weighed and left: a first write would then have to wait for a controller.
 
@@ -22,7 +22,7 @@ It costs one field in checkpoints and in sections, which is empty for a job that
 
 It does not cover:
 - A codec that swaps two numbers of one type. Run A changes the codec so. Run B changes only the names of its variables. Both read and write the same bytes, so no look at the bytes tells them apart.
-- Undeclared state that no code on this release has used in that range yet, or that was imported. Nothing says what wrote it.
+- Undeclared state that no code on this release has used in that range yet, or that was imported from another system. Nothing says what wrote it.
 - A range's undeclared states beyond the first 32, since notes are in every checkpoint.
 
 ## Test

@@ -1,18 +1,30 @@
 # V3. After a move or a pause, a key's old request can end after its later ones
 
-**Open.** Rank 2, wrong answer. When a key moves to another worker, or its worker is paused and fenced, its old request to a service can still be open, or even begin, after the new owner has made later ones, so a request that writes can leave an old value. Put a version from the key's state in each such request, and have the other system refuse an older one.
+**Open.** Rank 2, wrong answer. A request that a fenced worker had already begun can still reach its service after the new owner's later ones, if it is held up for longer than the service's timeout, so a request that writes can leave an old value. Put a version from the key's state in each such request, and have the other system refuse an older one.
 
 ## How it showed
 A key's first request took 25 s, and the job grew meanwhile. The new owner made all three of its requests, and the old one ended 24 s after them. A split on one worker did the same. The job's own results were right.
 
 ## Cause
-A release discards a waiting call, but neither ends its request nor waits for it. A worker that wakes does not ask whether it has been fenced before it sends what was queued.
+A release discarded a waiting call, but neither ended its request nor waited for it. A worker that woke did not ask whether it had been fenced before it sent what was queued.
 
 ## Fix
-Partly fixed. A term has one request open for each key, whichever of its ranges holds the key, so a split or a merge on one worker is in order now.
+Fixed for moves, and for fences as far as timeouts hold.
 
-Between workers nothing has been tried. A release could wait for its range's open requests, but that would stop the range for up to a service's timeout in every rescale, against the promise of 500 ms.
-It would be better to hand the open keys to the new owner, which would hold back only their requests. No worker can stop a request that is on the wire when it is paused or killed, so that case needs the other system's help.
+- A term has one request open for each key, whichever of its ranges holds the key.
+- A release to another worker waits until the range's open requests have ended.
+- A term begins a request only within `failure-timeout` of sealing a commit that counts (`RequestLease`). So a worker that wakes, or is cut off, begins none.
+- A range that begins after a fence holds its requests for that lease and the service's timeout (`RecentFences`). A move in that time passes the wait on.
+
+A job without services pays nothing. In one with services, a move stops a range for as long as its slowest open request, and for a minute at most.
+After a failover, or a move just after a change of leader, requests wait 11.5 s with the defaults. The first request after an idle spell waits for one commit. Assignments and handovers have one more field.
+
+What is left cannot be fixed here. In run A a worker dies just before it sends a request. In run B it is frozen, or its packet is held up, at that same instant, for any length of time. The controller and the new owner
+see the same in both. They must go on in A, so they go on in B, where the old request then arrives last. Only the other system can refuse it.
+
+Both waits are too short for a request that stays open for over a minute. That after a fence is also too short for an old request to a service with a longer timeout than any that the new owner has asked yet, since services are not declared.
+While every commit takes longer than `failure-timeout` the lease is granted all the same, or the job would stop.
 
 ## Test
-`OpenRequestsTest.aKeyHasOneRequestOpenThroughASplitOnItsWorker` fails without the partial fix. `aKeyHasOneRequestOpenThroughAMove` is expected to fail.
+In `OpenRequestsTest`: `aKeyHasOneRequestOpenThroughASplitOnItsWorker`, `aKeyHasOneRequestOpenThroughAMove`, `aNewOwnerWaitsOutTheTimeoutOfARequestThatAFencedWorkerMayHaveOpen` and
+`aWorkerThatCannotShowThatItIsNotFencedBeginsNoRequest`. `aRequestOfAFencedWorkerThatOutlastsItsTimeoutIsNotOvertaken` is expected to fail.

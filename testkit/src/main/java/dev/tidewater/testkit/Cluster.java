@@ -19,6 +19,7 @@ import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.protocol.Verdict;
+import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.protocol.WorkerInfo;
 import dev.tidewater.engine.scaling.Scaling;
 import dev.tidewater.engine.schema.Code;
@@ -132,15 +133,14 @@ final class Cluster {
         worker = startWorker();
         awaitHandover();
         if (nowMillis != sinceMillis) {
-            runUntilQuiet();
+            var _ = runUntilAnswered();
             loop.setWallMillis(nowMillis);
         }
     }
 
     /** Runs until the job has nothing left to do, and throws if that is because it is stuck. */
     void settle() {
-        runUntilQuiet();
-        List<String> problems = ask(Client::status).problems();
+        List<String> problems = runUntilAnswered().problems();
         if (!problems.isEmpty()) {
             throw new AssertionError("the job is stuck: " + String.join("; ", problems));
         }
@@ -203,6 +203,19 @@ final class Cluster {
             for (long since = loop.nanos();
                     loop.nanos() - since < SETTINGS.tickInterval().toNanos(); ) {
                 step();
+            }
+        }
+    }
+
+    /** After a crash the new worker holds its requests back for a while, in which nothing else happens. */
+    private JobStatus runUntilAnswered() {
+        while (true) {
+            runUntilQuiet();
+            JobStatus status = ask(Client::status);
+            if (!status.problems().isEmpty()
+                    || status.ranges().stream()
+                            .noneMatch(range -> range.waitsFor().equals(Optional.of(Wait.SERVICE)))) {
+                return status;
             }
         }
     }

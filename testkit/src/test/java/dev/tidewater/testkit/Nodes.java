@@ -11,6 +11,7 @@ import dev.tidewater.engine.memory.MemoryStore;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Lifetime;
 import dev.tidewater.engine.port.Network;
+import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
@@ -53,7 +54,17 @@ final class Nodes {
         Settings settings = Settings.DEFAULTS;
         Tasks tasks = loop;
 
+        /** While it is set, appends to the journal are neither written nor answered. */
+        boolean holdsJournal;
+
         final MemoryLog log = new MemoryLog(loop, 1, _ -> true) {
+            @Override
+            public void append(Partition partition, byte[] record, Consumer<Result<Long>> then) {
+                if (!holdsJournal || Topics.isControlLog(partition.topic())) {
+                    super.append(partition, record, then);
+                }
+            }
+
             @Override
             public void describeTopic(String topic, Consumer<Result<TopicInfo>> then) {
                 super.describeTopic(

@@ -128,6 +128,65 @@ class OpenRequestsTest {
         client.command(new Command.Drain("w1"), _ -> {});
         nodes.pass(Duration.ofSeconds(5));
 
+        assertThat(endings).as("open requests").hasSize(1);
+        endAll();
+        assertThat(requests).as("once the new owner has begun").containsExactly(SLOW, SLOW);
+    }
+
+    @Test
+    void aHandlerThatNeverEndsDoesNotStopAMoveForEver() {
+        Client client = start();
+        job.worker("v:1");
+        nodes.await(client, status -> status.workers().size() == 2);
+        send("k", DEAF);
+        nodes.await(() -> !requests.isEmpty());
+
+        client.command(new Command.Drain("w1"), _ -> {});
+
+        nodes.await(
+                client, status -> status.workers().size() == 1 && status.plan().finished());
+    }
+
+    @Test
+    void aNewOwnerWaitsOutTheTimeoutOfARequestThatAFencedWorkerMayHaveOpen() {
+        Client client = start();
+        job.worker("v:1");
+        nodes.await(client, status -> status.workers().size() == 2);
+        send("k", SLOW);
+        nodes.await(() -> !requests.isEmpty());
+
+        nodes.kill("w:1");
+        nodes.pass(echo.timeout());
+        assertThat(requests).containsExactly(SLOW);
+
+        nodes.await(() -> requests.size() == 2);
+    }
+
+    @Test
+    void aWorkerThatCannotShowThatItIsNotFencedBeginsNoRequest() {
+        start();
+        send("k", SLOW);
+        send("k", "next");
+        nodes.await(() -> !requests.isEmpty());
+
+        job.holdsJournal = true;
+        nodes.pass(Duration.ofSeconds(2));
+        endAll();
+
+        assertThat(requests).containsExactly(SLOW);
+    }
+
+    @Test
+    void aRequestOfAFencedWorkerThatOutlastsItsTimeoutIsNotOvertaken() {
+        Client client = start();
+        job.worker("v:1");
+        nodes.await(client, status -> status.workers().size() == 2);
+        send("k", SLOW);
+        nodes.await(() -> !requests.isEmpty());
+
+        nodes.kill("w:1");
+        nodes.pass(Duration.ofSeconds(30));
+
         KnownBug.expectFailure(
                 "V3",
                 "but was: 2",

@@ -146,7 +146,11 @@ public sealed interface Message {
             @Field(6) Optional<JobId> sender)
             implements Notice {}
 
-    /** Controller to worker: all that it is to hold. A higher version replaces a lower. */
+    /**
+     * Controller to worker: all that it is to hold. A higher version replaces a lower.
+     *
+     * @param sinceFenceMillis how long ago, at least, an owner was last fenced, if one may have been
+     */
     @Case(7)
     record Assignment(
             @Field(1) Address controller,
@@ -158,7 +162,8 @@ public sealed interface Message {
             @Field(7) List<AppliedRemedy> remedies,
             @Field(8) List<Resumption> resumptions,
             @Field(9) List<HungCall> hungCalls,
-            @Field(70) Optional<Stop> stop)
+            @Field(70) Optional<Stop> stop,
+            @Field(60) Optional<Long> sinceFenceMillis)
             implements Notice {}
 
     /** Controller to worker: its assignment is up to date. */
@@ -171,7 +176,10 @@ public sealed interface Message {
 
     /** Old owner to new: this epoch is released, and its outputs are published. */
     @Case(10)
-    record Handover(@Field(1) String instance, @Field(2) Checkpoint closing) implements Notice {}
+    record Handover(
+            @Field(1) String instance,
+            @Field(2) Checkpoint closing,
+            @Field(60) Optional<Long> sinceFenceMillis) implements Notice {}
 
     /** Controller to worker, admitted or not: the job's store has this marker or a later one. */
     @Case(15)

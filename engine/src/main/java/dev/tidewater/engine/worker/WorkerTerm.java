@@ -27,6 +27,7 @@ import dev.tidewater.engine.run.Run;
 import dev.tidewater.engine.schema.Code;
 import dev.tidewater.engine.store.StoreGuard;
 import dev.tidewater.engine.time.JobClock;
+import dev.tidewater.engine.worker.call.RequestLease;
 import dev.tidewater.engine.worker.call.RunningCall;
 import dev.tidewater.engine.worker.call.ServiceRequests;
 import dev.tidewater.engine.worker.call.Stages;
@@ -133,7 +134,15 @@ final class WorkerTerm implements Exchange.Handler {
         this.workshop = new Workshop(
                 facilities,
                 stages,
-                new ServiceRequests(ports.tasks(), ports.loop(), settings.callTimeout()),
+                new ServiceRequests(
+                        ports.tasks(),
+                        ports.loop(),
+                        settings.callTimeout(),
+                        new RequestLease(
+                                ports.loop(),
+                                settings.failureTimeout(),
+                                committer::unfencedNanos,
+                                committer::checkFence)),
                 pulse,
                 inputs,
                 draft,
@@ -203,8 +212,9 @@ final class WorkerTerm implements Exchange.Handler {
                     take(assignment);
                 }
             }
-            case Message.Handover(String instance, Checkpoint closing)
+            case Message.Handover(String instance, Checkpoint closing, Optional<Long> sinceFenceMillis)
             when instance.equals(instance()) -> {
+                workshop.services().fences().onNews(sinceFenceMillis);
                 handovers.put(closing.epoch(), closing);
                 if (handovers.size() > MOST_EARLY_HANDOVERS) {
                     handovers.pollFirstEntry();
@@ -283,6 +293,7 @@ final class WorkerTerm implements Exchange.Handler {
             return;
         }
         workshop.skips().update(assignment.remedies(), assignment.hungCalls());
+        workshop.services().fences().onNews(assignment.sinceFenceMillis());
         waiver.update(assignment);
         cuts.update(assignment);
         workshop.inputs().update(assignment.layout());

@@ -12,6 +12,7 @@ import dev.tidewater.engine.cell.CellReader;
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.checkpoint.Lead;
 import dev.tidewater.engine.checkpoint.ReadEnd;
+import dev.tidewater.engine.checkpoint.StateNote;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.Store;
 import dev.tidewater.engine.port.TopicId;
@@ -129,6 +130,17 @@ final class Export {
                 out.writeStartObject();
                 out.writeNumberField("offset", read.offset());
                 out.writeNumberField("leader_epoch", read.leaderEpoch());
+                out.writeEndObject();
+            }
+            out.writeEndArray();
+        }
+        if (!part.notes().isEmpty()) {
+            out.writeArrayFieldStart("undeclared");
+            for (StateNote note : part.notes()) {
+                out.writeStartObject();
+                out.writeStringField("state", note.state());
+                out.writeStringField("layout", note.layout());
+                out.writeStringField("build", note.build());
                 out.writeEndObject();
             }
             out.writeEndArray();

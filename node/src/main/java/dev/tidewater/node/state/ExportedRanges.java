@@ -3,6 +3,7 @@ package dev.tidewater.node.state;
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.checkpoint.Lead;
 import dev.tidewater.engine.checkpoint.ReadEnd;
+import dev.tidewater.engine.checkpoint.StateNote;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Range;
@@ -57,7 +58,8 @@ final class ExportedRanges implements StartPositions {
         Range range = new Range(stage.firstPartition() + (int) partition, whole.slice());
         parts.computeIfAbsent(range.partition(), _ -> new ArrayList<>())
                 .add(new Checkpoint(new Epoch(0), range, whole.offset(), whole.watermark(), leads, List.of(), List.of())
-                        .withReadEnds(readEndsOf(line)));
+                        .withReadEnds(readEndsOf(line))
+                        .noting(notesOf(line)));
     }
 
     @Override
@@ -98,6 +100,14 @@ final class ExportedRanges implements StartPositions {
             }
             return new ReadEnd(end.number("offset"), (int) epoch);
         });
+    }
+
+    private static List<StateNote> notesOf(ExportLine line) {
+        List<?> notes = line.fields().get("undeclared") instanceof List<?> listed ? listed : List.of();
+        return notes.stream()
+                .map(ExportLine::of)
+                .map(note -> new StateNote(note.text("state"), note.text("layout"), note.text("build")))
+                .toList();
     }
 
     private static Lead leadOf(ExportLine line) {

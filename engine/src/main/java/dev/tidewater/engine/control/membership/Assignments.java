@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 
 /** Tells each worker all that it is to hold, whenever that changes and until it has heard. */
 public final class Assignments {
@@ -29,10 +30,14 @@ public final class Assignments {
     private final Set<Term> toSend = new TreeSet<>();
     private final List<Address> upToDate = new ArrayList<>();
 
+    /** When a term that held ranges last ended. A new leader takes that to be now, since it is not logged. */
+    private Optional<Long> fencedNanos;
+
     public Assignments(LeaderContext context, Roster roster) {
         this.context = context;
         this.state = context.state();
         this.roster = roster;
+        this.fencedNanos = Optional.of(context.nanos()).filter(_ -> state.plan().number() > 0);
     }
 
     /** Notes whom an event concerns, before it is applied. */
@@ -53,7 +58,10 @@ public final class Assignments {
             case ControlEvent.Retired(Epoch epoch) ->
                 changed(state.tenure(epoch).range());
             case ControlEvent.TermEnded ended ->
-                state.tenuresOf(ended.term()).forEach(tenure -> changed(tenure.range()));
+                state.tenuresOf(ended.term()).forEach(tenure -> {
+                    fencedNanos = Optional.of(context.nanos());
+                    changed(tenure.range());
+                });
             case ControlEvent.OutputResumed resumed -> {
                 if (roster.isAlive(resumed.term())) {
                     changed(resumed.term());
@@ -137,7 +145,8 @@ public final class Assignments {
                         state.remedies().standing(),
                         member.resumptions(),
                         hungCallsFor(member, grants),
-                        state.stop());
+                        state.stop(),
+                        fencedNanos.map(nanos -> TimeUnit.NANOSECONDS.toMillis(context.nanos() - nanos)));
                 Roster.Presence presence = roster.of(term);
                 context.decisions().whenDurable(() -> {
                     presence.untold = false;

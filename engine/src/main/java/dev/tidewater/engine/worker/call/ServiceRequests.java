@@ -1,9 +1,11 @@
 package dev.tidewater.engine.worker.call;
 
 import dev.tidewater.api.Service;
+import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.ServiceReply;
 import dev.tidewater.engine.port.Tasks;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -22,6 +24,13 @@ import java.util.function.Consumer;
  * parked call. A request is open until its handler has returned, even if it has timed out or its call has been discarded.
  */
 public final class ServiceRequests {
+    /** A key, whichever of the worker's ranges has it. */
+    public record Key(int partition, int hash, ByteBuffer bytes) {
+        boolean isIn(Range range) {
+            return range.contains(partition, hash);
+        }
+    }
+
     private record Request(
             Outcome.Asks asks, Object key, long rank, BooleanSupplier isWanted, Consumer<ServiceReply> then) {}
 
@@ -30,11 +39,17 @@ public final class ServiceRequests {
         int inFlight;
     }
 
+    private record Release(Range range, Runnable then) {}
+
     private record Overdue(String service, long sinceNanos) {}
 
     private final Tasks tasks;
     private final Loop loop;
     private final Duration callTimeout;
+    private final RequestLease lease;
+    private final RecentFences fences;
+
+    private final List<Release> releases = new ArrayList<>();
     private final Map<String, Limit> limits = new HashMap<>();
 
     /** For each key with an open request, those that wait for its end. */
@@ -45,7 +60,9 @@ public final class ServiceRequests {
 
     private long ranks;
 
-    public ServiceRequests(Tasks tasks, Loop loop, Duration callTimeout) {
+    public ServiceRequests(Tasks tasks, Loop loop, Duration callTimeout, RequestLease lease) {
+        this.lease = lease;
+        this.fences = new RecentFences(loop, lease.nanos());
         this.tasks = tasks;
         this.loop = loop;
         this.callTimeout = callTimeout;
@@ -57,11 +74,29 @@ public final class ServiceRequests {
     }
 
     /**
-     * @param key equal for requests that must not be open together
+     * @param key equal for requests that must not be open together; a {@link Key}, unless they have no order to keep
      * @param isWanted asked when there is a place for it; if it is false, the request is never made
      */
     public void send(Outcome.Asks asks, Object key, long rank, BooleanSupplier isWanted, Consumer<ServiceReply> then) {
         enqueue(new Request(asks, key, rank, isWanted, then));
+    }
+
+    public RecentFences fences() {
+        return fences;
+    }
+
+    /**
+     * Runs an action, perhaps at once, when no key of a range has a request open. The range must make no more.
+     * A handler that hangs must not stop a rescale for ever, so it runs after a minute in any case.
+     */
+    public void whenNoneIsOpen(Range range, Runnable then) {
+        if (!hasOpen(range)) {
+            then.run();
+            return;
+        }
+        Release release = new Release(range, then);
+        releases.add(release);
+        loop.schedule(RecentFences.LONGEST_TIMEOUT_NANOS, () -> letGo(release));
     }
 
     /** Says so if a handler hangs. */
@@ -88,9 +123,48 @@ public final class ServiceRequests {
             List<Request> behind = behindOpen.get(request.key());
             if (behind != null) {
                 behind.add(request);
-            } else if (request.isWanted().getAsBoolean()) {
+            } else if (!putOffForFences(request) && request.isWanted().getAsBoolean()) {
                 open(request, limit);
             }
+        }
+    }
+
+    /** Returns whether it has to wait, because an earlier owner of its key was fenced or because this one may have been. */
+    private boolean putOffForFences(Request request) {
+        if (!(request.key() instanceof Key key)) {
+            return false;
+        }
+        long waitNanos = fences.waitNanos(key, request.asks().service().timeout());
+        if (waitNanos > 0) {
+            loop.schedule(waitNanos, () -> enqueue(request));
+            return true;
+        }
+        if (!lease.isHeld()) {
+            lease.whenRenewed(() -> enqueue(request));
+            return true;
+        }
+        return false;
+    }
+
+    private static boolean isIn(Object key, Range range) {
+        return key instanceof Key own && own.isIn(range);
+    }
+
+    private void onEnded(Object key) {
+        for (Release release : List.copyOf(releases)) {
+            if (isIn(key, release.range()) && !hasOpen(release.range())) {
+                letGo(release);
+            }
+        }
+    }
+
+    private boolean hasOpen(Range range) {
+        return behindOpen.keySet().stream().anyMatch(key -> isIn(key, range));
+    }
+
+    private void letGo(Release release) {
+        if (releases.remove(release)) {
+            release.then().run();
         }
     }
 
@@ -108,6 +182,7 @@ public final class ServiceRequests {
             limit.inFlight--;
             overdue.remove(key);
             behindOpen.remove(key);
+            onEnded(key);
             behind.forEach(this::enqueue);
             sendWaiting(limit);
         });

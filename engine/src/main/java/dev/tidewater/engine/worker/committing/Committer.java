@@ -78,6 +78,7 @@ public final class Committer {
     private boolean slow;
 
     private long counted;
+    private long unfencedNanos = Long.MIN_VALUE;
     private Restatement restatement = Restatement.NONE;
 
     public Committer(
@@ -191,7 +192,13 @@ public final class Committer {
         wanted = true;
     }
 
-    private void checkFence(Runnable onPassed) {
+    /** When the last commit that counts was sealed, which was before any fence. */
+    public long unfencedNanos() {
+        return unfencedNanos;
+    }
+
+    /** As {@link #afterNextCommit}, for a caller that is not in a step. */
+    public void checkFence(Runnable onPassed) {
         afterNextCommit(onPassed);
         wake.run();
     }
@@ -330,6 +337,7 @@ public final class Committer {
             pulse.waited(Pulse.Stage.COMMIT, latencyNanos);
             pulse.sampler().onCounted(latencyNanos);
             publisher.wasUnfencedAt(sent);
+            unfencedNanos = now;
             carrying.ifPresent(_ -> recoveryPoints.advanceTo(here));
             await(new Awaited(here, commit.restatement().isPresent(), now, loop.nanos()));
             onCounted(commit, released);

@@ -10,6 +10,7 @@ import dev.tidewater.engine.state.ParkedCopies;
 import dev.tidewater.engine.state.RangeCache;
 import dev.tidewater.engine.worker.call.JobCall;
 import dev.tidewater.engine.worker.call.Outcome;
+import dev.tidewater.engine.worker.call.ServiceRequests;
 import dev.tidewater.engine.worker.call.Stages;
 import dev.tidewater.engine.worker.processing.PendingCall.OfEvent;
 import dev.tidewater.engine.worker.processing.PendingCall.OfTimer;
@@ -24,9 +25,6 @@ import java.util.function.Predicate;
 /** Takes one {@link PendingCall} at a time as far as it can go, and starts whatever it then waits for. */
 final class CallRunner {
     private static final long ASK_AGAIN_NANOS = Duration.ofMillis(20).toNanos();
-
-    /** A key, whichever of the worker's ranges has it. */
-    private record Asker(int partition, ByteBuffer key) {}
 
     private final Workshop workshop;
     private final Stages stages;
@@ -189,7 +187,10 @@ final class CallRunner {
         pending.hasAsked = true;
         int attempt = pending.attempts;
         // Events with no key have no order to keep.
-        Object asker = call.isKeyed() ? new Asker(partition, ByteBuffer.wrap(pending.key.cached.bytes())) : pending;
+        Object asker = call.isKeyed()
+                ? new ServiceRequests.Key(
+                        partition, pending.key.cached.hash(), ByteBuffer.wrap(pending.key.cached.bytes()))
+                : pending;
         BooleanSupplier isWanted = () -> isStillWaiting(pending, attempt) && !putOffIfFull(pending, call);
         workshop.services().send(asks, asker, pending.rank, isWanted, reply -> {
             if (isStillWaiting(pending, attempt)) {

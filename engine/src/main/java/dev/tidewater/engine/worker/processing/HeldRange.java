@@ -7,6 +7,7 @@ import dev.tidewater.engine.input.InputQueue;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.migration.RangeState;
+import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Network;
 import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.protocol.Grant;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * WAITING   → OPEN       every predecessor is closed
  * OPEN      → RELEASING  the grant names successors; it processes nothing more
- * RELEASING → RELEASED   its last checkpoint is sealed in a commit
+ * RELEASING → RELEASED   its keys have no request open, and its last checkpoint is sealed in a commit
  * RELEASED  → CLOSED     that commit counts and the outputs up to it are published; successors are told
  * </pre>
  */
@@ -51,6 +52,7 @@ public final class HeldRange implements Participant {
     private Phase phase = Phase.WAITING;
     private @Nullable Processor processor;
     private boolean reportedLanded;
+    private boolean requestsHaveEnded;
 
     public HeldRange(Workshop workshop, Grant grant) {
         this.workshop = workshop;
@@ -144,7 +146,7 @@ public final class HeldRange implements Participant {
 
     @Override
     public boolean sealRelease() {
-        boolean releases = phase == Phase.RELEASING;
+        boolean releases = phase == Phase.RELEASING && requestsHaveEnded;
         if (releases) {
             phase = Phase.RELEASED;
         }
@@ -168,7 +170,10 @@ public final class HeldRange implements Participant {
                         .exchange()
                         .send(
                                 address,
-                                new Message.Handover(workshop.facilities().instance(), closing)));
+                                new Message.Handover(
+                                        workshop.facilities().instance(),
+                                        closing,
+                                        workshop.services().fences().sinceMillis())));
         workshop.reportSoon().run();
     }
 
@@ -229,6 +234,7 @@ public final class HeldRange implements Participant {
         }
         input.start(start, workshop.stages().newWatermarkRule(start.range().partition(), this::watched));
         RangeState state = new RangeState(workshop.facilities(), start, grant, workshop.committer()::restateSoon);
+        workshop.services().fences().onBegun(grant.range());
         processor = new Processor(workshop, start, input, state);
         phase = Phase.OPEN;
         log.begins(grant, start, state.bytesLeft());
@@ -260,15 +266,32 @@ public final class HeldRange implements Participant {
         }
     }
 
-    /** Ends the epoch, if it is open, with the next commit. */
+    /** Ends the epoch, if it is open, with the next commit after its requests to services have ended. */
     public void release() {
         if (phase == Phase.OPEN) {
             phase = Phase.RELEASING;
             processor().stop();
             processor().state().freeze();
             workshop.inputs().close(input);
-            workshop.committer().restateNow();
+            if (staysHere()) {
+                onRequestsEnded();
+            } else {
+                workshop.services().whenNoneIsOpen(grant.range(), this::onRequestsEnded);
+            }
         }
+    }
+
+    /** A term keeps its own requests in order, whichever of its ranges makes them. */
+    private boolean staysHere() {
+        Optional<Address> here = Optional.of(workshop.facilities().exchange().address());
+        return !grant.successors().isEmpty()
+                && grant.successors().stream()
+                        .allMatch(successor -> successor.address().equals(here));
+    }
+
+    private void onRequestsEnded() {
+        requestsHaveEnded = true;
+        workshop.committer().restateNow();
     }
 
     private Processor processor() {
