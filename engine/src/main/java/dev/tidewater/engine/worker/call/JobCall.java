@@ -66,7 +66,7 @@ public final class JobCall<K, V> implements Context {
 
     private final StateAccess access;
     private final Parking parking;
-    private final Supplier<Outcome> code = () -> unlessRefused(runCode());
+    private final Supplier<Outcome> code = this::attempt;
     private final PinnedPages pins = new PinnedPages();
     private final TimerChanges timers;
     private final Emissions emissions;
@@ -340,6 +340,10 @@ public final class JobCall<K, V> implements Context {
 
     private Outcome unlessRefused(Outcome outcome) {
         return refusal == null ? outcome : new Outcome.Failed(refusal);
+    }
+
+    private Outcome attempt() {
+        return unlessRefused(runCode());
     }
 
     private Outcome runCode() {
