@@ -1,15 +1,22 @@
 # K16. One record that exhausts the heap kills every worker, and nothing names it
 
-**Open.** Rank 2, outage. A record for which the job's code throws `OutOfMemoryError` ends each worker that takes its range, and `status` gives no offset. Check sizes from the input before you allocate by them; to get past such a record, find it from its range's offset and run `skip-record --force`.
+**Fixed.** Rank 2, outage.
 
 ## How it showed
 Two workers and a spare were dead within 20 s, and `status` said to start more. The heap need not be full: `"ab".repeat(Integer.MAX_VALUE)` throws the same error, and ended four workers in 5 s.
 
 ## Cause
-The JVM exits at once, and nothing records which call it was in. Catching the error would blame whichever event met a full heap.
+The JVM exits at once, and nothing recorded which call it was in. Catching the error would blame whichever event met a full heap.
 
 ## Fix
-Nothing has been tried. Once a range has lost two owners at one offset, the next could run it one record to a commit, with nothing ahead of its turn. Its death would then name the record, which could be logged as a hung call is.
+A worker writes the call that it is in to 40 bytes of a mapped file (`CallTrace`), which the kernel keeps however the process ends. The next process in that directory reports it before it joins.
+At the second death in one call the leader logs it as it does a hung call. The range is then blocked, `status` names the record, and an upgrade, `retry-record` or `skip-record` goes on.
+Nothing is skipped or sent to the dead letters by itself. It also covers timers, views, a crash in native code, and the kernel's own killer.
+
+Inferring the record from deaths at one offset was weighed and left, since plain crashes would then block sound records. Here both deaths must fall inside the very same call.
+
+It costs four stores to memory for each call, a hash for each timer and view, one message and two fields. The record still kills workers until two deaths have been reported, so they must be restarted, and with the same `--dir`.
+A leader keeps the first death only in memory, so a change of leader can cost one more. A sound call that is so slow that two kills both land in it is blocked until `retry-record`.
 
 ## Test
-`DeadlyCallsTest.aRecordThatExhaustsTheHeapIsNamedAndThenCostsNoMoreWorkers` is expected to fail.
+`DeadlyCallsTest.aRecordThatExhaustsTheHeapIsNamedAndThenCostsNoMoreWorkers` was an expected failure before the fix, and now also takes the way out. `oneDeathInACallBlocksNothing` and `aViewThatExhaustsTheHeapCostsNoMoreWorkersOnceItIsNamed` are beside it.

@@ -1,15 +1,17 @@
 # K17. A view that hangs lets a reader kill one worker with each read
 
-**Open.** Rank 2, outage. If a job's view never returns for some key, each read of that key stops its worker for `call-timeout` and then ends it. Stop reading that key, or read its state by name, until the view is mended.
+**Fixed.** Rank 2, outage.
 
 ## How it showed
 Three reads of one key ended a worker and both spares.
 
 ## Cause
-A hang is logged by its record or timer, and a view has neither.
+A hang was logged by its record or timer, and a view has neither.
 
 ## Fix
-Nothing has been tried. The hang could be logged by the key's hash and the build, and that read declined until the code changes.
+A view's hang is logged by the hash of its key and the build. Workers with that build decline that key's view, and `status` says so, until an upgrade or `retry-record`. Reads by name and the key's events go on.
+
+It costs a hash for each read. Each key whose view hangs still costs one restart, as each record that hangs does.
 
 ## Test
-`DeadlyCallsTest.aViewThatHangsCostsOneRestartHoweverOftenItIsRead` is expected to fail.
+`DeadlyCallsTest.aViewThatHangsCostsOneRestartHoweverOftenItIsRead` was an expected failure before the fix.

@@ -159,6 +159,7 @@ final class Leader implements Exchange.Handler {
             case Message.Heartbeat heartbeat -> onHeartbeat(heartbeat);
             case Message.Stuck report -> stuck.onReport(report);
             case Message.Busy(Term term, long nonce) -> memberOf(term, nonce).ifPresent(roster::onBusy);
+            case Message.Died report -> hungCalls.onDied(report);
             case Message.TimedOut report -> onTimedOut(report);
             case Message.Assignment _,
                     Message.Unchanged _,

@@ -17,16 +17,35 @@ public record CallSite(
         @Field(2) Partition partition,
         @Field(3) long offset,
         @Field(4) String timer) {
+    private static final String VIEW = "view-";
+
     public static CallSite ofRecord(String stage, Partition partition, long offset) {
         return new CallSite(stage, partition, offset, "");
     }
 
     public static CallSite ofTimer(String stage, Partition partition, byte[] name) {
-        return new CallSite(
-                stage,
-                partition,
-                -1,
-                HexFormat.of().toHexDigits(Hashing.xxh3_64().hashBytesToLong(name)));
+        return new CallSite(stage, partition, -1, nameOfTimer(hashOf(name)));
+    }
+
+    /** A read of one key's view. It is named and retried as a timer is, since it has no offset either. */
+    public static CallSite ofView(String stage, Partition partition, byte[] key) {
+        return new CallSite(stage, partition, -1, nameOfView(hashOf(key)));
+    }
+
+    public static long hashOf(byte[] name) {
+        return Hashing.xxh3_64().hashBytesToLong(name);
+    }
+
+    public static String nameOfTimer(long hash) {
+        return HexFormat.of().toHexDigits(hash);
+    }
+
+    public static String nameOfView(long hash) {
+        return VIEW + nameOfTimer(hash);
+    }
+
+    public boolean isView() {
+        return timer.startsWith(VIEW);
     }
 
     public boolean isTimer() {
@@ -54,6 +73,9 @@ public record CallSite(
 
     @Override
     public String toString() {
+        if (isView()) {
+            return "the view of a key (" + timer + ") of " + partition + " in stage " + stage;
+        }
         return (isTimer() ? "timer " + timer : "the record at offset " + offset) + " of " + partition + " in stage "
                 + stage;
     }

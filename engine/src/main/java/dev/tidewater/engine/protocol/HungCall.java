@@ -11,22 +11,33 @@ import java.util.stream.Collectors;
  * @param build of the code that hung
  * @param inTimestamp whether it hung as the record's event time was read, which every range of the partition does
  * @param stack the innermost frames, less the JDK's and the engine's; the worker's log has them all
+ * @param fatal whether it did not hang, but has ended two processes
+ * @param ahead whether it ran ahead of its turn, on state that earlier calls could still change. Then only that is forbidden
  */
 public record HungCall(
         @Field(1) CallSite site,
         @Field(2) String build,
         @Field(3) boolean inTimestamp,
         @Field(4) long timeoutMillis,
-        @Field(5) List<String> stack) {
+        @Field(5) List<String> stack,
+        @Field(value = 60, optional = true) boolean fatal,
+        @Field(value = 61, optional = true) boolean ahead) {
     private static final int FRAMES_IN_A_STATUS = 3;
 
     /** Whether the other, once logged, would keep nothing more from being run than this does. */
     public boolean covers(HungCall other) {
-        return site.equals(other.site) && build.equals(other.build) && (inTimestamp || !other.inTimestamp);
+        return site.equals(other.site)
+                && build.equals(other.build)
+                && (inTimestamp || !other.inTimestamp)
+                && (!ahead || other.ahead);
     }
 
     /** The cause, and the ways out other than a skip. */
     public String explain() {
+        if (fatal) {
+            return "two workers have died in the job's code on %s, as when it exhausts the heap; their logs may say why. Upgrade to code that is mended, or run this code on it again with '%s'"
+                    .formatted(site, site.retryCommand());
+        }
         String frames = stack.stream().limit(FRAMES_IN_A_STATUS).collect(Collectors.joining(", from "));
 
         return "the job's code hung on %s, at %s: it had not returned after the call-timeout of %s. Upgrade to code that is mended, or run this code on it again with '%s'"

@@ -126,6 +126,17 @@ public sealed interface Message {
         }
     }
 
+    /**
+     * Worker to every controller, before each {@link Join}: the last process in its directory ended in a call.
+     *
+     * @param nonce the same in each repeat
+     */
+    @Case(60)
+    record Died(
+            @Field(1) long nonce,
+            @Field(2) LastCall call,
+            @Field(3) Optional<JobId> sender) implements Notice {}
+
     /** Worker to every controller, from another thread, in place of a heartbeat that its engine's thread is too busy to send. */
     @Case(18)
     record Busy(@Field(1) Term term, @Field(2) long nonce) implements Notice {}

@@ -5,6 +5,7 @@ import dev.tidewater.engine.port.Lifetime;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Exchange;
+import dev.tidewater.engine.protocol.LastCall;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.StoreChallenge;
@@ -31,6 +32,7 @@ final class Applicant implements Exchange.Handler {
     private final Settings settings;
     private final Exchange exchange;
     private final List<Address> controllers;
+    private final Optional<LastCall> lastCall;
     private final Trial trial;
     private final Outcome outcome;
     private Message.Join join;
@@ -44,6 +46,7 @@ final class Applicant implements Exchange.Handler {
             Exchange exchange,
             List<Address> controllers,
             Message.Join join,
+            Optional<LastCall> lastCall,
             Trial trial,
             Outcome outcome) {
         this.life = life;
@@ -54,6 +57,7 @@ final class Applicant implements Exchange.Handler {
         this.exchange = exchange;
         this.controllers = controllers;
         this.join = join;
+        this.lastCall = lastCall;
         this.trial = trial;
         this.outcome = outcome;
         this.nextTrialNanos = loop.nanos();
@@ -69,6 +73,8 @@ final class Applicant implements Exchange.Handler {
 
     private void ask() {
         if (!over) {
+            lastCall.map(call -> new Message.Died(join.nonce(), call, exchange.job()))
+                    .ifPresent(died -> controllers.forEach(controller -> exchange.send(controller, died)));
             controllers.forEach(controller ->
                     exchange.send(controller, join.with(guard.check()).from(exchange.job())));
         }

@@ -135,7 +135,13 @@ public final class CallWatch {
                 exchange.address(),
                 glimpse.call()
                         .map(call -> new HungCall(
-                                call.site(), build, call.inTimestamp(), timeoutMillis, JobFrames.of(frames))),
+                                call.site(),
+                                build,
+                                call.inTimestamp(),
+                                timeoutMillis,
+                                JobFrames.of(frames),
+                                false,
+                                call.ahead())),
                 glimpse.newestEpoch(),
                 exchange.job());
     }

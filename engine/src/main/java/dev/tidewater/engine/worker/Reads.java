@@ -6,6 +6,7 @@ import dev.tidewater.api.Timer;
 import dev.tidewater.engine.cell.PageQuery;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.Loop;
+import dev.tidewater.engine.protocol.HungCall;
 import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
@@ -141,8 +142,18 @@ final class Reads {
                     .ifPresent(query -> onMiss(reading, cache, key, query));
             return;
         }
+        int partition = call.partitionOf(read.key());
+        Optional<HungCall> hang = workshop.skips().isEmpty()
+                ? Optional.empty()
+                : workshop.skips().hangAt(workshop.stages().siteOfView(partition, read.key()));
+        if (hang.isPresent()) {
+            decline(reading, hang.get().explain());
+            return;
+        }
         call.serve(owner.undeclared());
-        switch (call.view(key, nowMillis, watermark, reading.pins, view -> answer(owner, key, view, reading))) {
+        workshop.running().enterView(partition, read.key());
+        switch (workshop.running()
+                .leave(call.view(key, nowMillis, watermark, reading.pins, view -> answer(owner, key, view, reading)))) {
             case Outcome.Missed(PageQuery query) -> onMiss(reading, cache, key, query);
             case Outcome.Failed(Throwable error) -> decline(reading, "the job's view threw " + error);
             case Outcome.Done _, Outcome.Rejected _, Outcome.Late _, Outcome.Asks _ -> {}

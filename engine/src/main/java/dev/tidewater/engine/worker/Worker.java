@@ -23,8 +23,10 @@ import dev.tidewater.engine.protocol.WorkerInfo;
 import dev.tidewater.engine.schema.AbandonedTimers;
 import dev.tidewater.engine.schema.Code;
 import dev.tidewater.engine.store.StoreGuard;
+import dev.tidewater.engine.worker.call.CallTrace;
 import dev.tidewater.engine.worker.call.RunningCall;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -54,6 +56,7 @@ public final class Worker {
     private Runnable onGranted = () -> {};
     private Consumer<String> onRefused = _ -> {};
     private Code code;
+    private CallTrace trace = new CallTrace(ByteBuffer.allocate(CallTrace.BYTES));
     private Set<String> untried = Set.of();
     private BooleanSupplier warm = () -> true;
     private @Nullable Farewell farewell;
@@ -107,6 +110,15 @@ public final class Worker {
         untried = Set.copyOf(names);
     }
 
+    /**
+     * Lets it say in which call its last process ended. It must be called in the same turn of the loop as {@link #start}.
+     *
+     * @param memory has {@link CallTrace#BYTES}, which are as that process left them
+     */
+    public void traceCallsIn(ByteBuffer memory) {
+        trace = new CallTrace(memory);
+    }
+
     public Client client() {
         return client;
     }
@@ -128,7 +140,11 @@ public final class Worker {
      * @param exit must end the process, and is called on any thread
      */
     public CallWatch watchCalls(Supplier<List<StackTraceElement>> stack, Runnable exit) {
-        return new CallWatch(settings, exchange, controllers, code.build(), this::glimpse, stack, exit);
+        return new CallWatch(settings, exchange, controllers, code.build(), this::glimpse, stack, () -> {
+            // The hang has been reported, and is not to count as a death too.
+            trace.leave();
+            exit.run();
+        });
     }
 
     /** Tells the controllers that the loop does not come back. It runs on another thread, so the network must allow that. */
@@ -237,6 +253,7 @@ public final class Worker {
                         topics,
                         AbandonedTimers.ignoredBy(job, code.schema().abandoned()),
                         code,
+                        trace,
                         exchange,
                         controllers,
                         assignment,
@@ -266,6 +283,7 @@ public final class Worker {
                         exchange,
                         controllers,
                         join,
+                        trace.lastCall(code.build()),
                         new Trial(ports, settings, topics, job, untried),
                         outcome)
                 .apply();

@@ -27,6 +27,7 @@ import dev.tidewater.engine.run.Run;
 import dev.tidewater.engine.schema.Code;
 import dev.tidewater.engine.store.StoreGuard;
 import dev.tidewater.engine.time.JobClock;
+import dev.tidewater.engine.worker.call.CallTrace;
 import dev.tidewater.engine.worker.call.RequestLease;
 import dev.tidewater.engine.worker.call.RunningCall;
 import dev.tidewater.engine.worker.call.ServiceRequests;
@@ -81,6 +82,7 @@ final class WorkerTerm implements Exchange.Handler {
     private final Cuts cuts;
     private final PartCopies partCopies;
     private final StoreGuard guard;
+    private final CallTrace trace;
     private final Repairs repairs;
     private final JournalWaiver waiver;
     private final ControllerLink link;
@@ -100,6 +102,7 @@ final class WorkerTerm implements Exchange.Handler {
             Topics topics,
             Job job,
             Code code,
+            CallTrace trace,
             Exchange exchange,
             List<Address> controllers,
             Message.Assignment first,
@@ -107,6 +110,8 @@ final class WorkerTerm implements Exchange.Handler {
             Runnable onGranted,
             Consumer<Ending> onEnded) {
         this.guard = guard;
+        this.trace = trace;
+        trace.beginTerm(first.layout().instance(), code.build());
         this.lifetime = new Lifetime(guard.ports());
         this.ports = lifetime.ports();
 
@@ -148,7 +153,7 @@ final class WorkerTerm implements Exchange.Handler {
                 draft,
                 committer,
                 new Skips(),
-                new RunningCall(stages),
+                new RunningCall(stages, trace),
                 this::wake,
                 link::reportSoon);
         this.snapshots = new Snapshots(facilities, ranges.values());
@@ -173,6 +178,7 @@ final class WorkerTerm implements Exchange.Handler {
             Topics topics,
             Job job,
             Code code,
+            CallTrace trace,
             Exchange exchange,
             List<Address> controllers,
             Message.Assignment first,
@@ -186,6 +192,7 @@ final class WorkerTerm implements Exchange.Handler {
                 topics,
                 job,
                 code,
+                trace,
                 exchange,
                 controllers,
                 first,
@@ -241,6 +248,7 @@ final class WorkerTerm implements Exchange.Handler {
                     Message.Join _,
                     Message.Heartbeat _,
                     Message.Stuck _,
+                    Message.Died _,
                     Message.Busy _,
                     Message.TimedOut _,
                     Message.Trial _,
@@ -310,6 +318,7 @@ final class WorkerTerm implements Exchange.Handler {
         }
         if (!granted.isEmpty()) {
             newestEpoch = Optional.of(ranges.lastKey());
+            trace.onGranted(ranges.lastKey());
             onGranted.run();
         }
         cuts.onLeader(assignment.controller());

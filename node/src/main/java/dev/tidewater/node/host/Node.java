@@ -35,6 +35,7 @@ import dev.tidewater.node.setup.Jobs;
 import dev.tidewater.node.state.SavepointRoutes;
 import dev.tidewater.node.state.StateRoutes;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -108,7 +109,7 @@ public final class Node {
         new Node(config).control(partitionsOfNewTopics, replicas, scaling);
     }
 
-    private void work(String id, Path directory, Disk disk, Optional<WarmUp> drill, Duration drainTimeout) {
+    private void work(String id, Path directory, WorkerDirectory disk, Optional<WarmUp> drill, Duration drainTimeout) {
         TcpNetwork network = bindNetwork();
         Services.awaitKafka(config, api::waitsFor);
         Services.awaitController(config, api::waitsFor);
@@ -124,6 +125,7 @@ public final class Node {
             LowPriority.forJvmBackgroundWork();
             EarlyCollections.start(loop);
         });
+        ByteBuffer lastCall = disk.mapLastCall();
         BooleanSupplier warm = () -> drill.map(WarmUp::isWarm).orElse(true);
         run(() -> warm.getAsBoolean() && monitor.hasJoined(), () -> {
             Worker worker = Worker.start(
@@ -136,6 +138,7 @@ public final class Node {
                     () -> dismissed.complete(true));
             worker.introduce(config.loaded().code(), why -> refuse("the job has refused this code: " + why));
             worker.skipTrialOf(config.loaded().choice().inheritance().untried().orElse(List.of()));
+            worker.traceCallsIn(lastCall);
             monitor.watchWorker(config.stagesWithLateTopics(), worker::figures);
             new Watchdog(Thread.currentThread(), monitor::stall, worker::runningCall, worker::reportStuck).start();
             CallWatch calls = CallWatchThread.start(worker, config.settings().heartbeatInterval());

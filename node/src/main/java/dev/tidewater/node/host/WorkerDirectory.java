@@ -1,13 +1,16 @@
 package dev.tidewater.node.host;
 
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.tidewater.adapters.disk.LocalDisk;
 import dev.tidewater.engine.port.Disk;
 import dev.tidewater.engine.protocol.StoreMarker;
+import dev.tidewater.engine.worker.call.CallTrace;
 import dev.tidewater.node.problem.ProblemException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
@@ -28,6 +31,7 @@ import org.slf4j.LoggerFactory;
 final class WorkerDirectory implements Disk, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(WorkerDirectory.class);
     private static final String LOCK = "lock";
+    private static final String LAST_CALL = "last-call";
     private static final String RUNS = "runs";
     static final String WARM_UP = "warm-up";
 
@@ -96,6 +100,23 @@ final class WorkerDirectory implements Disk, AutoCloseable {
         Path absolute = path.toAbsolutePath();
         Path existing = nearestExisting(absolute);
         return existing.toRealPath().resolve(existing.relativize(absolute)).normalize();
+    }
+
+    /** Memory for the call that is running, as the last process here left it. The kernel keeps it however a process ends. */
+    ByteBuffer mapLastCall() {
+        try (FileChannel file = FileChannel.open(directory.resolve(LAST_CALL), CREATE, READ, WRITE)) {
+            ByteBuffer bytes = ByteBuffer.allocate(CallTrace.BYTES);
+            file.read(bytes, 0);
+            // Written first, so that a full disk fails here and not in a store to the mapping.
+            file.write(bytes.clear(), 0);
+            return file.map(FileChannel.MapMode.READ_WRITE, 0, CallTrace.BYTES);
+        } catch (IOException e) {
+            LOG.warn(
+                    "Cannot keep {}, so a record that ends this worker will not be named: {}",
+                    directory.resolve(LAST_CALL),
+                    e.toString());
+            return ByteBuffer.allocate(CallTrace.BYTES);
+        }
     }
 
     @Override

@@ -8,11 +8,15 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.Service;
 import dev.tidewater.api.ServiceException;
 import dev.tidewater.api.ValueSpec;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.OutputRecords.Entry;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.ReadAnswer;
+import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.worker.CallWatch;
 import dev.tidewater.engine.worker.Worker;
+import dev.tidewater.engine.worker.call.CallTrace;
 import dev.tidewater.verify.sim.clients.Operator;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
@@ -22,8 +26,11 @@ import dev.tidewater.verify.sim.world.Dice;
 import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.Trace;
 import dev.tidewater.verify.sim.world.World;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,10 +46,11 @@ class DeadlyCallsTest {
             world,
             scenario,
             _ -> Job.reading("in", Codecs.STRING, Codecs.STRING)
-                    .answering((key, _) -> key.equals("hangs") ? hang() : new byte[0])
+                    .answering((key, _) -> view(key))
                     .process((_, word, context) -> process(word, context)));
     private final Operator operator = new Operator(world, scenario, cluster, Optional::empty);
     private final List<String> done = new ArrayList<>();
+    private final Map<String, ByteBuffer> traces = new HashMap<>();
     private int hangs;
     private int deaths;
 
@@ -68,10 +76,20 @@ class DeadlyCallsTest {
 
         runSeconds(60);
 
-        KnownBug.expectFailure("K16", "workers that died later", () -> {
-            assertThat(deaths - before).as("workers that died later").isZero();
-            assertThat(problems()).contains("skip-record");
-        });
+        assertThat(deaths - before).as("workers that died later").isZero();
+        assertThat(problems())
+                .contains("skip-record")
+                .contains("two workers have died")
+                .contains("offset 1");
+
+        send("after");
+        CallSite site = operator.status().orElseThrow().ranges().stream()
+                .flatMap(range -> range.blockedOn().stream())
+                .findFirst()
+                .orElseThrow();
+        operator.client().remedy(new Remedy.SkipRecord(site, false, false), true, _ -> {});
+        runSeconds(10);
+        assertThat(done).contains("after");
     }
 
     @Test
@@ -82,8 +100,32 @@ class DeadlyCallsTest {
         }
         assertThat(hangs).isPositive();
 
-        KnownBug.expectFailure(
-                "K17", "hangs", () -> assertThat(hangs).as("hangs").isOne());
+        assertThat(hangs).as("hangs").isOne();
+        assertThat(problems()).contains("reads of one key are declined").contains("retry-record");
+        List<Result<ReadAnswer>> answers = new ArrayList<>();
+        operator.client().read(Codecs.STRING.encode("key"), false, answers::add);
+        runSeconds(5);
+        assertThat(answers).singleElement().isInstanceOf(Result.Ok.class);
+    }
+
+    @Test
+    void aViewThatExhaustsTheHeapCostsNoMoreWorkersOnceItIsNamed() {
+        for (int read = 0; read < 5; read++) {
+            operator.client().read(Codecs.STRING.encode("dies"), false, _ -> {});
+            runSeconds(30);
+        }
+
+        assertThat(deaths).isEqualTo(2);
+        assertThat(problems()).contains("reads of one key are declined");
+    }
+
+    @Test
+    void oneDeathInACallBlocksNothing() {
+        send("unlucky");
+        runSeconds(30);
+
+        assertThat(deaths).isOne();
+        assertThat(done).contains("unlucky");
     }
 
     /** The first call waits for a service, so the second runs ahead, on state that it would never see in its turn. */
@@ -98,13 +140,17 @@ class DeadlyCallsTest {
         assertThat(hangs).isPositive();
         assertThat(done).contains("open");
 
-        KnownBug.expectFailure(
-                "K42", "hung on", () -> assertThat(done).as(problems()).contains("close"));
+        assertThat(done).as(problems()).contains("close");
     }
 
     private void process(String word, Context context) {
         switch (word) {
             case "huge" -> die();
+            case "unlucky" -> {
+                if (deaths == 0) {
+                    die();
+                }
+            }
             case "open" -> {
                 context.state(OPEN).get();
                 for (int i = 0; i < 20; i++) {
@@ -120,6 +166,13 @@ class DeadlyCallsTest {
             default -> {}
         }
         done.add(word);
+    }
+
+    private byte[] view(String key) {
+        if (key.equals("dies")) {
+            die();
+        }
+        return key.equals("hangs") ? hang() : new byte[0];
     }
 
     private static void lookUp(String word, Context context) {
@@ -150,6 +203,7 @@ class DeadlyCallsTest {
     }
 
     private void watch(Machine machine, Worker worker) {
+        worker.traceCallsIn(traces.computeIfAbsent(machine.host(), _ -> ByteBuffer.allocate(CallTrace.BYTES)));
         lookLater(machine.loop(), worker.watchCalls(List::of, () -> restart(machine)));
     }
 

@@ -62,6 +62,10 @@ public final class StuckWorkers {
             return id + " is stuck in the job's code at " + report.frame() + ", on a record of " + site.partition()
                     + " from before that was reset. Restart " + id;
         }
+        if (site.isView()) {
+            return id + " is stuck in the job's code on " + site + ", at " + report.frame()
+                    + ". If that outlasts call-timeout, " + id + " exits and reads of that key are declined";
+        }
         String wayOut = context.state().remedies().hasSkipped(site)
                 ? "That has been skipped, so restart " + id + ", or wait until it exits after call-timeout"
                 : "If the call outlasts call-timeout, " + id

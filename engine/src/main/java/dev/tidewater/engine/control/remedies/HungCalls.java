@@ -8,9 +8,13 @@ import dev.tidewater.engine.control.membership.Roster;
 import dev.tidewater.engine.control.membership.StuckWorkers;
 import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.HungCall;
+import dev.tidewater.engine.protocol.LastCall;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Remedy;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +34,9 @@ public final class HungCalls {
     private final StuckWorkers stuck;
     private final Sites sites;
 
+    /** The deaths that have been heard of lately, by their nonces. Those that have led to a block no longer have their calls. */
+    private final LinkedHashMap<Long, Optional<HungCall>> deaths = new LinkedHashMap<>();
+
     public HungCalls(LeaderContext context, Roster roster, StuckWorkers stuck) {
         this.context = context;
         this.state = context.state();
@@ -43,18 +50,54 @@ public final class HungCalls {
         report.call()
                 .filter(call -> !stuck.isOutOfDate(call.site(), report.newestEpoch()))
                 .filter(call -> state.hungCalls().stream().noneMatch(logged -> logged.covers(call)))
-                .ifPresent(call -> log(member, call));
+                .ifPresent(call -> {
+                    LOG.error(
+                            "The job's code hung on {} in {}, and is not run there again{}. It was\n\tat {}",
+                            call.site(),
+                            member.id(),
+                            call.ahead() ? " ahead of its turn" : "",
+                            String.join("\n\tat ", call.stack()));
+                    log(call);
+                });
     }
 
-    /** A range says itself that it is blocked, so these are only for partitions with a range that no worker speaks for. */
+    /** One death says little, since any call can be the one that meets a full heap or a kill. Two in the same call stop it. */
+    public void onDied(Message.Died report) {
+        LastCall last = report.call();
+        Optional<HungCall> call = last.siteIn(state.layout())
+                .filter(site -> !stuck.isOutOfDate(site, Optional.of(last.newestEpoch())))
+                .map(site -> new HungCall(site, last.build(), last.inTimestamp(), 0, List.of(), true, last.ahead()));
+        if (call.isEmpty() || deaths.containsKey(report.nonce())) {
+            return;
+        }
+        LOG.warn(
+                "A worker's last process ended in the job's code, on {}",
+                call.get().site());
+        boolean isSecond = deaths.containsValue(call);
+        deaths.put(report.nonce(), call);
+        if (deaths.size() > MAX_STANDING) {
+            deaths.pollFirstEntry();
+        }
+        if (isSecond) {
+            deaths.replaceAll((_, earlier) -> earlier.equals(call) ? Optional.empty() : earlier);
+            if (state.hungCalls().stream().noneMatch(logged -> logged.covers(call.get()))) {
+                log(call.get());
+            }
+        }
+    }
+
+    /** A range says itself that it is blocked, so these are only for partitions with a range that no worker speaks for, and for views. */
     public List<String> problems() {
-        return state.hungCalls().stream()
+        Stream<String> views = state.hungCalls().stream()
+                .filter(call -> call.site().isView())
+                .map(call -> "reads of one key are declined, since " + call.explain());
+        Stream<String> others = state.hungCalls().stream()
+                .filter(call -> !call.site().isView() && !call.ahead())
                 .filter(call -> !state.remedies().isSkipping(call.site()))
                 .filter(call -> sites.tenuresAt(call.site()).anyMatch(tenure -> !roster.isAlive(tenure.owner())))
                 .map(call ->
-                        call.explain() + ". To go on without it: " + call.site().skipCommand())
-                .distinct()
-                .toList();
+                        call.explain() + ". To go on without it: " + call.site().skipCommand());
+        return Stream.concat(others, views).distinct().toList();
     }
 
     Assessment assess(Remedy.RetryRecord retry) {
@@ -86,12 +129,7 @@ public final class HungCalls {
         }
     }
 
-    private void log(Member member, HungCall call) {
-        LOG.error(
-                "The job's code hung on {} in {}, and its range is blocked there. It was\n\tat {}",
-                call.site(),
-                member.id(),
-                String.join("\n\tat ", call.stack()));
+    private void log(HungCall call) {
         if (state.hungCalls().size() >= MAX_STANDING) {
             clear(state.hungCalls().getFirst().site());
         }

@@ -46,6 +46,9 @@ final class RecordSkipper {
         if (sites.partitionOf(site).isEmpty()) {
             return Optional.of("the job has no stage " + site.stage() + " that reads " + site.partition());
         }
+        if (site.isView()) {
+            return Optional.of(site + " holds up no record, so there is nothing to skip");
+        }
         if (skip.deadLetter() && deadLetterTopic(site).isEmpty()) {
             return Optional.of(
                     "stage " + site.stage() + " has no dead-letter topic, so the record can only be dropped");

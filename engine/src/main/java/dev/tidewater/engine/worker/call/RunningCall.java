@@ -14,31 +14,51 @@ import org.jspecify.annotations.Nullable;
  * seen stay the same for a while.
  */
 public final class RunningCall {
-    /** @param inTimestamp whether the code was only asked for the record's event time */
-    public record Place(CallSite site, boolean inTimestamp) {}
+    /**
+     * @param inTimestamp whether the code was only asked for the record's event time
+     * @param ahead whether it runs on state that earlier calls may still change
+     */
+    public record Place(CallSite site, boolean inTimestamp, boolean ahead) {}
 
     private static final long NONE = -1;
     private static final long TIMER = -2;
+    private static final long VIEW = -3;
 
     private final AtomicLong offset = new AtomicLong(NONE);
     private final Stages stages;
+    private final CallTrace trace;
     private int partition;
+    private boolean ahead;
+    private byte[] viewed = new byte[0];
     private boolean inTimestamp;
     private @Nullable KeyedTimer timer;
 
-    public RunningCall(Stages stages) {
+    public RunningCall(Stages stages, CallTrace trace) {
+        this.trace = trace;
         this.stages = stages;
     }
 
     /** @param jobPartition as the job numbers them */
     public void enter(int jobPartition, long recordOffset) {
-        partition = jobPartition;
+        trace(inTimestamp ? CallTrace.TIMESTAMP : CallTrace.RECORD, jobPartition, recordOffset);
         offset.setRelease(recordOffset);
+    }
+
+    /** Says of the call that is entered next that it runs on state which earlier calls may still change. */
+    public void markAhead() {
+        ahead = true;
+    }
+
+    public void enterView(int jobPartition, byte[] key) {
+        viewed = key;
+        trace(CallTrace.VIEW, jobPartition, CallSite.hashOf(key));
+        offset.setRelease(VIEW);
     }
 
     public void enter(int jobPartition, KeyedTimer due) {
         timer = due;
-        enter(jobPartition, TIMER);
+        trace(CallTrace.TIMER, jobPartition, CallSite.hashOf(due.name()));
+        offset.setRelease(TIMER);
     }
 
     /** Passes the call's outcome on. */
@@ -49,6 +69,8 @@ public final class RunningCall {
 
     public void leave() {
         offset.setRelease(NONE);
+        ahead = false;
+        trace.leave();
     }
 
     /** Reads a record's event time, which runs the job's codec and its timestamp function. */
@@ -63,11 +85,19 @@ public final class RunningCall {
 
     /** May be called on any thread. */
     public Optional<Place> place() {
-        return site().map(site -> new Place(site, inTimestamp));
+        return site().map(site -> new Place(site, inTimestamp, ahead));
+    }
+
+    private void trace(int kind, int jobPartition, long which) {
+        partition = jobPartition;
+        trace.enter(ahead ? kind + CallTrace.AHEAD : kind, jobPartition, which);
     }
 
     private Optional<CallSite> site() {
         long at = offset.getAcquire();
+        if (at == VIEW) {
+            return Optional.of(stages.siteOfView(partition, viewed));
+        }
         if (at == TIMER) {
             return Optional.ofNullable(timer).map(due -> stages.siteOf(partition, due));
         }

@@ -90,6 +90,10 @@ public final class Stages {
         return CallSite.ofTimer(of(partition).stage().name(), layout.locate(partition), timer.name());
     }
 
+    public CallSite siteOfView(int partition, byte[] key) {
+        return CallSite.ofView(of(partition).stage().name(), layout.locate(partition), key);
+    }
+
     public JobClock clock() {
         return clock;
     }

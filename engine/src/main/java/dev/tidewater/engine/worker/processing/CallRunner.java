@@ -69,6 +69,9 @@ final class CallRunner {
         }
         JobCall<?, ?> call = pending.call == null ? stages.borrow(partition, undeclared) : pending.call;
         pending.call = call;
+        if (!isNextOfItsKey.test(pending)) {
+            workshop.running().markAhead();
+        }
         enter(pending);
         onOutcome(pending, workshop.running().leave(call.isParked() ? call.resume() : start(pending, call, hot)));
     }
@@ -109,7 +112,7 @@ final class CallRunner {
 
     /** Whether it has hung, or an operator has said not to run it. Then it is not run ahead either. */
     boolean isForbidden(PendingCall pending) {
-        return !workshop.skips().isEmpty() && workshop.skips().forbids(siteOf(pending));
+        return !workshop.skips().isEmpty() && workshop.skips().forbidsAhead(siteOf(pending));
     }
 
     CallSite siteOf(PendingCall pending) {

@@ -52,7 +52,7 @@ public final class Skips {
     }
 
     /** It nearly always is, and then an event costs only this check. */
-    boolean isEmpty() {
+    public boolean isEmpty() {
         return standing.isEmpty() && hungCalls.isEmpty();
     }
 
@@ -60,8 +60,16 @@ public final class Skips {
         return find(site).isPresent() || hangAt(site).isPresent();
     }
 
-    Optional<HungCall> hangAt(CallSite site) {
-        return hungCalls.stream().filter(call -> call.site().equals(site)).findFirst();
+    boolean forbidsAhead(CallSite site) {
+        return find(site).isPresent()
+                || hungCalls.stream().anyMatch(call -> call.site().equals(site));
+    }
+
+    /** One that hung only ahead of its turn does not count, since it may have done so on state that it never has in its turn. */
+    public Optional<HungCall> hangAt(CallSite site) {
+        return hungCalls.stream()
+                .filter(call -> !call.ahead() && call.site().equals(site))
+                .findFirst();
     }
 
     /** Whether even reading a record's time has hung, or may be what kills the workers. */
