@@ -132,16 +132,16 @@ public final class JobHarness {
     }
 
     public <T> List<T> state(String stage, Object key, ListSpec<T> spec) {
-        return Objects.requireNonNull(
-                state(stage, key, state -> state.state(spec).get()));
+        return Objects.requireNonNullElse(
+                state(stage, key, state -> state.state(spec).get()), List.of());
     }
 
     public <K, V> List<Map.Entry<K, V>> state(String stage, Object key, MapSpec<K, V> spec) {
-        return Objects.requireNonNull(
-                state(stage, key, state -> state.state(spec).entries()));
+        return Objects.requireNonNullElse(
+                state(stage, key, state -> state.state(spec).entries()), List.of());
     }
 
-    /** Looks at any of a key's state, as a view would. */
+    /** Looks at any of a key's state, as a view would. If the key has none and its codec is the job's own, this gives null. */
     public <T> @Nullable T state(String stage, Object key, Function<KeyState, @Nullable T> look) {
         return inspection.look(look, () -> read(stage, key));
     }

@@ -10,12 +10,12 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.CopyingCodec;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
+import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.OnFailure;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.Service;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.ValueSpec;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.client.Client;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.ReadAnswer;
@@ -30,6 +30,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** An error that left the engine would end a worker's process. Here it would come out of the call that sends. */
@@ -172,8 +173,42 @@ class JobErrorsTest {
         Throwable ending = catchThrowable(
                 () -> nodes.<ReadAnswer>ask(then -> client.read(Codecs.STRING.encode("abcd"), false, then)));
 
-        KnownBug.expectFailure(
-                "W1", "OutOfMemoryError", () -> assertThat(ending).isNull());
+        assertThat(ending).isNull();
+    }
+
+    @ParameterizedTest
+    @EnumSource(Disruption.class)
+    void aKeyInTheJobsOwnCodecHasAViewWhateverKindOfStateItHas(Disruption disruption) {
+        Codec<String> own = new Codec<>() {
+            @Override
+            public byte[] encode(String text) {
+                return Codecs.STRING.encode(text);
+            }
+
+            @Override
+            public String decode(byte[] bytes, int offset, int length) {
+                return Codecs.STRING.decode(bytes, offset, length);
+            }
+        };
+        MapSpec<String, String> entries = new MapSpec<>("entries", Codecs.STRING, Codecs.STRING);
+        ValueSpec<String> value = new ValueSpec<>("value", Codecs.STRING);
+        JobHarness job = JobHarness.start(
+                () -> Job.reading("in", own, Codecs.STRING)
+                        .answering((key, _) -> Codecs.STRING.encode(key))
+                        .process((key, word, context) -> {
+                            if (key.equals("map")) {
+                                context.state(entries).put(word, word);
+                            } else {
+                                context.state(value).set(word);
+                            }
+                        }),
+                disruption);
+
+        job.input("in", own, Codecs.STRING).send("map", "a").send("value", "b").send("last", "c");
+
+        assertThat(job.view("in", "map")).contains("map");
+        assertThat(job.view("in", "value")).contains("value");
+        assertThat(job.view("in", "none")).isEmpty();
     }
 
     static Stream<Supplier<Error>> failuresOfTheJvm() {

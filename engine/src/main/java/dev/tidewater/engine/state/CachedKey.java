@@ -59,6 +59,12 @@ public final class CachedKey extends SortedPages {
         return markedIn;
     }
 
+    /** Whether a glance shows that it has some state. If not, it may have some all the same. */
+    public boolean plainlyHasState() {
+        CachedPage page = likelyPage();
+        return held != null || (page != null && page.cells.length > 0);
+    }
+
     public boolean isHolding() {
         return held != null;
     }

@@ -3,6 +3,7 @@ package dev.tidewater.engine.worker;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.StoredExpiry;
 import dev.tidewater.api.Timer;
+import dev.tidewater.engine.cell.CellNames;
 import dev.tidewater.engine.cell.PageQuery;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.Loop;
@@ -12,6 +13,7 @@ import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.Selection;
 import dev.tidewater.engine.schema.JobSchema;
+import dev.tidewater.engine.schema.ReadersBytes;
 import dev.tidewater.engine.state.CachedKey;
 import dev.tidewater.engine.state.CellRange;
 import dev.tidewater.engine.state.PinnedPages;
@@ -123,9 +125,9 @@ final class Reads {
         Request.Read read = reading.request;
         RangeCache cache = owner.state().cache();
         CachedKey key = cache.key(read.key());
-        long nowMillis = workshop.stages().clock().nowMillis();
-        long watermark = owner.committedWatermarkOf(key.hash());
         if (read.cells().isPresent()) {
+            long nowMillis = workshop.stages().clock().nowMillis();
+            long watermark = owner.committedWatermarkOf(key.hash());
             Selection cells = read.cells().get();
             if (isUnreadable(call.stage(), cells)) {
                 decline(reading, "this node's code is too old to decode that state; ask a newer one");
@@ -150,8 +152,30 @@ final class Reads {
             decline(reading, hang.get().explain());
             return;
         }
+        if (call.stage().view() == null
+                || key.plainlyHasState()
+                || ReadersBytes.areSafeFor(call.stage().keyCodec())) {
+            view(owner, call, key, reading);
+            return;
+        }
+        // The job's own codec is given only keys that it has had from the input before.
+        Consumer<byte[]> onFirstCell = found -> {
+            if (found.length == 0) {
+                answer(owner, key, Optional.empty(), reading);
+            } else {
+                view(owner, call, key, reading);
+            }
+        };
+        CellRange.read(key, CellNames.FIRST, CellNames.LAST, 0, (_, _, _) -> true, reading.pins, onFirstCell)
+                .ifPresent(query -> onMiss(reading, cache, key, query));
+    }
+
+    private void view(Processor owner, JobCall<?, ?> call, CachedKey key, Reading reading) {
+        RangeCache cache = owner.state().cache();
+        long nowMillis = workshop.stages().clock().nowMillis();
+        long watermark = owner.committedWatermarkOf(key.hash());
         call.serve(owner.undeclared());
-        workshop.running().enterView(partition, read.key());
+        workshop.running().enterView(call.partitionOf(key.bytes()), key.bytes());
         switch (workshop.running()
                 .leave(call.view(key, nowMillis, watermark, reading.pins, view -> answer(owner, key, view, reading)))) {
             case Outcome.Missed(PageQuery query) -> onMiss(reading, cache, key, query);

@@ -9,6 +9,7 @@ import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.port.JobFailure;
+import dev.tidewater.engine.schema.ReadersBytes;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
@@ -36,10 +37,13 @@ final class KeyText {
 
     /**
      * The key of a stage. Those of a topic that others write are looked up as they are given, since its producer may write a key in
-     * another way than the codec would.
+     * another way than the codec would. So are those of a codec of the job's own.
      */
     static byte[] toKey(Stage<?, ?> stage, byte[] typed) {
         Codec<?> codec = stage.keyCodec();
+        if (!ReadersBytes.areSafeFor(codec)) {
+            return typed;
+        }
         if (stage.isInternal() || PARSERS.containsKey(codec)) {
             return toBytes(codec, typed);
         }
@@ -62,7 +66,10 @@ final class KeyText {
     /** A map's key or a list's position, which may also be given as {@code {"base64":"..."}}. */
     static byte[] toBound(Codec<?> codec, byte[] typed) {
         Matcher exact = BASE64.matcher(new String(typed, UTF_8));
-        return exact.matches() ? Base64.getDecoder().decode(exact.group(1)) : toBytes(codec, typed);
+        if (exact.matches()) {
+            return Base64.getDecoder().decode(exact.group(1));
+        }
+        return ReadersBytes.areSafeFor(codec) ? toBytes(codec, typed) : typed;
     }
 
     /** Shows a bound as its value if that can be typed in again, and else as its bytes. */

@@ -15,6 +15,7 @@ import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.protocol.Request.Read;
 import dev.tidewater.engine.protocol.Selection;
+import dev.tidewater.engine.schema.ReadersBytes;
 import dev.tidewater.node.http.AnswerRoom;
 import dev.tidewater.node.http.Request;
 import dev.tidewater.node.http.Response;
@@ -139,11 +140,13 @@ public final class StateRoutes {
             JsonGenerator out, Stage<?, ?> stage, Optional<NamedState> state, byte[] key, ReadAnswer answer)
             throws IOException {
         out.writeStartObject();
+        byte[] found = answer.view().orElse(new byte[0]);
+        boolean mayDecode = found.length > 0 || ReadersBytes.areSafeFor(stage.keyCodec());
         out.writeFieldName("key");
-        JsonValues.write(out, stage.keyCodec(), key, 0, key.length);
+        JsonValues.write(out, mayDecode ? stage.keyCodec() : Codecs.STRING, key, 0, key.length);
         out.writeNumberField("epoch", answer.epoch().number());
         out.writeNumberField("offset", answer.offset());
-        byte[] found = answer.view().orElse(new byte[0]);
+
         if (state.isPresent() && !state.get().isValue()) {
             writeEntries(out, state.get(), new CellReader().reset(found));
         } else {

@@ -52,6 +52,9 @@ class TypedKeysTest {
         });
 
         assertThat(StateRoutes.keyOfView(job, bytes("abcd"), true)).isEqualTo(bytes("abcd"));
+        assertThat(KeyText.toKey(job.stages().getFirst(), bytes("abcd"))).isEqualTo(bytes("abcd"));
+        assertThat(KeyText.toBound(job.stages().getFirst().keyCodec(), bytes("abcd")))
+                .isEqualTo(bytes("abcd"));
     }
 
     @Test
