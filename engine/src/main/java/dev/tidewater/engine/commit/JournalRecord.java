@@ -1,5 +1,6 @@
 package dev.tidewater.engine.commit;
 
+import dev.tidewater.engine.checkpoint.FutureRecord;
 import dev.tidewater.engine.checkpoint.ReadEnd;
 import dev.tidewater.engine.checkpoint.Restatement;
 import dev.tidewater.engine.checkpoint.StateNote;
@@ -51,17 +52,8 @@ public sealed interface JournalRecord {
             @Field(4) byte[] groups,
             @Field(5) List<ReadEnd> readEnds,
             @Field(30) List<Long> skippedTimers,
-            @Field(60) List<StateNote> notes) {
-        public Section(
-                Epoch epoch,
-                long offset,
-                long watermark,
-                byte[] groups,
-                List<ReadEnd> readEnds,
-                List<Long> skippedTimers) {
-            this(epoch, offset, watermark, groups, readEnds, skippedTimers, List.of());
-        }
-    }
+            @Field(31) Optional<FutureRecord> futureRecord,
+            @Field(60) List<StateNote> notes) {}
 
     /**
      * Output records for one partition. Sequences here never wrap; Kafka gets their low 31 bits.

@@ -147,6 +147,7 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
                     .advancedTo(section.offset(), section.watermark())
                     .withReadEnds(section.readEnds().stream())
                     .afterSkipping(section.skippedTimers())
+                    .stoppingBefore(section.futureRecord().stream())
                     .noting(section.notes());
             Span span = new Span(
                     commit.term(),

@@ -2,6 +2,7 @@ package dev.tidewater.engine.worker.processing;
 
 import dev.tidewater.api.Timer;
 import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.checkpoint.FutureRecord;
 import dev.tidewater.engine.checkpoint.ReadEnd;
 import dev.tidewater.engine.checkpoint.StateNote;
 import dev.tidewater.engine.commit.JournalRecord;
@@ -125,7 +126,10 @@ public final class Processor {
         if (timers != null) {
             timers.deleteFired();
         }
-        if (input.position() != sealed.offset() || !changes.isEmpty()) {
+        if (input.position() != sealed.offset()
+                || !changes.isEmpty()
+                || input.awaitsCommit()
+                || unsealedFutureRecord().isPresent()) {
             workshop.committer().commitSoon();
         }
         return window.runAhead(deadlineNanos) || more;
@@ -162,7 +166,12 @@ public final class Processor {
         long watermark = watermark();
         List<ReadEnd> readEnds = input.readEnds();
         boolean firstSight = sealed.readEnds().isEmpty() && !readEnds.isEmpty();
-        if (offset == sealed.offset() && watermark == sealed.watermark() && changes.isEmpty() && !firstSight) {
+        Optional<FutureRecord> future = unsealedFutureRecord();
+        if (offset == sealed.offset()
+                && watermark == sealed.watermark()
+                && changes.isEmpty()
+                && !firstSight
+                && future.isEmpty()) {
             return Optional.empty();
         }
         List<Long> skipped = List.copyOf(skippedTimers);
@@ -171,6 +180,7 @@ public final class Processor {
         sealed = sealed.advancedTo(offset, watermark)
                 .withReadEnds(readEnds.stream())
                 .afterSkipping(skipped)
+                .stoppingBefore(future.stream())
                 .noting(notes);
         byte[] groups = changes.drain();
         if (groups.length > 0) {
@@ -183,7 +193,11 @@ public final class Processor {
             tally.commitsBeforeLanding += beforeLanding ? 1 : 0;
         });
         return Optional.of(
-                new JournalRecord.Section(sealed.epoch(), offset, watermark, groups, readEnds, skipped, notes));
+                new JournalRecord.Section(sealed.epoch(), offset, watermark, groups, readEnds, skipped, future, notes));
+    }
+
+    private Optional<FutureRecord> unsealedFutureRecord() {
+        return input.futureRecord().filter(record -> !sealed.futureRecords().contains(record));
     }
 
     /** As of the last commit sealed. */
