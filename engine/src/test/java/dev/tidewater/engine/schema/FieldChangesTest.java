@@ -164,17 +164,19 @@ class FieldChangesTest {
     }
 
     @Test
-    void whatHasNoDescriptionOfItsFieldsIsLeftToTheTrial() {
-        assertThat(obstacle(
-                        schemaOf(sending(new Described(FROM_TO), new Described(FROM_TO))),
-                        schemaOf(sending(new Described(""), new Described("")))))
-                .isEmpty();
+    void whatHadNoDescriptionOfItsFieldsIsLeftToTheTrialOnceItIsVouchedFor() {
+        JobSchema now = schemaOf(sending(new Described(FROM_TO), new Described(FROM_TO)));
+        JobSchema then = schemaOf(sending(new Described(""), new Described("")));
+
+        assertThat(obstacle(now, then)).contains("--same-fields between");
+        assertThat(obstacle(now.withSameFields(List.of("between")), then)).isEmpty();
     }
 
     /** As a jar with an earlier build's codecs does. Nobody can tell whether it has every field. */
     @Test
     void codeThatDoesNotDescribeItsFieldsCannotFollowCodeThatDoes() {
-        assertThat(obstacle(expiring(FROM_TO), expiring(""))).isEmpty();
+        assertThat(obstacle(expiring(FROM_TO).withSameFields(List.of("sum.ttl")), expiring("")))
+                .isEmpty();
         assertThat(obstacle(expiring(""), expiring(FROM_TO))).contains("does not describe the fields of sum.ttl");
         // An earlier build's controller drops the descriptions of the workers that it admits.
         assertThat(obstacle(ofEarlierBuild(expiring("")), expiring(FROM_TO))).isEmpty();
