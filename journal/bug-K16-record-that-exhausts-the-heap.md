@@ -20,3 +20,4 @@ A leader keeps the first death only in memory, so a change of leader can cost on
 
 ## Test
 `DeadlyCallsTest.aRecordThatExhaustsTheHeapIsNamedAndThenCostsNoMoreWorkers` was an expected failure before the fix, and now also takes the way out. `oneDeathInACallBlocksNothing` and `aViewThatExhaustsTheHeapCostsNoMoreWorkersOnceItIsNamed` are beside it.
+On real processes the first reproduction still lost all three workers. Once they were started again, all lived, and `status` named the offset.

@@ -14,4 +14,4 @@ A view's hang is logged by the hash of its key and the build. Workers with that 
 It costs a hash for each read. Each key whose view hangs still costs one restart, as each record that hangs does.
 
 ## Test
-`DeadlyCallsTest.aViewThatHangsCostsOneRestartHoweverOftenItIsRead` was an expected failure before the fix.
+`DeadlyCallsTest.aViewThatHangsCostsOneRestartHoweverOftenItIsRead` was an expected failure before the fix. In the first reproduction, four reads now cost one worker.

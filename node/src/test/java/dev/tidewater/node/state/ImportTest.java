@@ -228,6 +228,21 @@ class ImportTest {
     }
 
     @Test
+    void theNotesOnUndeclaredStateComeBack() throws IOException {
+        String notes = "\"undeclared\":[{\"state\":\"n\",\"layout\":\"#1\",\"build\":\"b\"}]";
+        List<String> lines = export(generate("made", ImportTest::everyKind)).stream()
+                .map(line -> line.replace("\"ahead\":[]", "\"ahead\":[]," + notes))
+                .toList();
+
+        ExportFiles files = new ExportFiles(List.of(file("a", lines)));
+
+        assertThat(export(write("again", files, files.positions())))
+                .filteredOn(line -> line.contains("\"range\""))
+                .isNotEmpty()
+                .allMatch(line -> line.contains(notes));
+    }
+
+    @Test
     void editsCountAndAListClosesItsGaps() throws IOException {
         List<String> edited = export(generate("made", ImportTest::everyKind)).stream()
                 .map(line -> line.replace("PLAIN", "GOLD"))

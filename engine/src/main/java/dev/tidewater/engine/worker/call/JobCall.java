@@ -331,7 +331,7 @@ public final class JobCall<K, V> implements Context {
     }
 
     private void check(StateSpec spec) {
-        Optional<String> obstacle = Objects.requireNonNull(undeclared).use(spec);
+        Optional<String> obstacle = undeclared == null ? Optional.empty() : undeclared.use(spec);
         if (obstacle.isPresent()) {
             refusal = new IllegalStateException(obstacle.get());
             throw refusal;
