@@ -12,7 +12,7 @@ import java.util.stream.Collectors;
  * @param inTimestamp whether it hung as the record's event time was read, which every range of the partition does
  * @param stack the innermost frames, less the JDK's and the engine's; the worker's log has them all
  * @param fatal whether it did not hang, but has ended two processes
- * @param ahead whether it ran ahead of its turn, on state that earlier calls could still change. Then only that is forbidden
+ * @param ahead whether it did that ahead of its turn, on state that earlier calls could still change. Then only that is forbidden
  */
 public record HungCall(
         @Field(1) CallSite site,

@@ -141,7 +141,7 @@ public final class CallWatch {
                                 timeoutMillis,
                                 JobFrames.of(frames),
                                 false,
-                                call.ahead())),
+                                false)),
                 glimpse.newestEpoch(),
                 exchange.job());
     }

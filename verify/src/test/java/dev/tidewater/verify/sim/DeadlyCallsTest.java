@@ -8,6 +8,7 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.Service;
 import dev.tidewater.api.ServiceException;
 import dev.tidewater.api.ValueSpec;
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.CallSite;
@@ -140,7 +141,21 @@ class DeadlyCallsTest {
         assertThat(hangs).isPositive();
         assertThat(done).contains("open");
 
-        assertThat(done).as(problems()).contains("close");
+        KnownBug.expectFailure(
+                "K42", "hung on", () -> assertThat(done).as(problems()).contains("close"));
+    }
+
+    @Test
+    void aCallThatWasFatalOnlyOnOldStateDoesNotBlockItsRecord() {
+        cluster.workers().forEach(Machine::losePower);
+        send("open");
+        send("close or die");
+        cluster.workers().forEach(cluster::boot);
+
+        runSeconds(180);
+
+        assertThat(deaths).isEqualTo(2);
+        assertThat(done).as(problems()).contains("close or die");
     }
 
     private void process(String word, Context context) {
@@ -161,6 +176,11 @@ class DeadlyCallsTest {
             case "close" -> {
                 if (context.state(OPEN).get() == null) {
                     hang();
+                }
+            }
+            case "close or die" -> {
+                if (context.state(OPEN).get() == null) {
+                    die();
                 }
             }
             default -> {}

@@ -52,10 +52,9 @@ public final class HungCalls {
                 .filter(call -> state.hungCalls().stream().noneMatch(logged -> logged.covers(call)))
                 .ifPresent(call -> {
                     LOG.error(
-                            "The job's code hung on {} in {}, and is not run there again{}. It was\n\tat {}",
+                            "The job's code hung on {} in {}, and its range is blocked there. It was\n\tat {}",
                             call.site(),
                             member.id(),
-                            call.ahead() ? " ahead of its turn" : "",
                             String.join("\n\tat ", call.stack()));
                     log(call);
                 });

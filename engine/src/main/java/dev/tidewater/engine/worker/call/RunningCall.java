@@ -14,11 +14,8 @@ import org.jspecify.annotations.Nullable;
  * seen stay the same for a while.
  */
 public final class RunningCall {
-    /**
-     * @param inTimestamp whether the code was only asked for the record's event time
-     * @param ahead whether it runs on state that earlier calls may still change
-     */
-    public record Place(CallSite site, boolean inTimestamp, boolean ahead) {}
+    /** @param inTimestamp whether the code was only asked for the record's event time */
+    public record Place(CallSite site, boolean inTimestamp) {}
 
     private static final long NONE = -1;
     private static final long TIMER = -2;
@@ -85,7 +82,7 @@ public final class RunningCall {
 
     /** May be called on any thread. */
     public Optional<Place> place() {
-        return site().map(site -> new Place(site, inTimestamp, ahead));
+        return site().map(site -> new Place(site, inTimestamp));
     }
 
     private void trace(int kind, int jobPartition, long which) {

@@ -65,7 +65,7 @@ public final class Skips {
                 || hungCalls.stream().anyMatch(call -> call.site().equals(site));
     }
 
-    /** One that hung only ahead of its turn does not count, since it may have done so on state that it never has in its turn. */
+    /** One that was fatal only ahead of its turn does not count, since it may have done so on state that it never has in its turn. */
     public Optional<HungCall> hangAt(CallSite site) {
         return hungCalls.stream()
                 .filter(call -> !call.ahead() && call.site().equals(site))
