@@ -9,7 +9,10 @@ It was found by reading, and a test now shows it. While an `open` waits, its `cl
 A hung call is logged with nothing to say that it might have been stale. A worker has one thread for all its ranges, and cannot tell a hang from a slow call before the timeout.
 
 ## Fix
-Nothing has been tried. The log could mark a call that hung while it could still be stale, and forbid only running it ahead. A record that always hangs would then cost two restarts, where one is promised now.
+One fix was built, passed the test below, and was taken out again. The log marked a call that hung while it could still be stale, and forbade only running it ahead. A record that always hangs then cost two restarts,
+where one is promised and `HangChecker` allows one. The two cannot be told apart without running the call again. The mark is still used for [calls that end the process](bug-K16-record-that-exhausts-the-heap.md), and `CallWatch` could set it too.
+
+The direction that keeps both promises is never to run a call that could become stale. That gives up the prefetching which such calls do.
 
 ## Test
 `DeadlyCallsTest.aCallThatHungOnlyOnOldStateDoesNotBlockItsRecord` is expected to fail.
