@@ -41,20 +41,27 @@ record Drills(Operator operator) {
     }
 
     private boolean slowFollower() throws IOException {
-        operator.operations().during(Operation.SLOW_FOLLOWER, () -> {
-            Routine.sleep(TO_SLOW_DOWN.toMillis());
-            long before = inputRead();
-            operator.await(
-                    "input comes in spite of a slow follower",
-                    () -> inputRead() - before >= LEAST_SLOW_RECORDS
-                            ? Optional.empty()
-                            : Optional.of("under " + LEAST_SLOW_RECORDS
-                                    + " records have, so the drill would prove too little"));
-            operator.await(
-                    "results come in spite of a slow follower",
-                    operator.workload().backlog());
-        });
+        operator.operations().during(Operation.SLOW_FOLLOWER, this::requireResults);
+        if (operator.operations().areBatchesSmall()) {
+            if (!operator.recovery().test("before the worst slow follower")) {
+                return false;
+            }
+            operator.operations().behindTheWorstFollower(this::requireResults);
+        }
         return true;
+    }
+
+    private void requireResults() {
+        Routine.sleep(TO_SLOW_DOWN.toMillis());
+        long before = inputRead();
+        operator.await(
+                "input comes in spite of a slow follower",
+                () -> inputRead() - before >= LEAST_SLOW_RECORDS
+                        ? Optional.empty()
+                        : Optional.of(
+                                "under " + LEAST_SLOW_RECORDS + " records have, so the drill would prove too little"));
+        operator.await(
+                "results come in spite of a slow follower", operator.workload().backlog());
     }
 
     private boolean quota() throws IOException {

@@ -31,6 +31,8 @@ public final class Operations {
     /** In bytes a second. Under it, a broker has paused the job for 189 s. */
     private static final long LOOSEST_QUOTA = 20_000;
 
+    private static final int LOWEST_BATCH_LIMIT = 2000;
+
     private static final List<Integer> BROKER_IDS = List.of(1, 2, 3);
 
     /** What the operations need of the job's clients. Any thread may call these. */
@@ -70,6 +72,7 @@ public final class Operations {
     private final List<Operation> chosen;
     private final Set<Operation> unmade = ConcurrentHashMap.newKeySet();
     private final Deque<Operation> deck = new ArrayDeque<>();
+    private volatile int batchLimit;
 
     public Operations(
             Cluster cluster,
@@ -121,12 +124,39 @@ public final class Operations {
 
     /** Kafka promises nothing with two of three brokers gone, so none of these meets a fault of a broker. */
     public void during(Operation operation, Runnable step) throws IOException {
+        during(operation, () -> begin(operation), step);
+    }
+
+    /** Whether {@code small-batches} has been made, which lasts for the rest of the run. */
+    public boolean areBatchesSmall() {
+        return batchLimit > 0;
+    }
+
+    /**
+     * The hardest case of a slow follower. It follows every output, which takes only the smallest batches. And it leads the
+     * journal, so commits stay quick, and few results replace each other.
+     */
+    public void behindTheWorstFollower(Runnable step) throws IOException {
+        during(Operation.SLOW_FOLLOWER, this::makeTheWorstFollower, step);
+    }
+
+    private Repair makeTheWorstFollower() throws IOException {
+        kafka.makeLeader(BROKER_IDS.getFirst(), topic -> topic.endsWith(".journal"));
+        limitBatches(LOWEST_BATCH_LIMIT);
+        return Repair.ofAll(List.of(slowDown(cluster.brokers.getFirst()), () -> limitBatches(batchLimit)));
+    }
+
+    private interface Beginning {
+        Repair begin() throws IOException;
+    }
+
+    private void during(Operation operation, Beginning beginning, Runnable step) throws IOException {
         nemesis.brokerTurn.acquireUninterruptibly();
         try {
             kafka.awaitEveryCopy();
             recorder.note("operation: " + operation);
             long startNanos = recorder.nanos();
-            Repair repair = begin(operation);
+            Repair repair = beginning.begin();
             step.run();
             repair.run();
             recorder.note("operation over: " + operation);
@@ -164,7 +194,7 @@ public final class Operations {
                         "1000",
                         "log.cleaner.min.cleanable.ratio",
                         "0.01")));
-            case SLOW_FOLLOWER -> slowDownAFollower();
+            case SLOW_FOLLOWER -> slowDown(cluster.brokers.get(random.nextInt(cluster.brokers.size())));
             case QUOTA -> limit(random.nextBoolean() ? "producer_byte_rate" : "consumer_byte_rate");
             default -> throw new IllegalArgumentException(operation + " does not come among the faults");
         };
@@ -243,13 +273,17 @@ public final class Operations {
     }
 
     private void lowerLimits() {
-        List<String> topics = new ArrayList<>(clients.outputs());
-        topics.removeAll(clients.deadLetters());
-        kafka.configure(topics, Map.of("max.message.bytes", Integer.toString(random.nextInt(2000, 8000))));
+        batchLimit = random.nextInt(LOWEST_BATCH_LIMIT, 8000);
+        limitBatches(batchLimit);
     }
 
-    private Repair slowDownAFollower() throws IOException {
-        Node broker = cluster.brokers.get(random.nextInt(cluster.brokers.size()));
+    private void limitBatches(int bytes) {
+        List<String> topics = new ArrayList<>(clients.outputs());
+        topics.removeAll(clients.deadLetters());
+        kafka.configure(topics, Map.of("max.message.bytes", Integer.toString(bytes)));
+    }
+
+    private Repair slowDown(Node broker) throws IOException {
         recorder.note(broker + " fetches slowly");
         List<Repair> repairs = new ArrayList<>();
         for (Node leader : cluster.brokers) {

@@ -13,9 +13,11 @@ import dev.tidewater.verify.sim.jobs.LedgerOracle.Place;
 import dev.tidewater.verify.sim.jobs.LedgerOracle.Version;
 import dev.tidewater.verify.sim.jobs.LedgerResult;
 import dev.tidewater.verify.sim.world.Violation;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -36,7 +38,7 @@ public final class ExactlyOnceChecker {
     private final Map<Object, Integer> lostCopies = new HashMap<>();
 
     /** By topic, what an operator has agreed to. */
-    private final Map<String, Long> allowedRepeats = new HashMap<>();
+    private final Map<String, List<Allowance>> allowedRepeats = new HashMap<>();
 
     private final Map<String, Long> allowedLosses = new HashMap<>();
 
@@ -47,7 +49,7 @@ public final class ExactlyOnceChecker {
     }
 
     public void allowRepeats(String topic, long records) {
-        allowedRepeats.merge(topic, records, Long::sum);
+        allowedRepeats.computeIfAbsent(topic, _ -> new ArrayList<>()).add(new Allowance(records));
     }
 
     public void onLostByKafka(Partition partition, Entry record) {
@@ -81,10 +83,21 @@ public final class ExactlyOnceChecker {
                 yield deadLetters.add(place);
             }
         };
-        if (!first && !replacesALostCopy(result) && allowedRepeats.merge(result.topic(), -1L, Long::sum) < 0) {
+        if (!first && !replacesALostCopy(result) && !spendAllowance(result)) {
             throw new Violation("P1", result + " was published twice");
         }
         return first;
+    }
+
+    /** The oldest allowance goes first, since a later one covers all that it does. */
+    private boolean spendAllowance(LedgerResult result) {
+        for (Allowance allowance : allowedRepeats.getOrDefault(result.topic(), List.of())) {
+            if (allowance.records > 0 && allowance.covers(result)) {
+                allowance.records--;
+                return true;
+            }
+        }
+        return false;
     }
 
     private boolean replacesALostCopy(LedgerResult result) {
@@ -168,6 +181,32 @@ public final class ExactlyOnceChecker {
                 : history.versions().getLast().view();
         if (!Arrays.equals(expected, view.orElse(null))) {
             throw new Violation("P1", "the final state of " + history.key() + " is not what its events give");
+        }
+    }
+
+    /** What one remedy may repeat: so many records, and only results of events that had been sent by then. */
+    private final class Allowance {
+        private final Map<String, Integer> events = new HashMap<>();
+        private final Set<Place> rejected = Set.copyOf(oracle.deadLetters().keySet());
+        private long records;
+
+        Allowance(long records) {
+            this.records = records;
+            oracle.histories()
+                    .forEach(history ->
+                            events.put(history.key(), history.versions().size()));
+        }
+
+        boolean covers(LedgerResult result) {
+            return switch (result) {
+                case LedgerResult.Total total -> covers(total.line());
+                case LedgerResult.BookEntry entry -> covers(entry.line());
+                case LedgerResult.DeadLetter letter -> rejected.contains(letter.place());
+            };
+        }
+
+        private boolean covers(Line line) {
+            return line.count() <= events.getOrDefault(line.key(), 0);
         }
     }
 }

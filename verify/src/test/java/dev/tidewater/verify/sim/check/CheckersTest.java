@@ -3,7 +3,6 @@ package dev.tidewater.verify.sim.check;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.ReadAnswer;
@@ -44,10 +43,7 @@ class CheckersTest {
         oracle.apply(key, new LedgerEvent(LedgerEvent.Kind.PUT, 3, 0, 1), 30, 0);
         checker.check(total(3));
 
-        KnownBug.expectFailure(
-                "K67",
-                "Expecting code to raise a throwable",
-                () -> assertThatThrownBy(() -> checker.check(total(3))).hasMessageContainingAll("P1", "twice"));
+        assertThatThrownBy(() -> checker.check(total(3))).hasMessageContainingAll("P1", "twice");
     }
 
     @Test
