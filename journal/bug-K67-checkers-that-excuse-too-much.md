@@ -5,7 +5,7 @@
 ## How it showed
 It was found by reading.
 
-- `ExactlyOnceChecker` lets a later fault use what is left of a remedy's allowance of repeats.
+- `ExactlyOnceChecker` let a later fault use what was left of a remedy's allowance of repeats.
 - `RequestChecker` excuses all of a worker's keys when one call has thrown.
 - `Blocks.recoverFromStorm` takes the start of a gap at the job's word.
 - Reads and ownership are not compared with a journal while it is replaced.
@@ -15,7 +15,8 @@ It was found by reading.
 Each excuse is a count or a period, where it should name the records or keys that it covers.
 
 ## Fix
-Nothing has been tried yet. Let an allowance cover only the results that had been committed when its remedy was logged, and an exception only its own key or range.
+The first is mostly fixed: an allowance now covers only the results of events that had been sent when its remedy was logged. It does not name the records that were in doubt.
+Nothing has been tried for the others. An exception should excuse only its own key or range, which the engine does not yet tell its `Witness`.
 
 ## Test
-`CheckersTest.whatARemedyMayRepeatDoesNotExcuseTheResultOfALaterEvent` shows the first, and is expected to fail. The others have no test yet.
+`CheckersTest.whatARemedyMayRepeatDoesNotExcuseTheResultOfALaterEvent` shows the first, and failed before that change. The others have no test yet.

@@ -1,10 +1,11 @@
 #!/usr/bin/env bash
 # check.sh SEED SECONDS [TRAP]   runs a cluster under faults and judges the record; see README.md
+# check.sh SEED SECONDS trials   the same for the second job, through all its trials, or those named as trials=NAME,NAME
 # check.sh judge DIR             judges a kept record again
 # check.sh doctor DIR            spoils a kept record that passed in many ways, and requires the judge to object to each
 set -euo pipefail
 here=$(cd "$(dirname "$0")" && pwd)
-[ $# -ge 2 ] || { sed -n '2,4s/^# //p' "$0"; exit 2; }
+[ $# -ge 2 ] || { sed -n '2,5s/^# //p' "$0"; exit 2; }
 TIDEWATER=$(readlink -f "${TIDEWATER:-$here/../tidewater}")
 : "${JAVA_HOME:?set JAVA_HOME to a JDK 25}"
 export TIDEWATER JAVA_HOME BROKER_LAUNCHER=$TIDEWATER
@@ -25,11 +26,21 @@ libraries=$(grep -v '^tidewater-' "$lib/verify.classpath" | sed "s:^:$lib/:" | p
 
 "$TIDEWATER" new "$work/project" >/dev/null
 api=$(ls "$work"/project/maven/dev/tidewater/tidewater-api/*/*.jar)
-mkdir -p "$work/job/META-INF/services"
-echo job.Ledger >"$work/job/META-INF/services/dev.tidewater.api.JobProvider"
-"$JAVA_HOME/bin/javac" --release 17 -proc:none -nowarn -cp "$api" -d "$work/job" "$here"/src/job/*.java
-"$JAVA_HOME/bin/jar" cf "$work/ledger.jar" -C "$work/job" .
-"$JAVA_HOME/bin/javac" -proc:none -nowarn -cp "$libraries" -d "$work/classes" "$here"/src/job/Rules.java "$here"/src/check/*.java
+# package NAME CLASS SOURCE...
+package() {
+  mkdir -p "$work/$1/META-INF/services"
+  echo "$2" >"$work/$1/META-INF/services/dev.tidewater.api.JobProvider"
+  "$JAVA_HOME/bin/javac" --release 17 -proc:none -nowarn -cp "$api" -d "$work/$1" "$here"/src/job/Rules.java "${@:3}"
+  "$JAVA_HOME/bin/jar" cf "$work/$1.jar" -C "$work/$1" .
+}
+case ${3:-} in
+  trials*)
+    for version in 1 2 3; do package almanac-$version job.Almanac "$here"/src/{job/Entry,almanac/Almanac,almanac/$version/Tally}.java; done
+    gcc -shared -fPIC -O2 -o "$work/shifted-clock.so" "$here/src/shifted-clock.c"
+    ;;
+  *) package ledger job.Ledger "$here/src/job/Ledger.java" ;;
+esac
+"$JAVA_HOME/bin/javac" -proc:none -nowarn -cp "$libraries" -d "$work/classes" "$here"/src/job/{Rules,Entry}.java "$here"/src/check/*.java
 echo '<configuration><root level="OFF"/></configuration>' >"$work/quiet.xml"
 java=("$JAVA_HOME/bin/java" -XX:+PerfDisableSharedMem -XX:+UseSerialGC --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow
   -Dlogback.configurationFile="$work/quiet.xml" -cp "$work/classes:$libraries")

@@ -73,7 +73,7 @@ public final class Judge {
         System.exit(!judge.broken.isEmpty() ? 1 : judge.errors.isEmpty() ? 0 : 2);
     }
 
-    private void fail(String ids, String example) {
+    void fail(String ids, String example) {
         for (String id : (ids + (ids.matches(".*PR[1-7]\\b.*") ? " PR15" : "")).split(" ")) {
             if (counts.merge(id, 1L, Long::sum) <= 3) {
                 broken.computeIfAbsent(id, it -> new ArrayList<>()).add(example);
@@ -81,11 +81,11 @@ public final class Judge {
         }
     }
 
-    private void count(String what) {
+    void count(String what) {
         totals.merge(what, 1L, Long::sum);
     }
 
-    private void each(String file, Consumer<String[]> action) {
+    void each(String file, Consumer<String[]> action) {
         if (Files.exists(dir.resolve(file))) {
             try (Stream<String> lines = Files.lines(dir.resolve(file))) {
                 (doctored.containsKey(file) ? doctored.get(file).apply(new ArrayList<>(lines.toList())).stream() : lines).forEach(line -> action.accept(line.split("\t")));
@@ -95,7 +95,7 @@ public final class Judge {
         }
     }
 
-    private List<String[]> notes(String kind) {
+    List<String[]> notes(String kind) {
         return timeline.stream().filter(note -> note[1].equals(kind)).toList();
     }
 
@@ -122,6 +122,9 @@ public final class Judge {
         statuses("main");
         statuses("heir");
         latency();
+        if (Files.exists(dir.resolve("entries"))) {
+            new TrialJudge(this).judge();
+        }
         return this;
     }
 
@@ -145,6 +148,8 @@ public final class Judge {
             if (code == 137) {
                 // No process gives itself SIGKILL, so this is one more fault, dealt by the machine.
                 remarks.add(Tape.clock(parseLong(note[0])) + " something other than the check killed " + note[2].split(" ")[0] + ". See whether memory ran out.");
+            } else if (code == 1 && note[2].contains(" other-code ")) {
+                count("workers refused for their code");
             } else if (!(code == 0 && (termed || note[2].startsWith("w")) || code == 143 && termed)) {
                 fail(code == 75 ? "PR42 PR58" : termed ? "PR42 PR55" : "PR42", Tape.clock(parseLong(note[0])) + " a node exited: " + note[2]);
             }

@@ -9,7 +9,7 @@ import java.nio.file.Path;
 import java.util.*;
 import org.apache.kafka.common.TopicPartition;
 
-/** Arguments DIR SEED SECONDS [TRAP]: runs a cluster through storms of faults, or through one trap, and writes the record. */
+/** Arguments DIR SEED SECONDS [TRAP]: runs a cluster through storms of faults, one trap or the trials, and writes the record. */
 public final class Run {
     static final int RATE = Integer.parseInt(System.getenv().getOrDefault("RATE", "1000"));
 
@@ -23,7 +23,7 @@ public final class Run {
     Run(Path work, long seed, String trap) throws Exception {
         this.seed = seed;
         random = new Random(job.Rules.mix(seed, 3));
-        cluster = new Cluster(work, seed % 3 != 0);
+        cluster = new Cluster(work, seed % 3 != 0, trap.startsWith("trials"));
         cluster.settings.addAll(List.of("cache-bytes=" + (seed % 2 == 0 ? "4MiB" : "12MiB"), "transfer-bytes-per-second=" + (seed % 2 == 0 ? "8MiB" : "4MiB")));
         if (seed % 4 != 1) {
             cluster.settings.addAll(List.of("snapshot-journal-bytes=" + (seed % 4 == 0 ? "1MiB" : "4MiB"), "snapshot-age=6s", "collection-interval=2s"));
@@ -47,16 +47,11 @@ public final class Run {
         String trap = args.length > 3 ? args[3] : "";
         Run run = new Run(work, Long.parseLong(args[1]), trap);
         try {
-            run.begin();
-            boolean alive = true;
-            if (trap.isEmpty()) {
-                run.rescaleWithoutFaults();
-                run.storms(Integer.parseInt(args[2]));
+            if (run.cluster.almanac) {
+                new Trials(run).run(trap, Integer.parseInt(args[2]));
             } else {
-                alive = new Traps(run).spring(trap);
+                run.ledger(trap, Integer.parseInt(args[2]));
             }
-            run.end(alive);
-            run.restore();
             note("phase", "done");
         } catch (Throwable e) {
             note("harness-error", e);
@@ -65,6 +60,19 @@ public final class Run {
         run.cluster.all.forEach(Node::kill);
         Tape.close();
         System.exit(0);
+    }
+
+    private void ledger(String trap, int seconds) throws Exception {
+        begin();
+        boolean alive = true;
+        if (trap.isEmpty()) {
+            rescaleWithoutFaults();
+            storms(seconds);
+        } else {
+            alive = new Traps(this).spring(trap);
+        }
+        end(alive);
+        restore();
     }
 
     static void join(Thread thread) {
@@ -89,7 +97,7 @@ public final class Run {
         spawn("transactions", clients::transact);
     }
 
-    private void startJob() {
+    void startJob() {
         for (long end = now() + 240_000_000; clients.status.path("spares").size() < 3 || !faults.awaitKafka(0); sleep(300)) {
             if (now() > end) {
                 throw new IllegalStateException("job " + cluster.job + " did not start: " + clients.status);
@@ -98,7 +106,9 @@ public final class Run {
         for (int attempt = 0; attempt < 50 && clients.order("rescale", "{\"workers\":3}").code() != 200; attempt++) {
             sleep(300);
         }
-        spawn("follow", () -> clients.follow(cluster.job));
+        if (!cluster.almanac) {
+            spawn("follow", () -> clients.follow(cluster.job));
+        }
     }
 
     void fill() {
@@ -210,6 +220,7 @@ public final class Run {
             JsonNode status = clients.status;
             if (clients.statusTime > start && (unrest = unrest(status, ends)) == null) {
                 note("calm", when + ", in " + (now() - start) / 100_000 / 10.0 + " s");
+                note("processor-seconds", cluster.processorSeconds());
                 for (JsonNode worker : status.path("workers")) {
                     if (worker.path("ranges").isEmpty()) {
                         note("idle-worker", worker.path("id").asText() + " " + when);
@@ -219,6 +230,7 @@ public final class Run {
             }
         }
         note("never-calm", when + ": " + unrest);
+        note("processor-seconds", cluster.processorSeconds());
         write("last-status", clients.status);
         return false;
     }
@@ -233,7 +245,7 @@ public final class Run {
         }
         for (JsonNode worker : status.path("workers")) {
             for (JsonNode range : worker.path("ranges")) {
-                boolean first = range.path("stage").asText().equals("accounts");
+                boolean first = range.path("stage").asText().matches("accounts|ticks");
                 if (!range.path("phase").asText().equals("settled") || range.path("lag").asLong() > 3000
                         || first && range.path("offset").asLong() < ends[range.path("topic_partition").asInt()]) {
                     return "a range is moving or behind: " + range;
@@ -263,7 +275,7 @@ public final class Run {
         clients.savepoints.keySet().forEach(id -> export(id, "last"));
     }
 
-    private void awaitAnswers() {
+    void awaitAnswers() {
         for (long end = now() + 120_000_000; clients.unanswered.get() > 0 && now() < end; ) {
             sleep(100);
         }

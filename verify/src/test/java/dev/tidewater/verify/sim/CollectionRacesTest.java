@@ -1,0 +1,181 @@
+package dev.tidewater.verify.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Context;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Output;
+import dev.tidewater.api.ValueSpec;
+import dev.tidewater.engine.KnownBug;
+import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.OutputRecords.Entry;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Response;
+import dev.tidewater.engine.protocol.SaveStatus;
+import dev.tidewater.verify.sim.clients.Operator;
+import dev.tidewater.verify.sim.cluster.Cluster;
+import dev.tidewater.verify.sim.cluster.Scenario;
+import dev.tidewater.verify.sim.world.Dice;
+import dev.tidewater.verify.sim.world.Timeline;
+import dev.tidewater.verify.sim.world.Trace;
+import dev.tidewater.verify.sim.world.World;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Assertions;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A busy job of two stages, whose collector must neither wait for others for long nor outrun them. */
+class CollectionRacesTest {
+    private static final Output<String, String> ONWARD = Output.internal("onward", Codecs.STRING, Codecs.STRING);
+    private static final ValueSpec<Long> COUNT = new ValueSpec<>("count", Codecs.LONG);
+    private static final int KEYS = 64;
+
+    private final Scenario scenario = Scenario.ofFleet(8, Sizes.settings(1 << 20, 64 << 20, 12_000));
+    private final World world = World.create(new Dice(1).fork());
+    private final Cluster cluster = new Cluster(world, scenario, _ -> job());
+    private final Operator operator = new Operator(world, scenario, cluster, Optional::empty);
+
+    @BeforeEach
+    void start() {
+        Trace.silence();
+        cluster.start();
+        operator.watch();
+        world.timeline().runFor(5 * Timeline.SECONDS);
+        operator.client().command(new Command.Rescale(2), _ -> {});
+        keepBusy(20);
+    }
+
+    @Test
+    void theJournalIsTrimmedWhileASavepointFindsNoCut() {
+        send("stuck");
+        long atFirst = journalStarts();
+        keepBusy(20);
+        assertThat(journalStarts()).as("with no savepoint").isGreaterThan(atFirst);
+
+        operator.client().save("", _ -> {});
+        keepBusy(2);
+        long before = journalStarts();
+        keepBusy(20);
+
+        assertThat(savepointPhases()).containsExactly(SaveStatus.Phase.CUTTING);
+        KnownBug.expectFailure(
+                "E1",
+                "while a savepoint waits",
+                () -> assertThat(journalStarts()).as("while a savepoint waits").isGreaterThan(before));
+    }
+
+    @Test
+    void aWorkerWithNewCodeThatReadsSlowlyJoinsABusyJob() {
+        cluster.deploy(
+                () -> new Cluster.Build(cluster.job(), "newer", Assertions::fail), (_, why) -> Assertions.fail(why));
+        cluster.tap((_, ports) -> readingSlowly(ports));
+        var _ = cluster.addWorker("newer");
+        keepBusy(120);
+        boolean joinedWhileBusy = hasJoined();
+        world.timeline().runFor(150 * Timeline.SECONDS);
+
+        assertThat(hasJoined()).as("once the job is idle").isTrue();
+        KnownBug.expectFailure(
+                "E2",
+                "while the job is busy",
+                () -> assertThat(joinedWhileBusy).as("while the job is busy").isTrue());
+    }
+
+    private boolean hasJoined() {
+        return operator.status().orElseThrow().workers().stream()
+                .anyMatch(worker -> worker.info().id().equals("newer"));
+    }
+
+    private static Ports readingSlowly(Ports ports) {
+        Log log = (Log) Proxy.newProxyInstance(
+                Log.class.getClassLoader(), new Class<?>[] {Log.class}, (_, method, arguments) -> {
+                    if (!method.getName().startsWith("read")) {
+                        return call(ports.log(), method, arguments);
+                    }
+                    ports.loop().schedule(Duration.ofSeconds(5), () -> call(ports.log(), method, arguments));
+                    return null;
+                });
+        return new Ports(
+                ports.loop(),
+                log,
+                ports.network(),
+                ports.tasks(),
+                ports.disk(),
+                ports.store(),
+                ports.random(),
+                ports.witness());
+    }
+
+    private static Object call(Log log, Method method, Object[] arguments) {
+        try {
+            return method.invoke(log, arguments);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("cannot call " + method, e);
+        }
+    }
+
+    private List<SaveStatus.Phase> savepointPhases() {
+        List<SaveStatus.Phase> phases = new ArrayList<>();
+        operator.client().saves(new Request.DescribeSaves(), answer -> {
+            if (answer instanceof Result.Ok<Response.Saves>(Response.Saves saves)) {
+                saves.latest().forEach(save -> phases.add(save.phase()));
+            }
+        });
+        world.timeline().runFor(Timeline.SECONDS);
+        return phases;
+    }
+
+    private long journalStarts() {
+        return cluster.kafka().partitions(Cluster.TOPICS.journal()).stream()
+                .mapToLong(partition -> partition.extent().start())
+                .sum();
+    }
+
+    private void keepBusy(int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            for (int key = 0; key < KEYS; key++) {
+                send("k" + key);
+            }
+            world.timeline().runFor(Timeline.SECONDS);
+        }
+    }
+
+    private void send(String key) {
+        cluster.kafka()
+                .partitions("in")
+                .get(scenario.partitionOf(key))
+                .produce(
+                        List.of(new Entry(Codecs.STRING.encode(key), new byte[0], List.of())),
+                        world.timeline().wallMillis(),
+                        0);
+    }
+
+    private static Job job() {
+        return Job.reading("in", Codecs.STRING, Codecs.STRING)
+                .keeping(COUNT)
+                .writing(ONWARD)
+                .process((key, value, context) -> {
+                    count(context);
+                    context.emit(ONWARD, key, value);
+                })
+                .then(Job.reading(ONWARD).keeping(COUNT).process((key, _, context) -> {
+                    if (key.equals("stuck")) {
+                        throw new IllegalStateException("this range never drains");
+                    }
+                    count(context);
+                }));
+    }
+
+    private static void count(Context context) {
+        context.state(COUNT).set(context.state(COUNT).orElse(0L) + 1);
+    }
+}
