@@ -25,8 +25,11 @@ import dev.tidewater.engine.protocol.StoreMarker;
 import dev.tidewater.engine.protocol.TermFigures;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.run.Run;
+import dev.tidewater.engine.schema.Code;
 import dev.tidewater.engine.store.StoreGuard;
 import dev.tidewater.engine.time.JobClock;
+import dev.tidewater.engine.worker.call.CallTrace;
+import dev.tidewater.engine.worker.call.RequestLease;
 import dev.tidewater.engine.worker.call.RunningCall;
 import dev.tidewater.engine.worker.call.ServiceRequests;
 import dev.tidewater.engine.worker.call.Stages;
@@ -80,6 +83,7 @@ final class WorkerTerm implements Exchange.Handler {
     private final Cuts cuts;
     private final PartCopies partCopies;
     private final StoreGuard guard;
+    private final CallTrace trace;
     private final Repairs repairs;
     private final Scrubber scrubber;
     private final JournalWaiver waiver;
@@ -99,6 +103,8 @@ final class WorkerTerm implements Exchange.Handler {
             Settings settings,
             Topics topics,
             Job job,
+            Code code,
+            CallTrace trace,
             Exchange exchange,
             List<Address> controllers,
             Message.Assignment first,
@@ -107,6 +113,8 @@ final class WorkerTerm implements Exchange.Handler {
             Runnable onGranted,
             Consumer<Ending> onEnded) {
         this.guard = guard;
+        this.trace = trace;
+        trace.beginTerm(first.layout().instance(), code.build());
         this.lifetime = new Lifetime(guard.ports());
         this.ports = lifetime.ports();
 
@@ -130,17 +138,25 @@ final class WorkerTerm implements Exchange.Handler {
                 committer::earliestMillis,
                 this::wake);
         JobClock clock = new JobClock(ports.loop(), ports.log()::nowMillis, () -> committer.counted() > 0);
-        Stages stages = new Stages(job, layout, ports.loop(), clock, draft::maxRecordBytes);
+        Stages stages = new Stages(job, code, layout, ports.loop(), clock, draft::maxRecordBytes);
         this.workshop = new Workshop(
                 facilities,
                 stages,
-                new ServiceRequests(ports.tasks(), ports.loop(), settings.callTimeout()),
+                new ServiceRequests(
+                        ports.tasks(),
+                        ports.loop(),
+                        settings.callTimeout(),
+                        new RequestLease(
+                                ports.loop(),
+                                settings.failureTimeout(),
+                                committer::unfencedNanos,
+                                committer::checkFence)),
                 pulse,
                 inputs,
                 draft,
                 committer,
                 new Skips(),
-                new RunningCall(stages),
+                new RunningCall(stages, trace),
                 this::wake,
                 link::reportSoon);
         this.snapshots = new Snapshots(facilities, ranges.values());
@@ -168,6 +184,8 @@ final class WorkerTerm implements Exchange.Handler {
             Settings settings,
             Topics topics,
             Job job,
+            Code code,
+            CallTrace trace,
             Exchange exchange,
             List<Address> controllers,
             Message.Assignment first,
@@ -181,6 +199,8 @@ final class WorkerTerm implements Exchange.Handler {
                 settings,
                 topics,
                 job,
+                code,
+                trace,
                 exchange,
                 controllers,
                 first,
@@ -212,8 +232,9 @@ final class WorkerTerm implements Exchange.Handler {
                     take(assignment);
                 }
             }
-            case Message.Handover(String instance, Checkpoint closing)
+            case Message.Handover(String instance, Checkpoint closing, Optional<Long> sinceFenceMillis)
             when instance.equals(instance()) -> {
+                workshop.services().fences().onNews(sinceFenceMillis);
                 handovers.put(closing.epoch(), closing);
                 if (handovers.size() > MOST_EARLY_HANDOVERS) {
                     handovers.pollFirstEntry();
@@ -240,6 +261,7 @@ final class WorkerTerm implements Exchange.Handler {
                     Message.Join _,
                     Message.Heartbeat _,
                     Message.Stuck _,
+                    Message.Died _,
                     Message.Busy _,
                     Message.TimedOut _,
                     Message.Trial _,
@@ -292,6 +314,7 @@ final class WorkerTerm implements Exchange.Handler {
             return;
         }
         workshop.skips().update(assignment.remedies(), assignment.hungCalls());
+        workshop.services().fences().onNews(assignment.sinceFenceMillis());
         waiver.update(assignment);
         cuts.update(assignment);
         workshop.inputs().update(assignment.layout());
@@ -308,6 +331,7 @@ final class WorkerTerm implements Exchange.Handler {
         }
         if (!granted.isEmpty()) {
             newestEpoch = Optional.of(ranges.lastKey());
+            trace.onGranted(ranges.lastKey());
             onGranted.run();
         }
         cuts.onLeader(assignment.controller());

@@ -147,7 +147,8 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
                     .advancedTo(section.offset(), section.watermark())
                     .withReadEnds(section.readEnds().stream())
                     .afterSkipping(section.skippedTimers())
-                    .stoppingBefore(section.futureRecord().stream());
+                    .stoppingBefore(section.futureRecord().stream())
+                    .noting(section.notes());
             Span span = new Span(
                     commit.term(),
                     section.epoch(),

@@ -4,6 +4,7 @@ import dev.tidewater.api.Timer;
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.checkpoint.FutureRecord;
 import dev.tidewater.engine.checkpoint.ReadEnd;
+import dev.tidewater.engine.checkpoint.StateNote;
 import dev.tidewater.engine.commit.JournalRecord;
 import dev.tidewater.engine.input.InputBatch;
 import dev.tidewater.engine.input.InputQueue;
@@ -18,6 +19,7 @@ import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.Tally;
 import dev.tidewater.engine.protocol.Wait;
+import dev.tidewater.engine.schema.UndeclaredStates;
 import dev.tidewater.engine.state.CachedKey;
 import dev.tidewater.engine.state.RangeCache;
 import dev.tidewater.engine.time.KeyedTimer;
@@ -58,6 +60,7 @@ public final class Processor {
     private final LoadMeter load;
     private final Blockage blockage;
     private final ChangedCells changes;
+    private final UndeclaredStates.OfRange undeclared;
     private final @Nullable RangeTimers timers;
     private final int[] nextHashes = new int[EVENTS_PER_CLOCK_READING];
 
@@ -89,7 +92,8 @@ public final class Processor {
                 ? new RangeTimers(workshop, start.range().slice(), cache, changes)
                 : null;
         this.keys = new RangeKeys(call, cache, partition, hash -> sealed.watermarkOf(hash));
-        this.window = new CallWindow(workshop, input, cache, timers, keys);
+        this.undeclared = workshop.stages().undeclaredIn(partition).ofRange(start.notes());
+        this.window = new CallWindow(workshop, input, cache, timers, keys, undeclared);
         this.load = new LoadMeter(start.range().slice(), loop.nanos());
         this.counted = start;
         this.blockage = new Blockage(workshop.facilities(), start);
@@ -98,6 +102,10 @@ public final class Processor {
 
     public RangeState state() {
         return state;
+    }
+
+    public UndeclaredStates.OfRange undeclared() {
+        return undeclared;
     }
 
     /** Returns whether it could go on at once. */
@@ -168,10 +176,12 @@ public final class Processor {
         }
         List<Long> skipped = List.copyOf(skippedTimers);
         skippedTimers.clear();
+        List<StateNote> notes = undeclared.drain();
         sealed = sealed.advancedTo(offset, watermark)
                 .withReadEnds(readEnds.stream())
                 .afterSkipping(skipped)
-                .stoppingBefore(future.stream());
+                .stoppingBefore(future.stream())
+                .noting(notes);
         byte[] groups = changes.drain();
         if (groups.length > 0) {
             workshop.facilities().shelf().uploadPace().onChanges(groups.length);
@@ -183,7 +193,7 @@ public final class Processor {
             tally.commitsBeforeLanding += beforeLanding ? 1 : 0;
         });
         return Optional.of(
-                new JournalRecord.Section(sealed.epoch(), offset, watermark, groups, readEnds, skipped, future));
+                new JournalRecord.Section(sealed.epoch(), offset, watermark, groups, readEnds, skipped, future, notes));
     }
 
     private Optional<FutureRecord> unsealedFutureRecord() {
