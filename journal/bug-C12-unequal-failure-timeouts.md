@@ -15,3 +15,4 @@ It adds a field to the join and to the control log, which an older controller dr
 
 ## Test
 `UnequalTimeoutsTest.workersWithALongerTimeoutAreNotFencedOverAndOver`, which was an expected failure before the fix, and `theNextLeaderWaitsAsLongForThem`.
+On real processes, the first reproduction now has no fence in 20 s.

@@ -22,3 +22,4 @@ With one controller, ranges whose owner dies during such a cut wait until it is 
 
 ## Test
 In `SickMembersTest`, `aLeaderThatCannotReachItsWorkersLeavesThemAtWork` was an expected failure before the fix. Four more tests cover a cut in both directions, workers that are all restarted during the cut, a cut of every controller, and a single deaf worker.
+On real processes, the first reproduction now has one fence, of the worker that was restarted. The standby took over 14 s after the cut began, and every partition gave results again.

@@ -18,3 +18,4 @@ The directories above a cluster's are not checked: whoever owns one can swap wha
 
 ## Test
 `LocalClusterBugsIT.otherUsersCannotEnterTheClustersDirectory` and `aRecordThatAnotherUserPlantedIsRefused`, which runs only as root, were expected failures before the fix. `ClusterDirectoryTest` covers directories that exist, and the store.
+On real processes, the other user can no longer read the state, and the planted directory is refused.

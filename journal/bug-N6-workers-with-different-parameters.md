@@ -19,3 +19,4 @@ It costs one more short process for each start. Arguments in Latin-1 are now ref
 
 ## Test
 `LocalClusterBugsIT`: `aWorkerThatIsStartedWithNoLocaleGetsTheClustersParameters` and `aWorkerTakesNoParameterFromTheShellThatRescales`, which were expected failures before the fix, and `anArgumentThatIsNotUtf8IsRefused`.
+On real processes, both first reproductions now give every key the same parameter.
