@@ -1,6 +1,6 @@
 # K3. A worker's clock that jumped deleted state and fired timers
 
-**Open.** Rank 1, wrong answer. A jump of a worker's clock no longer does harm, but if the clock has been behind ever since the worker joined, a timer that the job sets from `nowMillis()` fires early once the clock is right. Set such timers from `latestNowMillis()`, or set a machine's clock before you start its worker.
+**Fixed.** Rank 1, wrong answer.
 
 ## How it showed
 A job dropped orders that it had seen in the last hour. Its worker's clock was two hours ahead for five seconds, and all 200 orders then went through a second time.
@@ -17,7 +17,15 @@ If they have differed ever since the worker joined, nothing says which is right.
 
 It costs three more readings of a clock where there was one. In that last case, timers are late and state lives longer, by the clock's error.
 
-It does not cover a timer that a job sets from `nowMillis()` while a clock has been behind since the worker joined. That is due too soon once the clock is right. `Timers.latestNowMillis()` avoids it.
+A timer that a job counts from `nowMillis()` in that case would be due too soon once a clock that was behind is set. So its cell keeps a `TimerHold`: the later clock's time at the call,
+and the time that the timer is meant for by that clock. It does not fire while the later clock is between the two. If the later clock was ahead and is set back, it leaves that interval, so a clock that
+was years ahead holds nothing for years. The hold moves with the cell, through savepoints and exports too. Clocks that stay as they are fire the timer on time.
+
+That costs 16 bytes for such a timer, and time. The engine cannot tell whether a call that read the time counted its timer from it, and a grain's timers fire in order, so other timers can be late by the
+lesser of the clocks' difference and the held timer's length. Where that would be over an hour, the call blocks its range instead. `status` names the clocks, and the range goes on when they agree.
+
+It does not cover a time that a job stores or emits while the clocks disagree, which is the earlier of the two, nor a timer that a later call counts from such a time. `Timers.latestNowMillis()` gives the later.
+Nor does it cover two clocks that are wrong in the same way, or a timer that is set beside a clock that is behind and then moves to a worker whose clock has always been ahead.
 
 ## Test
 `TimeUnderFaultsTest.aClockThatJumpsForAWhileExpiresNoStateAndFiresNoTimer`, in both directions, and `stateThatIsWrittenOnAMachineWhoseClockWasAlwaysWrongLivesItsTime` with a clock that is behind, fail without the fix.
@@ -26,5 +34,6 @@ It does not cover a timer that a job sets from `nowMillis()` while a clock has b
 ## Attacked
 A new owner whose clock was two hours wrong from its start, in either direction, expired nothing and fired nothing (`TimeUnderFaultsTest.aNewOwnerWhoseClockIsWrongExpiresNoStateAndFiresNoTimer`).
 
-The timer that is not covered does fire early: `aTimerThatIsSetWhileAClockHasAlwaysBeenBehindDoesNotFireEarly` is expected to fail. Two clocks that never agreed need a third to say which is right.
-Commit `2a59a93` tried the leading controller's, and the timer then fired on time. It is not part of this build: if that controller shares a machine with the journal's broker, one clock that is ahead outvotes the worker and expires state, which is worse.
+A timer that was set on a clock that had always been behind did fire early at first. `aTimerThatIsSetWhileAClockHasAlwaysBeenBehindDoesNotFireEarly`, `aTimerThatIsSetWhileTheClocksHaveNeverAgreedFiresAfterItsTime` and
+`aTimerThatWouldBeInDoubtForHoursIsNotSetUntilTheClockIs` fail without the hold.
+Commit `2a59a93` first tried to let the leading controller's clock decide. It is not part of this build: if that controller shares a machine with the journal's broker, one clock that is ahead outvotes the worker and expires state, which is worse.

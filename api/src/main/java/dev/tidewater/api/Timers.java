@@ -18,7 +18,8 @@ public interface Timers {
 
     /**
      * The same, unless the worker's clock has differed from the brokers' ever since it joined the job. Nobody can then say which is
-     * right, so this is the later of the two, and {@link #nowMillis} the earlier. Count from this what must never end too soon.
+     * right, so this is the later of the two, and {@link #nowMillis} the earlier. Count from this what you store and must
+     * never end too soon. A timer that a call counts from {@link #nowMillis} needs no such care: it waits until both clocks allow it.
      */
     default long latestNowMillis() {
         return nowMillis();

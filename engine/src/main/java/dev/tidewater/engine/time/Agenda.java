@@ -21,6 +21,7 @@ public final class Agenda {
 
     private final int firstGrain;
     private final GrainTimers[] grains;
+    private final TimeOfDay clock;
     private final Runnable wake;
 
     /** For each grain, a time before which it has no timer; and one before which it has none that it has not shown. */
@@ -30,7 +31,7 @@ public final class Agenda {
     private int first;
 
     /** @param wake runs when timers that were not in memory have come */
-    public Agenda(RangeCache cache, Slice slice, Timer.Domain domain, Runnable wake) {
+    public Agenda(RangeCache cache, Slice slice, Timer.Domain domain, TimeOfDay clock, Runnable wake) {
         if (Grains.nearestBound(slice.from()) != slice.from() || Grains.nearestBound(slice.until()) != slice.until()) {
             throw new IllegalStateException("a range with timers has the slice " + slice + ", which cuts a grain");
         }
@@ -38,6 +39,7 @@ public final class Agenda {
         this.grains = IntStream.range(firstGrain, Grains.of(slice.until()))
                 .mapToObj(grain -> new GrainTimers(cache, grain, domain))
                 .toArray(GrainTimers[]::new);
+        this.clock = clock;
         this.wake = wake;
         this.earliestMillis = new long[grains.length];
         this.unshownMillis = new long[grains.length];
@@ -54,16 +56,22 @@ public final class Agenda {
      * timers are being loaded.
      */
     public Optional<KeyedTimer> firstDue(long limitMillis) {
-        if (earliestMillis() <= limitMillis && !grains[first].knowsFirst()) {
-            readOnIfDue(limitMillis);
+        while (true) {
+            if (earliestMillis() <= limitMillis && !grains[first].knowsFirst()) {
+                readOnIfDue(limitMillis);
+            }
+            if (earliestMillis() > limitMillis || !grains[first].knowsFirst()) {
+                return Optional.empty();
+            }
+            if (!grains[first].checkHold(limitMillis, clock)) {
+                return Optional.of(KeyedTimer.named(grains[first].first()));
+            }
+            reorder(first);
         }
-        return earliestMillis() <= limitMillis && grains[first].knowsFirst()
-                ? Optional.of(KeyedTimer.named(grains[first].first()))
-                : Optional.empty();
     }
 
-    public void onSet(int grain, byte[] name) {
-        if (grains[grain - firstGrain].onSet(name)) {
+    public void onSet(int grain, byte[] name, Optional<TimerHold> hold) {
+        if (grains[grain - firstGrain].onSet(name, hold)) {
             reorder(grain - firstGrain);
         }
     }

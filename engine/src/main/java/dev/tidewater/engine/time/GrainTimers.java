@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
 
 /**
  * The first few timers of one grain and domain, copied from its cells.
@@ -31,10 +33,20 @@ final class GrainTimers {
     /** Loads grow while a look ahead is running through the grain. */
     private static final int LOAD_BYTES_PER_SHOWN = 64;
 
+    /** A hold goes by another clock than timers do, so it is looked at again this often. */
+    private static final long HOLD_RECHECK_MILLIS = 1_000;
+
     private final RangeCache cache;
     private final byte[] key;
     private final byte[] end;
     private final List<byte[]> near = new ArrayList<>();
+
+    /** Of those that are near. */
+    private final TreeMap<byte[], TimerHold> holds = new TreeMap<>(CellNames::compare);
+
+    /** A grain's timers fire in order, so all of them wait while the first is held. */
+    private long restsUntilMillis = Long.MIN_VALUE;
+
     private byte[] horizon;
     private boolean loading;
 
@@ -49,7 +61,7 @@ final class GrainTimers {
     }
 
     long earliestMillis() {
-        return millisAt(0);
+        return Math.max(millisAt(0), restsUntilMillis);
     }
 
     boolean knowsFirst() {
@@ -60,8 +72,27 @@ final class GrainTimers {
         return near.getFirst();
     }
 
+    /** Returns whether the first timer, which is due by its time, has a hold. That is then either ended or waited for. */
+    boolean checkHold(long nowMillis, TimeOfDay clock) {
+        TimerHold hold = holds.get(first());
+        if (hold == null) {
+            return false;
+        }
+        long leftMillis = hold.millisLeftAt(clock.latestMillis());
+        if (leftMillis > 0) {
+            restsUntilMillis = nowMillis + Math.min(leftMillis, HOLD_RECHECK_MILLIS);
+        } else {
+            // Its call may now start, and must then have its turn whatever the clocks do.
+            holds.remove(first());
+        }
+        return true;
+    }
+
+    /** A look ahead does not pass a timer that may yet be held. */
     long unshownMillis() {
-        return millisAt(shown);
+        return !holds.isEmpty() && unshownCount() > 0 && holds.containsKey(firstUnshown())
+                ? Long.MAX_VALUE
+                : Math.max(millisAt(shown), restsUntilMillis);
     }
 
     int unshownCount() {
@@ -77,21 +108,25 @@ final class GrainTimers {
     }
 
     /** Returns whether that changes what it knows. */
-    boolean onSet(byte[] name) {
-        int found = CellNames.compare(name, horizon) < 0 ? find(name) : 0;
+    boolean onSet(byte[] name, Optional<TimerHold> hold) {
+        if (CellNames.compare(name, horizon) >= 0) {
+            return false;
+        }
+        boolean hadHold = (hold.isPresent() ? holds.put(name, hold.get()) : holds.remove(name)) != null;
+        int found = find(name);
         if (found < 0) {
             near.add(-1 - found, name);
             shown = Math.min(shown, -1 - found);
             trim();
         }
-        return found < 0;
+        return found < 0 || hadHold != hold.isPresent();
     }
 
     /** Returns whether that changes what it knows. */
     boolean onRemoved(byte[] name) {
         int found = find(name);
         if (found >= 0) {
-            near.remove(found);
+            holds.remove(near.remove(found));
             shown -= found < shown ? 1 : 0;
         }
         return found >= 0;
@@ -155,6 +190,8 @@ final class GrainTimers {
         CellReader cells = new CellReader().reset(page.cells());
         while (cells.next()) {
             near.add(cells.copyName());
+            TimerHold.read(cells.array(), cells.valueStart(), cells.valueLength())
+                    .ifPresent(hold -> holds.put(near.getLast(), hold));
         }
         horizon = CellNames.compare(page.until(), end) < 0 ? page.until() : end;
         trim();
@@ -163,6 +200,7 @@ final class GrainTimers {
     private void trim() {
         while (unshownCount() > MOST_NEAR) {
             horizon = near.removeLast();
+            holds.remove(horizon);
         }
     }
 

@@ -20,6 +20,7 @@ public final class JobClock implements TimeOfDay {
     private boolean haveAgreed;
     private long agreedMillis;
     private long agreedNanos;
+    private long doubtMillis;
 
     /** @param knowsBrokersTime until then, the brokers' time is only this machine's */
     public JobClock(Loop loop, LongSupplier brokersMillis, BooleanSupplier knowsBrokersTime) {
@@ -38,6 +39,11 @@ public final class JobClock implements TimeOfDay {
         return read(true);
     }
 
+    @Override
+    public long doubtMillis() {
+        return doubtMillis;
+    }
+
     /** Compares the clocks even while no call asks for the time. */
     public void tick() {
         var _ = read(false);
@@ -51,6 +57,7 @@ public final class JobClock implements TimeOfDay {
     private long read(boolean latest) {
         long own = loop.wallMillis();
         long brokers = brokersMillis.getAsLong();
+        doubtMillis = 0;
         if (Math.abs(own - brokers) < BrokerClock.TOLERANCE_MILLIS) {
             haveAgreed = knowsBrokersTime.getAsBoolean();
             agreedMillis = own;
@@ -60,6 +67,7 @@ public final class JobClock implements TimeOfDay {
         long lower = Math.min(own, brokers);
         long higher = Math.max(own, brokers);
         if (!haveAgreed) {
+            doubtMillis = higher - lower;
             return latest ? higher : lower;
         }
         return Math.clamp(agreedMillis + TimeUnit.NANOSECONDS.toMillis(loop.nanos() - agreedNanos), lower, higher);

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One key's timer, and the name of its cell: {@code domain's state, time, key length, key, tag}. Names sort by time.
- * The cell's value is empty.
+ * The cell's value is empty, or a {@link TimerHold}.
  */
 public record KeyedTimer(byte[] key, Timer timer, byte[] name) {
     private static final byte[] EVENT_TIME = CellNames.startOf("\u0001e");

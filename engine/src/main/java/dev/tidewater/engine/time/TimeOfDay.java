@@ -9,4 +9,9 @@ public interface TimeOfDay {
     default long latestMillis() {
         return nowMillis();
     }
+
+    /** How far the latest time was beyond the earliest at the last reading of either. */
+    default long doubtMillis() {
+        return 0;
+    }
 }

@@ -6,6 +6,7 @@ import dev.tidewater.api.Timer;
 import dev.tidewater.engine.cell.CellNames;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.time.KeyedTimer;
+import dev.tidewater.engine.time.TimerHold;
 import dev.tidewater.engine.wire.ByteWriter;
 import java.util.OptionalLong;
 
@@ -59,6 +60,11 @@ public record Cell(byte[] state, byte[] subKey, byte[] value, long origin) {
             throw tooLarge("the key has %d bytes, and the timer's tag %d".formatted(key.length, tag.length));
         }
         return new Cell(TIMER, new KeyedTimer(key, timer).name(), NONE, origin);
+    }
+
+    /** For a timer. */
+    public Cell with(TimerHold hold) {
+        return new Cell(state, subKey, hold.toBytes(), origin);
     }
 
     /** Commits and the messages of a move are sized for what one call can write, and a cell is never split. */

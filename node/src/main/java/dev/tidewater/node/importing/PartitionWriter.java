@@ -146,7 +146,7 @@ public final class PartitionWriter {
             } else if (open != null) {
                 PartitionWriter.this.put(partition, key, cell.state(), Codecs.LONG.encode(end++), cell.value());
             } else if (Arrays.equals(cell.state(), Cell.TIMER)) {
-                putTimer(cell.subKey());
+                putTimer(cell.subKey(), cell.value());
             } else if (!Arrays.equals(cell.state(), Cell.KEY)) {
                 PartitionWriter.this.put(partition, key, cell.state(), cell.subKey(), cell.value());
             }
@@ -169,11 +169,11 @@ public final class PartitionWriter {
 
         @Override
         public void setTimer(Timer timer) {
-            putTimer(new KeyedTimer(key, timer).name());
+            putTimer(new KeyedTimer(key, timer).name(), Cell.NONE);
         }
 
-        private void putTimer(byte[] name) {
-            entries.add(partition, Grains.keyOf(Grains.of(Keys.hash(key))), name, Cell.NONE);
+        private void putTimer(byte[] name, byte[] value) {
+            entries.add(partition, Grains.keyOf(Grains.of(Keys.hash(key))), name, value);
         }
 
         private static long expiryOf(Cell cell) {

@@ -21,6 +21,7 @@ import dev.tidewater.engine.savepoint.Savepoint;
 import dev.tidewater.engine.schema.Compatibility;
 import dev.tidewater.engine.schema.JobSchema;
 import dev.tidewater.engine.time.KeyedTimer;
+import dev.tidewater.engine.time.TimerHold;
 import dev.tidewater.engine.time.WatermarkRule;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -181,6 +182,11 @@ final class Export {
             out.writeStringField("domain", timer.get().timer().domain().name().toLowerCase(Locale.ROOT));
             out.writeNumberField("at", timer.get().timer().atMillis());
             out.writeStringField("tag", timer.get().timer().tag());
+            Optional<TimerHold> hold = TimerHold.read(cell.array(), cell.valueStart(), cell.valueLength());
+            if (hold.isPresent()) {
+                out.writeNumberField("held_from", hold.get().fromMillis());
+                out.writeNumberField("held_until", hold.get().untilMillis());
+            }
         } else {
             out.writeStringField("state", state.name());
             if (isEntry) {

@@ -8,6 +8,7 @@ import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.StoredExpiry;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.ValueSpec;
+import dev.tidewater.engine.time.TimerHold;
 import dev.tidewater.node.importing.Cell;
 import dev.tidewater.node.importing.Import;
 import dev.tidewater.node.importing.Lanes;
@@ -224,7 +225,11 @@ public final class ExportFiles implements Import.Source {
             return Optional.empty();
         }
         stage.requireCanFire(timer);
-        return Optional.of(Cell.of(key, timer, origin));
+        Cell cell = Cell.of(key, timer, origin);
+        return Optional.of(
+                domain == Timer.Domain.PROCESSING_TIME && line.fields().containsKey("held_from")
+                        ? cell.with(new TimerHold(line.number("held_from"), line.number("held_until")))
+                        : cell);
     }
 
     private Optional<Cell> readState(StageLayout stage, byte[] key, boolean isEntry, ExportLine line, long origin) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
+import dev.tidewater.api.OnFailure;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
@@ -44,6 +45,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A wrong clock or an outage may cost time, but makes no good event late and expires no state. */
@@ -405,8 +407,54 @@ class TimeUnderFaultsTest {
         setWorkersClocks(0);
         runSeconds(5);
 
-        KnownBug.expectFailure(
-                "K3", "the timer of ann", () -> assertThat(published).containsExactly("out ann"));
+        assertThat(published).containsExactly("out ann");
+    }
+
+    /** A clock that is ahead by less than the timer's minute, and is then set, makes it late by that much. */
+    @ParameterizedTest
+    @CsvSource({
+        "-7200, stays, 60", "-7200, is set, 60", "-7200, restarts, 60", "-20, is set, 60", "-20, restarts, 60",
+        "7200, stays, 60", "7200, is set, 60", "7200, restarts, 60", "20, stays, 60", "20, is set, 80"
+    })
+    void aTimerThatIsSetWhileTheClocksHaveNeverAgreedFiresAfterItsTime(long skewSeconds, String clock, int seconds) {
+        start(() -> firesAfter(60_000), 1_000 * skewSeconds);
+        IntStream.range(0, 300).forEach(i -> send("k" + i, now()));
+        runSeconds(1);
+
+        if (clock.equals("is set")) {
+            setWorkersClocks(0);
+        } else if (clock.equals("restarts")) {
+            cluster.onWorkerStart((machine, _) -> machine.loop().setWallSkewMillis(0));
+            cluster.workers().forEach(Machine::kill);
+            cluster.workers().forEach(cluster::boot);
+        }
+        runSeconds(seconds - 2);
+        assertThat(published).isEmpty();
+
+        runSeconds(4);
+        assertThat(published).hasSize(300).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aTimerThatWouldBeInDoubtForHoursIsNotSetUntilTheClockIs() {
+        start(() -> firesAfter(3 * HOUR), -48 * HOUR);
+        send("ann", now());
+        runSeconds(10);
+        assertThat(problems()).anyMatch(problem -> problem.contains("Set the clock that is wrong"));
+
+        setWorkersClocks(0);
+        runSeconds(10);
+        assertThat(problems()).isEmpty();
+        assertThat(status().workers().stream().flatMap(worker -> worker.ranges().stream()))
+                .anyMatch(range -> range.offset() == 1);
+        assertThat(published).isEmpty();
+    }
+
+    private static Job firesAfter(long millis) {
+        return source().onFailure(OnFailure.DEAD_LETTER)
+                .onTimer((key, _, context) -> context.emit(OUT, key, ""))
+                .process((_, _, context) -> context.timers()
+                        .set(Timer.inProcessingTime(context.timers().nowMillis() + millis)));
     }
 
     private static Stage.Builder<String, Long> source() {

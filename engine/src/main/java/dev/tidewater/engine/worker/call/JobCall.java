@@ -328,6 +328,11 @@ public final class JobCall<K, V> implements Context {
             } else if (!callFunction(Objects.requireNonNull(records))) {
                 outcome = new Outcome.Late();
             }
+            Optional<String> objection = timers.objection();
+            if (objection.isPresent() && !parking.isAbandoned()) {
+                // No fault of the record, so never a dead letter.
+                return new Outcome.Failed(new IllegalStateException(objection.get()));
+            }
             if (parking.isAbandoned() || !isTooLarge(ofKey)) {
                 return outcome;
             }

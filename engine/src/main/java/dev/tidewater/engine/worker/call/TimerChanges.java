@@ -1,16 +1,23 @@
 package dev.tidewater.engine.worker.call;
 
 import dev.tidewater.api.Stage;
+import dev.tidewater.api.StoredExpiry;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.Timers;
 import dev.tidewater.engine.time.TimeOfDay;
+import dev.tidewater.engine.time.TimerHold;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 
 /** The timers that one call set and cancelled, kept apart until it has returned. */
 public final class TimerChanges implements Timers {
     private static final int OVERHEAD_BYTES = 32;
+
+    /** A hold makes other timers wait too, and for nothing if the job did not count its timer from the time of day. */
+    private static final long LONGEST_HOLD_MILLIS = Duration.ofHours(1).toMillis();
 
     private final Stage<?, ?> stage;
     private final boolean hasEventTime;
@@ -23,6 +30,11 @@ public final class TimerChanges implements Timers {
     private long watermark;
     private long leastNowMillis;
 
+    /** The most doubtful time that the call was told, and how much later it may really have been. */
+    private long toldMillis;
+
+    private long doubtMillis;
+
     TimerChanges(Stage<?, ?> stage, boolean hasEventTime, TimeOfDay clock, Runnable checkThread) {
         this.checkThread = checkThread;
         this.stage = stage;
@@ -33,6 +45,7 @@ public final class TimerChanges implements Timers {
     void begin(long newWatermark, long newLeastNowMillis) {
         leastNowMillis = newLeastNowMillis;
         watermark = newWatermark;
+        doubtMillis = 0;
         if (!changes.isEmpty()) {
             changes.clear();
         }
@@ -44,6 +57,35 @@ public final class TimerChanges implements Timers {
 
     public void forEach(BiConsumer<Timer, Boolean> action) {
         changes.forEach(action);
+    }
+
+    /** What keeps a timer from firing early if it was counted from a clock that is behind. A sweep checks the time for itself. */
+    public Optional<TimerHold> holdOf(Timer timer) {
+        if (doubtMillis == 0
+                || timer.domain() != Timer.Domain.PROCESSING_TIME
+                || timer.atMillis() <= toldMillis
+                || timer.atMillis() > Long.MAX_VALUE - doubtMillis
+                || StoredExpiry.isSweep(timer)) {
+            return Optional.empty();
+        }
+        return Optional.of(new TimerHold(toldMillis + doubtMillis, timer.atMillis() + doubtMillis));
+    }
+
+    /** Why the call must not take effect while the clocks are as they are. */
+    Optional<String> objection() {
+        if (doubtMillis <= LONGEST_HOLD_MILLIS || changes.keySet().stream().noneMatch(this::isHeldTooLong)) {
+            return Optional.empty();
+        }
+        return Optional.of("it sets a timer by the time of day, but this worker's clock and the brokers' have been "
+                + Duration.ofMillis(doubtMillis).toMinutes()
+                + " minutes apart since it joined, so the timer might fire early."
+                + " Set the clock that is wrong, and the range goes on by itself");
+    }
+
+    private boolean isHeldTooLong(Timer timer) {
+        return changes.getOrDefault(timer, false)
+                && holdOf(timer).isPresent()
+                && timer.atMillis() - toldMillis > LONGEST_HOLD_MILLIS;
     }
 
     /** No less than their cells take. */
@@ -65,7 +107,12 @@ public final class TimerChanges implements Timers {
 
     @Override
     public long nowMillis() {
-        return Math.max(clock.nowMillis(), leastNowMillis);
+        long nowMillis = Math.max(clock.nowMillis(), leastNowMillis);
+        if (clock.doubtMillis() > doubtMillis) {
+            toldMillis = nowMillis;
+            doubtMillis = clock.doubtMillis();
+        }
+        return nowMillis;
     }
 
     @Override

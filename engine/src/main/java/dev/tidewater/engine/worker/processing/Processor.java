@@ -397,7 +397,7 @@ public final class Processor {
         Optional.ofNullable(
                         workshop.stages().of(sealed.range().partition()).stage().onTimer())
                 .flatMap(function -> function.successorOf(due.timer()))
-                .ifPresent(next -> own.write(key, next, true));
+                .ifPresent(next -> own.write(key, next, true, Optional.empty()));
         skippedTimers.addAll(workshop.skips().onTimerSkipped(site, workshop.committer()));
         return true;
     }
@@ -409,7 +409,7 @@ public final class Processor {
         int group = changes.add(key, done.writes());
         key.mark(commit, group, draft.addOutputs(key.bytes(), done.emitted(), key.upsertPosition(commit)));
         if (timers != null) {
-            timers.write(key, done.timers());
+            timers.write(key, done.timers(), window.nowMillis(Long.MIN_VALUE));
         }
         if (!done.prefetches().isEmpty() && state.mayPrefetch()) {
             cache.prefetch(key, done.prefetches());

@@ -9,6 +9,8 @@ import dev.tidewater.engine.state.RangeCache;
 import dev.tidewater.engine.state.WriteSet;
 import dev.tidewater.engine.time.Agenda;
 import dev.tidewater.engine.time.KeyedTimer;
+import dev.tidewater.engine.time.TimeOfDay;
+import dev.tidewater.engine.time.TimerHold;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.call.TimerChanges;
 import dev.tidewater.engine.worker.committing.ChangedCells;
@@ -37,8 +39,9 @@ final class RangeTimers {
         this.cache = cache;
         this.changes = changes;
         this.draft = workshop.draft();
-        this.eventTime = new Agenda(cache, slice, Timer.Domain.EVENT_TIME, workshop.wake());
-        this.processingTime = new Agenda(cache, slice, Timer.Domain.PROCESSING_TIME, workshop.wake());
+        TimeOfDay clock = workshop.stages().clock();
+        this.eventTime = new Agenda(cache, slice, Timer.Domain.EVENT_TIME, clock, workshop.wake());
+        this.processingTime = new Agenda(cache, slice, Timer.Domain.PROCESSING_TIME, clock, workshop.wake());
     }
 
     /** While this is so, no event may be applied. */
@@ -87,9 +90,11 @@ final class RangeTimers {
         }
     }
 
-    void write(CachedKey key, TimerChanges ofOneCall) {
+    /** @param nowMillis timers up to this may be under way already, and none can be held before those */
+    void write(CachedKey key, TimerChanges ofOneCall, long nowMillis) {
         if (!ofOneCall.isEmpty()) {
-            ofOneCall.forEach((timer, set) -> write(key, timer, set));
+            ofOneCall.forEach((timer, set) ->
+                    write(key, timer, set, timer.atMillis() > nowMillis ? ofOneCall.holdOf(timer) : Optional.empty()));
         }
     }
 
@@ -121,7 +126,7 @@ final class RangeTimers {
         holder.mark(draft.number(), changes.add(holder, writes), holder.upsertPosition(draft.number()));
     }
 
-    void write(CachedKey key, Timer timer, boolean set) {
+    void write(CachedKey key, Timer timer, boolean set, Optional<TimerHold> hold) {
         byte[] name = new KeyedTimer(key.bytes(), timer).name();
         int grain = Grains.of(key.hash());
         if (lastFired != null && CellNames.compare(name, lastFired.name()) <= 0) {
@@ -129,11 +134,11 @@ final class RangeTimers {
             deleteFired();
         }
         writes.clear();
-        writes.put(name, set ? EMPTY : null);
+        writes.put(name, set ? hold.map(TimerHold::toBytes).orElse(EMPTY) : null);
         addWrites(grain);
         Agenda agenda = agendaOf(timer.domain());
         if (set) {
-            agenda.onSet(grain, name);
+            agenda.onSet(grain, name, hold);
         } else {
             agenda.onRemoved(grain, name);
         }
