@@ -21,12 +21,19 @@ import java.util.stream.IntStream;
  *
  * <p>A later stage's timers wait for the marks, so where there are timers the marks ride on every commit that can afford them.
  * Other topics, and a term that has nothing else to commit, get a round every few commit intervals.
+ *
+ * <p>A round grows with the square of the partitions. One that is large goes to a few partitions at a time, at a bounded rate.
  */
 final class Marks {
     private static final int COMMITS_PER_ROUND = 4;
 
     /** Rounds are further apart for wide topics, so that marks cost a worker at most a thousand batches a second in each. */
     private static final long NANOS_PER_PARTITION = 1_000_000;
+
+    private static final int MOST_BYTES_AT_ONCE = 256 << 10;
+
+    /** What a part of a large round costs in time until the next, which makes 800 KB a second for each topic. */
+    private static final long NANOS_PER_BYTE = 1_250;
 
     private final Workshop workshop;
     private final Collection<HeldRange> ranges;
@@ -48,11 +55,17 @@ final class Marks {
         long sentNanos;
         long sentInCommit;
 
+        /** Where the round goes on, or 0 if it is over. */
+        int nextPartition;
+
+        long nextPartNanos;
+
         Feed(IntStream senders, Layout.Input input, boolean isAwaited, long nowNanos) {
             senders.forEach(this.senders::set);
             this.input = input;
             this.isAwaited = isAwaited;
             this.sentNanos = nowNanos;
+            this.nextPartNanos = nowNanos;
         }
     }
 
@@ -90,10 +103,12 @@ final class Marks {
         long sinceNanos = nanos() - feed.sentNanos;
         // When commits are slow, a round every tenth of a second would take up much of each.
         boolean isInDraft = feed.sentInCommit == workshop.draft().number();
-        if (sinceNanos >= pauseNanos && !isInDraft && workshop.committer().hasRoom()) {
+        boolean isMidway = feed.nextPartition > 0;
+        boolean isDue = (isMidway || sinceNanos >= pauseNanos) && nanos() - feed.nextPartNanos >= 0;
+        if (isDue && !isInDraft && workshop.committer().hasRoom()) {
             List<Mark> marks = marksFor(feed);
             // A reader that has just moved knows nothing, so even marks that have not changed are repeated.
-            if (!marks.isEmpty() && (sinceNanos >= repeatNanos || !marks.equals(feed.sent))) {
+            if (!marks.isEmpty() && (isMidway || sinceNanos >= repeatNanos || !marks.equals(feed.sent))) {
                 send(feed, marks);
             }
         }
@@ -115,11 +130,21 @@ final class Marks {
     }
 
     private void send(Feed feed, List<Mark> marks) {
-        workshop.draft().addToEveryPartition(feed.input.topic(), Envelope.ofMarks(marks));
+        byte[] record = Envelope.ofMarks(marks);
+        int partitions = feed.input.partitions();
+        int from = feed.nextPartition;
+        int until = Math.min(partitions, from + Math.max(1, MOST_BYTES_AT_ONCE / record.length));
+        workshop.draft().addToPartitions(feed.input.topic(), from, until, record);
         workshop.committer().commitSoon();
-        feed.sent = marks;
         feed.sentInCommit = workshop.draft().number();
-        feed.sentNanos = nanos();
+        feed.nextPartition = until % partitions;
+        if (until - from < partitions) {
+            feed.nextPartNanos = nanos() + NANOS_PER_BYTE * (until - from) * record.length;
+        }
+        if (from == 0) {
+            feed.sent = marks;
+            feed.sentNanos = nanos();
+        }
     }
 
     private long roundNanos(Feed feed) {

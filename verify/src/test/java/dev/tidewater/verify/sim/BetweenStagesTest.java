@@ -103,12 +103,20 @@ class BetweenStagesTest extends StagedCounts {
         commitBytes = new LongSummaryStatistics();
         pass(3);
 
-        KnownBug.expectFailure(
-                "R2",
-                "to be less than",
-                () -> assertThat(commitBytes.getSum() / 3)
-                        .as("bytes a second to the journal, with no input")
-                        .isLessThan(1 << 20));
+        assertThat(commitBytes.getSum() / 3)
+                .as("bytes a second to the journal, with no input")
+                .isLessThan(1 << 20);
+    }
+
+    @Test
+    void aRoundOfMarksThatIsSpreadOverCommitsReachesEveryPartition() {
+        startWith(320);
+        operator.watch();
+        pass(10);
+
+        assertThat(operator.status().orElseThrow().workers().stream().flatMap(worker -> worker.ranges().stream()))
+                .hasSize(2 * 320)
+                .allMatch(range -> range.watermark().isPresent());
     }
 
     @Test
@@ -116,8 +124,7 @@ class BetweenStagesTest extends StagedCounts {
         startWith(960);
 
         // The simulated log objects to a record over Log.MAX_APPEND_BYTES.
-        KnownBug.expectFailure(
-                "R3", "limits: w1 appended", () -> assertThatCode(() -> pass(5)).doesNotThrowAnyException());
+        assertThatCode(() -> pass(5)).doesNotThrowAnyException();
     }
 
     /** Every partition gets a record, and so a watermark. */

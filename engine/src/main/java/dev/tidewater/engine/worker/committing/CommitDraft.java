@@ -150,9 +150,9 @@ public final class CommitDraft {
         return count;
     }
 
-    public void addToEveryPartition(String topicName, byte[] value) {
+    public void addToPartitions(String topicName, int from, int until, byte[] value) {
         Topic topic = topic(topicName);
-        for (int partition = 0; partition < topic.buffers().length; partition++) {
+        for (int partition = from; partition < until; partition++) {
             add(topic, partition, new OutputRecords.Entry(null, value, List.of()));
         }
     }
