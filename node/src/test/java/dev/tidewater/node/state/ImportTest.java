@@ -415,6 +415,15 @@ class ImportTest {
     }
 
     @Test
+    void aTimerKeepsItsHold() throws IOException {
+        String timer = "'domain':'processing_time','at':9,'tag':'','held_from':20,'held_until':25}".replace('\'', '"');
+        String line = "{'type':'timer','stage':'users','key':'u',".replace('\'', '"') + timer;
+        ExportFiles files = new ExportFiles(List.of(file("a", List.of(line))));
+
+        assertThat(export(write("held", files, OFFSETS))).anyMatch(it -> it.endsWith(timer));
+    }
+
+    @Test
     void anExportThatWasCutShortIsRefused() throws IOException {
         Path file = file("a", export(generate("made", ImportTest::everyKind)).subList(0, 100));
 
