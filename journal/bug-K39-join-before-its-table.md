@@ -1,6 +1,6 @@
-# K39. A join does not wait for its table
+# K39. A join did not wait for its table
 
-**Open.** Rank 2, wrong answer. When a job starts on a backlog, `join` gives its records no row, or an old one, although the table's topic already holds the right one. Use `joinAsOf`, or start the stream's senders once the table's lag is 0.
+**Fixed.** Rank 2, wrong answer.
 
 ## How it showed
 In a trial of 0.1, all 50,000 transactions of a backlog got no customer.
@@ -9,8 +9,18 @@ In a trial of 0.1, all 50,000 transactions of a backlog got no customer.
 The table and the stream are read by two stages, which send to the join's topic side by side. Nothing orders one after the other.
 
 ## Fix
-Nothing has been tried. The stream should wait until the table has been read to the end that it had when the job began, and all of that has been published to the join's topic.
-A stage cannot yet wait for another. The controller would have to hold the stream's stage back, as it does to stop at a savepoint, and a job would have to say which stage waits for which.
+In a new job, the stages that read a join's stream from Kafka process nothing until the control log says that they may. That includes a job from a savepoint or an import.
+When such a stage first has input, `TableWaits` has each stage on the way from the table's topic to the join in turn read its input to the end, and publish its outputs. The rows are then in the join's topic
+ahead of the stream's first record. An empty or idle table is at its end at once. While the table is blocked or slow, `status` says that the stream waits for it.
+
+A stream that its own table is made from does not wait, and of two tables that are joined with each other only one does. `joinAsOf` needs no wait.
+
+It costs a new job's first records about half a second, besides the time to load the table, and all other branches of that stream wait too. A stage's input in the layout has one more field, which an older
+worker skips, and `status` has one more kind of wait. `Stage` has one more component, which `startingAfter` sets.
+
+The stream waits only once. After that, a row and a record that are both on their way still race, as they do after an outage, and `join` is defined by what has arrived. `joinAsOf` has no race.
+A stream's stage that has timers does not wait for its first input before the table's end is taken, and a table's rows that an operator holds back in event time are not waited for.
 
 ## Test
-`SilentMistakesTest.aJoinSeesTheRowsThatItsTableHadBeforeTheJobBegan`, which is expected to fail.
+`SilentMistakesTest.aJoinSeesTheRowsThatItsTableHadBeforeTheJobBegan` fails without the fix. `TableLoadTest`, in the simulator, has a table that takes two stages to make, with an outage of each topic on the way,
+a move and a restart of every node.

@@ -73,6 +73,25 @@ public record Job(List<Stage<?, ?>> stages) {
                 .toList();
     }
 
+    /** The stages that must catch up before a stage of a new job begins, senders first. */
+    public List<Stage<?, ?>> awaitedBy(Stage<?, ?> stage) {
+        Set<String> awaited = new HashSet<>();
+        stage.startsAfter().forEach(name -> addWithAllItNeeds(name, awaited));
+        return stages.stream().filter(other -> awaited.contains(other.name())).toList();
+    }
+
+    private void addWithAllItNeeds(String name, Set<String> found) {
+        Stage<?, ?> stage = stages.stream()
+                .filter(candidate -> candidate.name().equals(name))
+                .findAny()
+                .orElseThrow(
+                        () -> new IllegalArgumentException("startingAfter(...) names " + name + ", which is no stage"));
+        if (found.add(name)) {
+            sendersTo(stage).forEach(sender -> addWithAllItNeeds(sender.name(), found));
+            stage.startsAfter().forEach(other -> addWithAllItNeeds(other, found));
+        }
+    }
+
     /** Whether a stage has a watermark: its own, or one from all its senders. */
     public boolean hasEventTime(Stage<?, ?> stage) {
         return stage.isInternal() ? sendersTo(stage).stream().allMatch(this::hasEventTime) : stage.eventTime() != null;
@@ -93,6 +112,11 @@ public record Job(List<Stage<?, ?>> stages) {
             if (stage.isInternal() && !(unread.remove(stage.input()) && read.add(stage.input()))) {
                 throw new IllegalArgumentException("the internal topic " + stage.input()
                         + " needs one stage that reads it, after all the stages that list it in writing(...)");
+            }
+            List<Stage<?, ?>> awaited = awaitedBy(stage);
+            if (awaited.contains(stage) || (stage.isInternal() && !awaited.isEmpty())) {
+                throw new IllegalArgumentException("stage " + stage.name()
+                        + " can start after others only if it reads a Kafka topic, and if they do not wait for it");
             }
             stage.outputs().stream().filter(Output::isInternal).forEach(output -> unread.add(output.topic()));
         }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param deadLetterTopic where bad records go; without one, a bad record holds its range
  * @param warmsUp whether spare workers may run it on samples of the input
  * @param onLate is given the events that go to the late topic
+ * @param startsAfter the stages that must have caught up before this one does anything in a new job
  */
 public record Stage<K, V>(
         String name,
@@ -34,9 +35,11 @@ public record Stage<K, V>(
         boolean warmsUp,
         KeyedFunction<K, V> function,
         @Nullable TimerFunction<K> onTimer,
-        @Nullable KeyedFunction<K, V> onLate) {
+        @Nullable KeyedFunction<K, V> onLate,
+        List<String> startsAfter) {
 
     public Stage {
+        startsAfter = List.copyOf(startsAfter);
         states = List.copyOf(states);
         outputs = List.copyOf(outputs);
         if (states.stream().map(StateSpec::name).distinct().count() < states.size()) {
@@ -74,6 +77,7 @@ public record Stage<K, V>(
         private final Codec<V> valueCodec;
         private final Set<StateSpec> states = new LinkedHashSet<>();
         private final List<Output<?, ?>> outputs = new ArrayList<>();
+        private final Set<String> startsAfter = new LinkedHashSet<>();
         private final Expiry expiry = new Expiry();
         private String name;
         private Partitioner partitioner = Partitioner.MURMUR2;
@@ -182,6 +186,15 @@ public record Stage<K, V>(
         }
 
         /**
+         * In a new job, keeps this stage's first records waiting until another stage, and all that send to that one, have processed
+         * what their topics hold by then. This is how a join waits for its table. Only a stage that reads a Kafka topic can wait.
+         */
+        public Builder<K, V> startingAfter(String stage) {
+            startsAfter.add(stage);
+            return this;
+        }
+
+        /**
          * Declares a value with a time to live, which each write renews. An upgrade may change the lifetime, but not add
          * or remove it: such a state is stored differently, under its name and {@code .ttl}.
          */
@@ -222,7 +235,8 @@ public record Stage<K, V>(
                     warmsUp,
                     expiry.aroundEvents(function),
                     expiry.aroundTimers(onTimer),
-                    onLate == null ? null : expiry.aroundEvents(onLate))));
+                    onLate == null ? null : expiry.aroundEvents(onLate),
+                    List.copyOf(startsAfter))));
         }
     }
 }

@@ -19,6 +19,7 @@ import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.protocol.Verdict;
+import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.protocol.WorkerInfo;
 import dev.tidewater.engine.scaling.Scaling;
 import dev.tidewater.engine.schema.Code;
@@ -60,6 +61,9 @@ final class Cluster {
     private static final long PATIENCE_NANOS = Duration.ofMinutes(2).toNanos();
 
     private static final long MOST_TIMER_CALLS = 1_000_000;
+
+    /** The job is quiet while the controller finds out that a table is loaded. After so long, the status reports a stall. */
+    private static final int MOST_ROUNDS_FOR_TABLES = 100;
 
     /** Fills the store and the log before the job is created, and names the savepoint that it starts from, if any. */
     interface Past {
@@ -140,10 +144,21 @@ final class Cluster {
     /** Runs until the job has nothing left to do, and throws if that is because it is stuck. */
     void settle() {
         runUntilQuiet();
-        List<String> problems = ask(Client::status).problems();
+        JobStatus status = ask(Client::status);
+        for (int round = 0; round < MOST_ROUNDS_FOR_TABLES && awaitsTables(status); round++) {
+            runUntilQuiet();
+            status = ask(Client::status);
+        }
+        List<String> problems = status.problems();
         if (!problems.isEmpty()) {
             throw new AssertionError("the job is stuck: " + String.join("; ", problems));
         }
+    }
+
+    private static boolean awaitsTables(JobStatus status) {
+        return status.workers().stream()
+                .flatMap(member -> member.ranges().stream())
+                .anyMatch(range -> range.waitsFor().equals(Optional.of(Wait.TABLE)));
     }
 
     <T> T ask(BiConsumer<Client, Consumer<Result<T>>> question) {

@@ -77,6 +77,7 @@ final class Inspection {
                             timerCalls++;
                             onTimer.onTimer(key, timer, context);
                         },
-                stage.onLate());
+                stage.onLate(),
+                stage.startsAfter());
     }
 }

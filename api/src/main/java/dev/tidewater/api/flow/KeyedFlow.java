@@ -68,7 +68,8 @@ public final class KeyedFlow<K, V> {
 
     /**
      * Joins each record with what the table holds when the record arrives. That is quick and needs no event time, but
-     * which of two nearly simultaneous records arrives first is a race, and so is a backlog against the table's loading.
+     * which of two nearly simultaneous records arrives first is a race. A new job's first records wait until
+     * the table has all the rows that its topic holds by then.
      *
      * @param joiner is given an empty row if the table has none for the key, so that no record is lost unseen
      */
@@ -76,6 +77,11 @@ public final class KeyedFlow<K, V> {
         KeyedFlow<K, Optional<T>> changes = table.allChanges();
         KeyedFlow<K, Either<V, Optional<T>>> both = connect(changes);
         ToLongFunction<T> timeField = both.inTimeOrder ? table.timeField() : null;
+        if (!both.inTimeOrder) {
+            route.feeds()
+                    .forEach(stream ->
+                            changes.route.feeds().forEach(rows -> stream.stage().startAfter(rows.stage())));
+        }
         return both.attach(
                 name,
                 null,

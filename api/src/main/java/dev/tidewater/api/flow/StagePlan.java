@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * One stage while it is being described. Its operators with state stand side by side and never feed each other, so the
@@ -22,6 +23,7 @@ final class StagePlan<K, V> {
 
     private final Stage.Builder<K, V> builder;
     private final List<StagePlan<?, ?>> senders;
+    private final List<StagePlan<?, ?>> awaited = new ArrayList<>();
     private final Branches<K, V> input = new Branches<>();
     private final List<Placed<K>> operators = new ArrayList<>();
     private final Set<String> operatorsStates = new HashSet<>();
@@ -47,6 +49,20 @@ final class StagePlan<K, V> {
     /** How many internal topics lie on the longest way here. */
     int depth() {
         return senders.stream().mapToInt(sender -> sender.depth() + 1).max().orElse(0);
+    }
+
+    /** Has the sources of this stage wait for another, except one that the other needs. */
+    void startAfter(StagePlan<?, ?> other) {
+        senders.forEach(sender -> sender.startAfter(other));
+        if (senders.isEmpty() && !other.needs(this)) {
+            awaited.add(other);
+            builder.startingAfter(other.settings().name());
+        }
+    }
+
+    private boolean needs(StagePlan<?, ?> other) {
+        return equals(other)
+                || Stream.concat(senders.stream(), awaited.stream()).anyMatch(stage -> stage.needs(other));
     }
 
     void add(Name name, Operator<K, ?> operator) {

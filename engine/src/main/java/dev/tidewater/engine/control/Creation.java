@@ -70,8 +70,15 @@ final class Creation {
         for (Stage<?, ?> stage : context.job().stages()) {
             String topic = topics.inputOf(stage);
             Log.TopicInfo info = found.apply(topic);
+            List<Integer> awaits = context.job().awaitedBy(stage).stream()
+                    .map(context.job().stages()::indexOf)
+                    .toList();
             inputs.add(new Layout.Input(
-                    stage.name(), topic, info.partitions(), stage.onTimer() != null, InputState.of(info.id())));
+                    stage.name(),
+                    topic,
+                    info.partitions(),
+                    stage.onTimer() != null,
+                    InputState.of(info.id()).withAwaits(awaits)));
         }
         List<Layout.Topic> outputs = topics.outputsOf(context.job()).stream()
                 .map(topic -> new Layout.Topic(topic, found.apply(topic).partitions()))

@@ -75,6 +75,7 @@ final class Leader implements Exchange.Handler {
     private final DurableReplies replies;
     private final SavepointTaker savepoints;
     private final Remedies remedies;
+    private final TableWaits tableWaits;
 
     private Leader(LeaderContext unguarded, JobId id, Scaling scaling, long generation) {
         this.id = id;
@@ -106,6 +107,7 @@ final class Leader implements Exchange.Handler {
                 hungCalls,
                 new StoreAcceptor(guard, markers),
                 journalReplacer);
+        this.tableWaits = new TableWaits(context, roster);
         this.overview = new Overview(context, roster, admissions, closingTerms, stuck, planning);
         this.replies = new DurableReplies(context, overview);
         overview.alsoReport(savepoints::problems);
@@ -304,6 +306,7 @@ final class Leader implements Exchange.Handler {
         replies.tick();
         closingTerms.tick();
         remedies.tick();
+        tableWaits.tick();
         reconcile();
         context.ports().loop().schedule(context.settings().tickInterval(), this::tick);
     }

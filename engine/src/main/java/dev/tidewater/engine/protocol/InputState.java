@@ -15,15 +15,17 @@ import java.util.List;
  * @param resets oldest first; each partition's latest, and others for as long as an epoch from before one is remembered
  * @param backlogEnds where the partitions that had records ended when the job began to read this topic. What compaction has
  *     removed before there was never the job's to count
+ * @param awaits the stages, senders first, that must catch up before this one may process anything. There are none once they have
  */
 public record InputState(
         @Field(1) TopicId topicId,
         @Field(2) List<Position> unread,
         @Field(3) List<Integer> truncated,
         @Field(4) List<Reset> resets,
-        @Field(5) List<Position> backlogEnds) {
+        @Field(5) List<Position> backlogEnds,
+        @Field(47) List<Integer> awaits) {
     public InputState(TopicId topicId, List<Position> unread, List<Integer> truncated, List<Reset> resets) {
-        this(topicId, unread, truncated, resets, List.of());
+        this(topicId, unread, truncated, resets, List.of(), List.of());
     }
 
     /** An offset in one partition. */
@@ -68,11 +70,15 @@ public record InputState(
     }
 
     public InputState withUnread(List<Position> positions) {
-        return new InputState(topicId, List.copyOf(positions), truncated, resets, backlogEnds);
+        return new InputState(topicId, List.copyOf(positions), truncated, resets, backlogEnds, awaits);
     }
 
     public InputState withBacklogEnds(List<Position> positions) {
-        return new InputState(topicId, unread, truncated, resets, List.copyOf(positions));
+        return new InputState(topicId, unread, truncated, resets, List.copyOf(positions), awaits);
+    }
+
+    public InputState withAwaits(List<Integer> stages) {
+        return new InputState(topicId, unread, truncated, resets, backlogEnds, List.copyOf(stages));
     }
 
     public long backlogEndOf(int partition) {

@@ -117,6 +117,11 @@ public record Layout(
         return stage;
     }
 
+    /** Whether its stage may not process anything yet. */
+    public boolean awaitsTables(int partition) {
+        return !inputs.get(stageOf(partition)).state().awaits().isEmpty();
+    }
+
     public boolean hasTimers(int partition) {
         return inputs.get(stageOf(partition)).timers();
     }

@@ -32,6 +32,8 @@ public enum Wait {
     TURN("its turn on a busy worker; rebalance or rescale the job"),
     @Case(14)
     SERVICE("a service that the job calls to answer; check that system, and the service's timeout and limit"),
+    @Case(47)
+    TABLE("the table that it is joined with to be loaded; see how the table's stages are doing"),
     @Case(70)
     STOP("a new job to take over, since this one is being stopped, or has stopped, at a savepoint");
 

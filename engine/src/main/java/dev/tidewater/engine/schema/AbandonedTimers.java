@@ -64,7 +64,8 @@ public final class AbandonedTimers {
                 stage.function(),
                 new Filter<>(
                         onTimer, stage.states().stream().map(StateSpec::name).toList(), abandoned),
-                stage.onLate());
+                stage.onLate(),
+                stage.startsAfter());
     }
 
     /** The tags and the states of both kinds are named after their owner. */

@@ -15,6 +15,7 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.ValueSpec;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
@@ -84,7 +85,8 @@ final class StandIn {
                 stage.warmsUp(),
                 stage.function(),
                 stage.onTimer(),
-                stage.onLate());
+                stage.onLate(),
+                List.of());
     }
 
     private static void process(Long key, Long millis, Context context) {

@@ -14,6 +14,7 @@ import dev.tidewater.api.Ttl;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.flow.Aggregate;
 import dev.tidewater.api.flow.Flow;
+import dev.tidewater.api.flow.KeyedFlow;
 import dev.tidewater.codecs.JsonCodec;
 import dev.tidewater.engine.KnownBug;
 import dev.tidewater.testkit.Disruption;
@@ -52,7 +53,21 @@ class SilentMistakesTest {
         });
 
         List<String> results = rig.results();
-        KnownBug.expectFailure("K39", "k4999 no row", () -> assertThat(results).containsExactly("k4999 row"));
+        assertThat(results).containsExactly("k4999 row");
+    }
+
+    @Test
+    void twoTablesThatAreJoinedWithEachOtherDoNotWaitForEver() {
+        Rig rig = new Rig(Disruption.NONE, pipeline -> {
+            KeyedFlow<String, String> left = pipeline.from(plain("left")).byKey();
+            KeyedFlow<String, String> right = pipeline.from(plain("right")).byKey();
+            left.join("l", right.asTable(), (text, _) -> text).to(OUT);
+            right.join("r", left.asTable(), (text, _) -> text).to(OUT);
+        });
+
+        rig.harness.atOnce(() -> rig.send("left", "k", "one", 0).send("right", "k", "two", 0));
+
+        assertThat(rig.results()).containsExactlyInAnyOrder("k one", "k two");
     }
 
     @Test

@@ -65,6 +65,9 @@ public final class Assignments {
                     ControlEvent.StopChanged _,
                     ControlEvent.HangCleared _ -> changedForAll();
             case ControlEvent.SaveEnded _ when state.stop().isPresent() -> changedForAll();
+            case ControlEvent.InputChanged(int stage, InputState input)
+            when !input.awaits()
+                    .equals(state.layout().inputs().get(stage).state().awaits()) -> changedForAll();
             case ControlEvent.InputChanged(int stage, InputState input) ->
                 input.truncated()
                         .forEach(partition -> changed(Range.whole(state.layout().firstPartitionOf(stage) + partition)));

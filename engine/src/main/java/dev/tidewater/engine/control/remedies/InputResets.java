@@ -102,7 +102,8 @@ final class InputResets {
                         .filter(end -> resets.stream()
                                 .noneMatch(reset ->
                                         reset.partition() == end.partition() && reset.until() == Long.MAX_VALUE))
-                        .toList());
+                        .toList(),
+                before.awaits());
         context.decisions().decide(new ControlEvent.InputChanged(stage, after));
         planning.renew(
                 resets.stream()

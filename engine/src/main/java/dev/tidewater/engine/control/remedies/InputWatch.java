@@ -55,7 +55,12 @@ final class InputWatch {
                     .decide(new ControlEvent.InputChanged(
                             stage,
                             new InputState(
-                                    input.topicId(), input.unread(), truncated, input.resets(), input.backlogEnds())));
+                                    input.topicId(),
+                                    input.unread(),
+                                    truncated,
+                                    input.resets(),
+                                    input.backlogEnds(),
+                                    input.awaits())));
         }
     }
 

@@ -66,6 +66,7 @@ public final class Processor {
 
     private Checkpoint sealed;
     private Checkpoint counted;
+    private boolean mayProcess;
     private boolean stopped;
     private boolean leftOut;
     private long stopOffset;
@@ -102,7 +103,7 @@ public final class Processor {
 
     /** Returns whether it could go on at once. */
     boolean process(long deadlineNanos) {
-        if (input.isBlocked()) {
+        if (input.isBlocked() || awaitsTables()) {
             return false;
         }
         if (!input.isEmpty()) {
@@ -236,6 +237,9 @@ public final class Processor {
         if (blockage.isBlocked()) {
             return Optional.of(Wait.CALL);
         }
+        if (!input.isEmpty() && awaitsTables()) {
+            return Optional.of(Wait.TABLE);
+        }
         if (window.awaited() != null) {
             return Optional.of(window.awaited() instanceof Outcome.Asks ? Wait.SERVICE : Wait.STATE);
         }
@@ -244,6 +248,12 @@ public final class Processor {
             return Optional.of(timersFirst ? Wait.TIMERS : Wait.TURN);
         }
         return position() == counted.offset() ? input.waitsFor() : Optional.of(Wait.COMMIT);
+    }
+
+    private boolean awaitsTables() {
+        mayProcess = mayProcess
+                || !workshop.inputs().layout().awaitsTables(sealed.range().partition());
+        return !mayProcess;
     }
 
     private long nowMillis() {

@@ -1,0 +1,100 @@
+package dev.tidewater.verify.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.flow.Pipeline;
+import dev.tidewater.api.flow.Table;
+import dev.tidewater.engine.port.OutputRecords.Entry;
+import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.verify.sim.cluster.Cluster;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A stream is joined with a table that takes two stages to make. A result is 1 if it found its row. */
+class TableLoadTest extends StagedCounts {
+    private static final String ROWS = "rows";
+    private static final int KEYS = 3_000;
+
+    TableLoadTest() {
+        super(joining());
+    }
+
+    @Test
+    void aBacklogIsJoinedWithAllRowsThatWereThereBeforeTheJob() {
+        fillBothTopics();
+
+        startOneWorker();
+
+        assertThat(counts()).hasSize(KEYS).containsOnly(1L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {ROWS, "latest", "joined"})
+    void theStreamWaitsThroughAnOutageAMoveAndRestartsAndSaysWhy(String stage) {
+        String topic = cluster.job().stages().stream()
+                .filter(it -> it.name().equals(stage))
+                .map(Cluster.TOPICS::inputOf)
+                .findAny()
+                .orElseThrow();
+        fillBothTopics();
+        cluster.controllers().forEach(cluster::boot);
+        cluster.ensureWorkers(2);
+        operator.watch();
+        pass(15);
+        Runnable mend = cluster.kafka().takeOffline(topic);
+        operator.client().command(new Command.Rescale(1), _ -> {});
+        pass(20);
+        assertThat(problems()).anyMatch(problem -> problem.contains("table"));
+
+        operator.client().command(new Command.Rescale(2), _ -> {});
+        pass(5);
+        restart(cluster.machines());
+        pass(20);
+        assertThat(counts()).isEmpty();
+
+        mend.run();
+        pass(60);
+        assertThat(counts()).hasSize(KEYS).containsOnly(1L);
+        assertThat(problems()).isEmpty();
+    }
+
+    @Test
+    void theStreamWaitsOnlyOnce() {
+        fillBothTopics();
+        startOneWorker();
+
+        var _ = cluster.kafka().takeOffline(ROWS);
+        restart(cluster.machines());
+        send("k0", "order");
+        pass(30);
+
+        assertThat(counts()).hasSize(KEYS + 1);
+    }
+
+    private void fillBothTopics() {
+        for (int i = 0; i < KEYS; i++) {
+            Entry row = new Entry(Codecs.STRING.encode("k" + i), Codecs.STRING.encode("row of k" + i), List.of());
+            only(ROWS).produce(List.of(row), world.timeline().wallMillis(), 0);
+        }
+        IntStream.range(0, KEYS).forEach(i -> send("k" + (KEYS - 1 - i), "order"));
+    }
+
+    private static Job joining() {
+        Pipeline pipeline = new Pipeline();
+        Table<String, String> table = pipeline.from(Job.reading(ROWS, Codecs.STRING, Codecs.STRING))
+                .keyBy(row -> row.substring("row of ".length()), Codecs.STRING, Codecs.STRING)
+                .reduce("latest", (_, newer) -> newer)
+                .byKey()
+                .asTable();
+        pipeline.from(Job.reading(INPUT, Codecs.STRING, Codecs.STRING))
+                .byKey()
+                .join("joined", table, (_, row) -> row.isPresent() ? 1L : 0L)
+                .to(COUNTS);
+        return pipeline.job();
+    }
+}
