@@ -1,6 +1,6 @@
 # A2. A record that was rejected still moved the watermark
 
-**Open.** Rank 1, wrong answer. A record that the job's function rejects still moves the watermark if its time is at most a minute ahead of its Kafka timestamp, so one record of today makes the rest of a backfill late. Check times in the function that you give to `EventTime.of`, where a `BadRecordException` moves nothing.
+**Open.** Rank 1, wrong answer. A record that the job's function rejects only after it has looked at state, timers or a service still moves the watermark, so one such record of today makes the rest of a backfill late. Check times before you use the context, or in the function that you give to `EventTime.of`.
 
 ## How it showed
 One record had its time in microseconds. It had no key, or the job's own check threw, so it went to the dead letters. The open window closed at once with a count of 1
@@ -19,8 +19,12 @@ nothing, whatever the function says.
 
 It costs a hash and a decoding of the key for each record and range, and with `EventTime.ofRecords` also a decoding of the value.
 
-It does not cover a record that the function rejects although its time is believable, which is up to a minute ahead of its Kafka timestamp. That moves the watermark as it would if
-it were accepted. In a backfill, a record with today's time is such a one. A job can check for it in its timestamp function, which every range runs.
+Most checks need no state, though, and any range can make those. So a record that would move the watermark on by over a minute, or give it its first value, is first run through the function by every range that reads it
+(`DryCall`). That run ends where the function turns to state, timers or a service, and nothing of it is kept. If the function has called the record bad by then, it moves nothing. This too follows from the log alone.
+It costs such a record one more call for each range of its partition, on workers that may not own its key. `allowingFutureTimes()` turns it off.
+
+It does not cover a record that moves the watermark by a minute or less, or one that is rejected only after the function has used its context. Those move the watermark as they would if they were accepted.
+A job can check for either in its timestamp function, which every range runs for every record.
 
 ## Test
 `WrongTimesTest.aRecordWithAMissingOrUndecodableKeyMovesNoWatermark`, `aValueThatCannotBeDecodedMovesNoWatermarkThatGoesByKafkasTimestamps` and
@@ -28,7 +32,8 @@ it were accepted. In a backfill, a record with today's time is such a one. A job
 On real processes, both first reproductions now give a count of 5, one dead letter and no late event.
 
 ## Attacked
-The cases above hold. What is not covered is still the bug, so this page is open: `WrongTimesTest.aRecordOfTodayThatTheJobRejectsMakesNoEventOfABackfillLate` is expected to fail.
+A record of today that a filter rejected still made the rest of a backfill late. `WrongTimesTest.aRecordOfTodayThatTheJobRejectsMakesNoEventOfABackfillLate` and `aRejectedRecordOfTodayInTheMiddleOfABackfillClosesNoWindow`
+fail without the dry call. `aRecordOfTodayThatTheJobRejectsByItsKeysStateMakesNoEventOfABackfillLate` is what is left, and is expected to fail.
 
-No fix is possible while the log alone decides the watermark (PR32). The function's verdict needs its key's state, which one range has. If that range alone ignored the record, which events are late
-would depend on where the partition is cut. If every range waited for the verdict, each record would need a round trip between workers, and a blocked range would stop its neighbours.
+That part has no fix while the log alone decides the watermark (PR32). Such a verdict needs its key's state, which one range has. If that range alone ignored the record, which events are late
+would depend on where the partition is cut. If every range waited for the verdict, a blocked or moving range would stop its neighbours, and the verdict would have to be kept until the slowest had passed it.

@@ -124,6 +124,42 @@ class WrongTimesTest {
 
         assertThat(job.takeRejects("bad")).hasSize(1);
         int late = job.takeRejects("late").size();
+        assertThat(late).isZero();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aRejectedRecordOfTodayInTheMiddleOfABackfillClosesNoWindow(Disruption disruption) {
+        JobHarness job = counting(BY_FIELD, millis -> millis < NOW, disruption);
+
+        in(job).send("ann", NOW - DAY)
+                .send("eve", NOW)
+                .send("ann", NOW - DAY + 1)
+                .send("ann", NOW - 1);
+
+        assertThat(job.takeRejects("bad")).hasSize(1);
+        assertThat(job.takeRejects("late")).isEmpty();
+        assertThat(job.take(COUNTS)).containsExactly(entry("ann", 2L));
+    }
+
+    @Test
+    void aRecordOfTodayThatTheJobRejectsByItsKeysStateMakesNoEventOfABackfillLate() {
+        ValueSpec<Long> last = new ValueSpec<>("last", Codecs.LONG);
+        JobHarness job = JobHarness.start(() -> Job.reading("in", Codecs.STRING, Codecs.LONG)
+                .eventTime(BY_FIELD.lateTo("late"))
+                .deadLetters("bad")
+                .process((_, millis, context) -> {
+                    if (millis - context.state(last).orElse(millis) > DAY / 2) {
+                        throw new BadRecordException("it is too long after its key's last");
+                    }
+                    context.state(last).set(millis);
+                }));
+        job.advanceTo(NOW);
+
+        in(job).send("eve", NOW - DAY).send("eve", NOW).send("ann", NOW - DAY + 1);
+
+        assertThat(job.takeRejects("bad")).hasSize(1);
+        int late = job.takeRejects("late").size();
         KnownBug.expectFailure("A2", "but was: 1", () -> assertThat(late).isZero());
     }
 

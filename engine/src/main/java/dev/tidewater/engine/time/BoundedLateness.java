@@ -27,10 +27,17 @@ public final class BoundedLateness implements WatermarkRule {
     /** So many in a row are more likely the job's usual input than a slip of one clock. */
     private static final int MANY_DOUBTFUL = 10;
 
+    private static final long LEAP_MILLIS = EventTime.USUALLY_AHEAD_AT_MOST.toMillis();
+
     private final EventTime<?> time;
     private final long latenessMillis;
     private final Timestamps timestamps;
+    private final Timestamps acceptedTimestamps;
     private final FutureRecords future;
+
+    /** By the records alone, so without what idleness has added since the start. */
+    private long watermark = NONE;
+
     private long inheritedWatermark = NONE;
     private boolean quiet;
     private long quietSinceNanos;
@@ -38,16 +45,20 @@ public final class BoundedLateness implements WatermarkRule {
     private long interruptedNanos;
     private long doubtfulInARow;
 
-    public BoundedLateness(EventTime<?> time, Timestamps timestamps, FutureRecords future) {
+    /** @param acceptedTimestamps gives none for a record that the function is sure to reject. Only a leap is worth its cost */
+    public BoundedLateness(
+            EventTime<?> time, Timestamps timestamps, Timestamps acceptedTimestamps, FutureRecords future) {
         this.time = time;
         this.latenessMillis = time.lateness().toMillis();
         this.timestamps = timestamps;
+        this.acceptedTimestamps = acceptedTimestamps;
         this.future = future;
     }
 
     @Override
     public void onStart(Checkpoint checkpoint) {
-        inheritedWatermark = checkpoint.watermark();
+        watermark = checkpoint.watermark();
+        inheritedWatermark = watermark;
         future.inherit(checkpoint.futureRecords());
     }
 
@@ -69,10 +80,14 @@ public final class BoundedLateness implements WatermarkRule {
             doubtfulInARow++;
             return NONE;
         }
+        if (isLeap(millis)) {
+            millis = acceptedTimestamps.of(records, index);
+        }
         if (future.holds(records.offsets()[index], millis)) {
             return HOLD;
         }
         doubtfulInARow = millis == NONE ? doubtfulInARow : 0;
+        watermark = Math.max(watermark, behind(millis));
         return behind(millis);
     }
 
@@ -109,6 +124,11 @@ public final class BoundedLateness implements WatermarkRule {
         return Optional.of("event time waits, since the latest events are all more than a minute ahead of their Kafka"
                 + " records' timestamps. Mend the senders' clocks, or if such times are right, upgrade the job with"
                 + " allowingFutureTimes()");
+    }
+
+    private boolean isLeap(long millis) {
+        long next = behind(millis);
+        return next > watermark && !time.allowsFutureTimes() && (watermark == NONE || next - LEAP_MILLIS > watermark);
     }
 
     private long behind(long millis) {

@@ -61,6 +61,29 @@ public final class RecordTimes<K, V> implements BoundedLateness.Timestamps {
         }
     }
 
+    /** As {@link #of}, unless the function rejects the record whatever its key's state is. This costs a call of the function. */
+    @SuppressWarnings("NullAway") // As in a real call, only a stage that takes them is given no key or no value.
+    public long ofAccepted(Records records, int index) {
+        long millis = of(records, index);
+        if (millis == WatermarkRule.NONE) {
+            return millis;
+        }
+        int keyLength = records.keyLengths()[index];
+        int length = records.valueLengths()[index];
+        try {
+            K key = keyLength < 0
+                    ? null
+                    : stage.keyCodec().decode(records.data(), records.keyStarts()[index], keyLength);
+            V value = length < 0
+                    ? null
+                    : stage.valueCodec().decode(records.data(), records.valueStarts()[index], length);
+            return DryCall.rejects(stage.function(), key, value, millis) ? WatermarkRule.NONE : millis;
+        } catch (Throwable e) {
+            JobFailure.passOnIfFatal(e);
+            return WatermarkRule.NONE;
+        }
+    }
+
     private boolean isInPlace(Records records, int index) {
         if (stage.partitioner() == Partitioner.NONE) {
             return true;

@@ -128,9 +128,11 @@ public final class Stages {
         int partitions = layout.inputs().get(layout.stageOf(partition)).partitions();
         String skip = "tidewater skip-record --force --stage %s --topic %s --partition %d --offset"
                 .formatted(stage.name(), stage.input(), index);
+        RecordTimes<?, ?> times = new RecordTimes<>(stage, index, partitions);
         return new BoundedLateness(
                 time,
-                guard.apply(new RecordTimes<>(stage, index, partitions)),
+                guard.apply(times),
+                guard.apply(times::ofAccepted),
                 new FutureRecords(time, clock, commits, skip));
     }
 }

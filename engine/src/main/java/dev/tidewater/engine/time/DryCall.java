@@ -1,0 +1,87 @@
+package dev.tidewater.engine.time;
+
+import dev.tidewater.api.BadRecordException;
+import dev.tidewater.api.Context;
+import dev.tidewater.api.KeyedFunction;
+import dev.tidewater.api.ListSpec;
+import dev.tidewater.api.ListState;
+import dev.tidewater.api.MapSpec;
+import dev.tidewater.api.MapState;
+import dev.tidewater.api.Output;
+import dev.tidewater.api.Service;
+import dev.tidewater.api.Timers;
+import dev.tidewater.api.ValueSpec;
+import dev.tidewater.api.ValueState;
+import dev.tidewater.engine.port.JobFailure;
+
+/**
+ * Runs a job's function on a record as far as it gets with the record alone, and keeps nothing that it does. Any range comes to
+ * the same verdict in this way, whether it owns the key or not.
+ */
+final class DryCall implements Context {
+    /** An error, so that a job is unlikely to catch it. */
+    private static final class NeedsItsKey extends Error {
+        private static final long serialVersionUID = 1;
+
+        NeedsItsKey() {
+            super(null, null, false, false);
+        }
+    }
+
+    private final long timestampMillis;
+    private boolean stopped;
+
+    private DryCall(long timestampMillis) {
+        this.timestampMillis = timestampMillis;
+    }
+
+    /** Whether the function calls the record bad before it turns to any state, timer or service. */
+    static <K, V> boolean rejects(KeyedFunction<K, V> function, K key, V value, long timestampMillis) {
+        DryCall call = new DryCall(timestampMillis);
+        try {
+            function.process(key, value, call);
+            return false;
+        } catch (Throwable e) {
+            JobFailure.passOnIfFatal(e);
+            return e instanceof BadRecordException && !call.stopped;
+        }
+    }
+
+    @Override
+    public <K, V> void emit(Output<K, V> output, K key, V value) {}
+
+    @Override
+    public long timestampMillis() {
+        return timestampMillis;
+    }
+
+    @Override
+    public Timers timers() {
+        throw stop();
+    }
+
+    @Override
+    public <Q, A> A call(Service<Q, A> service, Q request) {
+        throw stop();
+    }
+
+    @Override
+    public <T> ValueState<T> state(ValueSpec<T> spec) {
+        throw stop();
+    }
+
+    @Override
+    public <K, V> MapState<K, V> state(MapSpec<K, V> spec) {
+        throw stop();
+    }
+
+    @Override
+    public <T> ListState<T> state(ListSpec<T> spec) {
+        throw stop();
+    }
+
+    private NeedsItsKey stop() {
+        stopped = true;
+        return new NeedsItsKey();
+    }
+}
