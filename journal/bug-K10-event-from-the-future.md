@@ -1,6 +1,6 @@
 # K10. One event from the future made its partition late for good
 
-**Open.** Rank 1, wrong answer. A record whose Kafka timestamp is from the future is believed if its range first reads it when that time is near or past, as in a backlog, and the events that were sent in between are then late. Set `message.timestamp.type=LogAppendTime` on inputs whose senders' clocks may be wrong.
+**Open.** Rank 1, wrong answer. A new job's input refuses records that are stamped in the future, but one that a topic took before it had that limit, or in a job that began without it, is believed if it is first read in a backlog, and the events that were sent in between are then late. Set `message.timestamp.after.max.ms=120000` or `message.timestamp.type=LogAppendTime` on every input with event time.
 
 ## How it showed
 After one event of the year 2100, all 220 events of 20 other keys went to the late topic, no window came, and the job was healthy.
@@ -9,7 +9,7 @@ After one event of the year 2100, all 220 events of 20 other keys went to the la
 The watermark believed any timestamp unless the job said `aheadAtMost`, and nothing lowers a watermark.
 
 ## Fix
-There are two guards, and `EventTime.allowingFutureTimes()` turns both off.
+There are three guards, and `EventTime.allowingFutureTimes()` turns them all off.
 
 **The log exposes most wrong times.** An event that is more than a minute ahead of its Kafka record's timestamp moves no watermark. It is still processed. Making
 `aheadAtMost` the default would have sent every event of a job that goes by deadlines to the dead letters. As it is, that job loses nothing: its timers wait, and after
@@ -22,19 +22,23 @@ the `skip-record` command. The owner goes on waiting when the record's time has 
 So do later owners. The range commits the record's offset and time, and its checkpoint keeps them through splits, joins, resets, savepoints and exports, until its offset has passed the record.
 Both must match, so another record that takes the offset after a reset is not held. Checkpoints and the journal's sections each have one more field, which an older build skips.
 
+**In a backlog, only the broker could have told.** It alone sees when a record arrives. So an input with event time that Tidewater creates gets `message.timestamp.after.max.ms=120000`, and a new job refuses to start
+on one that has neither such a limit nor `LogAppendTime` (`StampLimits`). The sender of such a record then gets an error, and nothing was acknowledged. That costs a new job on an existing topic one change of its settings.
+A job that exists, or that starts from a savepoint, goes on, and its controller's log warns. So does one that may not read the topic's settings, with no warning.
+
 A clock before the year 2000 is taken for a test's, and judges nothing. The test kit's starts at 0.
 
 It costs a changed default, and availability: a sender whose records are stamped in the future stops its partition until each is skipped. `LogAppendTime` on the input prevents that.
 A restart no longer ends the wait. So the wait becomes final only if the record is still ahead two commits later, since after a pause both clocks can be behind until a commit tells the brokers' time
 (`aSoundRecordThatIsReadWhileBothClocksAreBehindIsNotHeldForGood`).
 
-It does not cover a time within the limit, which `aheadAtMost` can narrow, or a record with a wrong Kafka timestamp that its range first reads when that time is near or past.
+It does not cover a time within the limit, which `aheadAtMost` can narrow, or a record with a wrong Kafka timestamp that got into the topic all the same, and that its range first reads when that time is near or past.
 That includes a range whose owner died before it could commit the wait, one that was behind the others of its partition, and a job that goes on in another topic.
 None of these can put the watermark more than two minutes in the future. A watermark that an earlier build put there stays there.
 
 ## Test
 `WrongTimesTest.anEventFromTheFutureMakesNoOtherLateAndCountsWhenItsTimeComes`, `anEventFromTheFutureExpiresNoState` and `aJobWhoseTimesAllLieAheadIsToldWhyItsWindowsStayOpen`, and
-`TimeUnderFaultsTest.aRecordWhoseKafkaTimestampIsFromTheFutureTooWaitsForAnOperator`. All fail without the fix. On real processes the first reproduction now has no late event and all 200 windows.
+`TimeUnderFaultsTest.aRecordWhoseKafkaTimestampIsFromTheFutureTooWaitsForAnOperator`. `ChangingInputIT.aNewJobsInputTakesNoRecordThatIsStampedInTheFuture` has the limit on the topic. All fail without the fix. On real processes the first reproduction now has no late event and all 200 windows.
 
 ## Attacked
 Events up to an hour ahead were sent among crashes, moves and clocks that were up to two hours wrong. No sound event was late or held (`TimeUnderFaultsTest.amongCrashesMovesAndWrongClocksNoSoundEventIsLateOrHeld`).
@@ -43,7 +47,7 @@ The wait before a record with a wrong Kafka timestamp did not outlast its owner 
 Checkpoints now keep it. `aRecordFromTheFutureMakesNoEventLateThoughItIsReadOnlyWhenItsTimeHasCome`, `theWaitBeforeARecordFromTheFutureOutlastsMovesUntilItIsSkippedOrAllowed` and
 `theWaitBeforeARecordFromTheFutureGoesOnInAJobFromASavepoint` fail without that.
 
-## Why a backlog cannot be mended
+## Why a reader cannot mend a backlog
 Take two runs of a job that allows two seconds of lateness. In both, no worker runs from 12:00 to 12:05.
 
 | | first run | second run |
@@ -53,6 +57,7 @@ Take two runs of a job that allows two seconds of lateness. In both, no worker r
 | the right answer for offset 1 | it counts | it is late |
 
 With `CreateTime`, a record does not say when it arrived. At 12:05 the two logs are the same byte for byte, and so are the clocks, so any rule does the same in both. To count offset 1 breaks the bound on lateness
-in the second run. To wait for an operator stops a sound job at every such late event, and needs a look at records that may not have been written yet. Only a witness of the arrival can tell them apart, and `LogAppendTime` is one.
+in the second run. To wait for an operator stops a sound job at every such late event, and needs a look at records that may not have been written yet. Only a witness of the arrival can tell them apart, and the broker is one.
+A rule that believes a leap only once later records have confirmed it would follow from the log alone. But it would keep every window of a sparse topic open for one more record, and a wrong clock that sends two records would pass it.
 
 `anEventThatIsDeliveredLongAfterASoundOneIsLateInABacklog` is the second run. `aRecordFromTheFutureMakesNoEventLateInABacklog` is the first, and is expected to fail.

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A watermark never goes back, so a time that cannot be right must not move it. An event whose time is more than
  * {@link #USUALLY_AHEAD_AT_MOST} ahead of its Kafka record's timestamp is processed, but moves no watermark. If the Kafka
- * record is from the future too, its partition waits for an operator. {@link #allowingFutureTimes} turns both off.
+ * record is from the future too, its partition waits for an operator, and a new job's topic must be set to
+ * refuse such records. {@link #allowingFutureTimes} turns all this off.
  *
  * @param timestamp reads an event's time in milliseconds; if null, or for a tombstone, it is the Kafka record's
  * @param lateness how far an event may be behind the newest of its partition and still be on time
@@ -86,6 +87,11 @@ public record EventTime<V>(
      */
     public EventTime<V> allowingFutureTimes() {
         return new EventTime<>(timestamp, lateness, null, idleTimeout, lateTopic, true);
+    }
+
+    /** How far a Kafka record's timestamp may be ahead of the time of day, unless future times are allowed. */
+    public Duration recordsAheadAtMost() {
+        return (mostAhead == null ? USUALLY_AHEAD_AT_MOST : mostAhead).plus(USUALLY_AHEAD_AT_MOST);
     }
 
     /** Whether an event that {@link #millisOf} accepted is too far ahead of its Kafka record to move a watermark. */

@@ -2,6 +2,7 @@ package dev.tidewater.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.tidewater.api.JobProvider;
@@ -27,6 +28,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InvalidTimestampException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -297,6 +299,32 @@ class ChangingInputIT {
             producer.abortTransaction();
         }
         assertThat(Run.tidewater(copy).succeeds()).contains("Copied " + 3 * KEYS + " records");
+    }
+
+    @Test
+    @Order(6)
+    void aNewJobsInputTakesNoRecordThatIsStampedInTheFuture() throws Exception {
+        create("lax", 1);
+        List<String> options = List.of(
+                "--jar=" + jar,
+                "--bootstrap=" + kafka.bootstrap(),
+                "--workers=1",
+                "--worker-heap=256m",
+                "--name=timed");
+        try (TestCluster refused = new TestCluster(directory.resolve("lax"))) {
+            Run run = refused.upCold((Object[]) with(options, "--param=input=lax"));
+            assertThat(run.exitCode()).isNotZero();
+            assertThat(run.output()).contains("topic lax", "message.timestamp.after.max.ms=120000");
+        }
+
+        try (TestCluster timed = new TestCluster(directory.resolve("strict"));
+                var producer = kafka.producer()) {
+            timed.upCold((Object[]) with(options, "--param=input=strict")).succeeds();
+            long millis = System.currentTimeMillis() + 30 * 60_000;
+            var sent =
+                    producer.send(new ProducerRecord<>("strict", 0, millis, "k".getBytes(UTF_8), "1".getBytes(UTF_8)));
+            assertThatThrownBy(sent::get).hasCauseInstanceOf(InvalidTimestampException.class);
+        }
     }
 
     private static String[] with(List<String> options, String... first) {

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
@@ -24,10 +25,12 @@ import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.AuthorizationException;
@@ -90,14 +93,26 @@ public final class KafkaTopics implements AutoCloseable {
         createMissing(topics, jobTopics, List.of(), partitions, OptionalInt.empty());
     }
 
+    /** For a job with no event time. */
+    public void createMissing(
+            Topics topics, List<String> jobTopics, List<String> written, int partitions, OptionalInt askedReplicas) {
+        createMissing(topics, jobTopics, written, Map.of(), partitions, askedReplicas);
+    }
+
     /**
      * Creates whichever topics do not exist, the job's with this many partitions, and then checks them all.
      *
      * @param written those of the job's topics that are to refuse old timestamps. An input must take a backfill
+     * @param timed those that are to refuse timestamps which are further ahead than this
      * @param askedReplicas the operator's choice, if there is one
      */
     public void createMissing(
-            Topics topics, List<String> jobTopics, List<String> written, int partitions, OptionalInt askedReplicas) {
+            Topics topics,
+            List<String> jobTopics,
+            List<String> written,
+            Map<String, Duration> timed,
+            int partitions,
+            OptionalInt askedReplicas) {
         Map<String, Integer> missing = new LinkedHashMap<>();
         missing.put(topics.control(), 1);
         missing.put(topics.journal(), FIRST_JOURNAL_PARTITIONS);
@@ -110,17 +125,24 @@ public final class KafkaTopics implements AutoCloseable {
                     topics,
                     missing,
                     written,
+                    timed,
                     askedReplicas.orElseGet(() -> isMeantToBeAlone() ? 1 : TopicSettings.SAFE_REPLICAS));
             existing.addAll(missing.keySet());
         }
         requirePresent(topics, jobTopics);
     }
 
-    private void create(Topics topics, Map<String, Integer> partitions, List<String> written, int replicas) {
+    private void create(
+            Topics topics,
+            Map<String, Integer> partitions,
+            List<String> written,
+            Map<String, Duration> timed,
+            int replicas) {
         List<NewTopic> wanted = new ArrayList<>();
         partitions.forEach((name, count) -> {
             Map<String, String> settings = new HashMap<>(TopicSettings.forNewTopic(topics.useOf(name), replicas));
             settings.putAll(written.contains(name) ? OutputGuards.FOR_NEW_TOPIC : Map.of());
+            Optional.ofNullable(timed.get(name)).map(StampLimits::forNewTopic).ifPresent(settings::putAll);
             wanted.add(new NewTopic(name, count, (short) replicas).configs(settings));
         });
         admin.createTopics(wanted).values().forEach((name, created) -> {
@@ -158,15 +180,45 @@ public final class KafkaTopics implements AutoCloseable {
                 .mapToInt(partition -> partition.replicas().size())
                 .min()
                 .orElse(1);
+        List<String> corrections = TopicSettings.corrections(use, settingsOf(name), replicas);
+        if (!corrections.isEmpty()) {
+            throw new KafkaSetupException("The job cannot start: " + Topics.unsafe(name, corrections));
+        }
+    }
+
+    /** What must be done about each of these topics that takes timestamps further ahead, if this client may read its settings. */
+    public List<String> checkStamps(Map<String, Duration> timed) {
+        List<String> objections = new ArrayList<>();
+        timed.forEach((name, mostAhead) -> {
+            try {
+                StampLimits.objection(name, settingsOf(name), mostAhead).ifPresent(objections::add);
+            } catch (KafkaSetupException e) {
+                if (!(e.getCause() instanceof AuthorizationException)) {
+                    throw e;
+                }
+            }
+        });
+        return objections;
+    }
+
+    /** Whether no controller has ever written to the job's control log. */
+    public boolean isNew(Topics topics) {
+        TopicPartition log = new TopicPartition(topics.control(), 0);
+        return awaitTopic(
+                                topics.control(),
+                                () -> admin.listOffsets(Map.of(log, OffsetSpec.latest()))
+                                        .partitionResult(log))
+                        .offset()
+                == 0;
+    }
+
+    private Map<String, String> settingsOf(String name) {
         ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, name);
         Config config = awaitTopic(
                 name, () -> admin.describeConfigs(List.of(resource)).all().thenApply(all -> all.get(resource)));
         Map<String, String> settings = new HashMap<>();
         config.entries().forEach(entry -> settings.put(entry.name(), entry.value()));
-        List<String> corrections = TopicSettings.corrections(use, settings, replicas);
-        if (!corrections.isEmpty()) {
-            throw new KafkaSetupException("The job cannot start: " + Topics.unsafe(name, corrections));
-        }
+        return settings;
     }
 
     public String clusterId() {

@@ -4,7 +4,6 @@ import dev.tidewater.api.EventTime;
 import dev.tidewater.engine.checkpoint.FutureRecord;
 import java.time.Instant;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 
@@ -44,9 +43,7 @@ public final class FutureRecords {
      */
     public FutureRecords(EventTime<?> time, JobClock clock, LongSupplier commits, String remedy) {
         this.allowed = time.allowsFutureTimes();
-        this.mostAheadMillis = Objects.requireNonNullElse(time.mostAhead(), EventTime.USUALLY_AHEAD_AT_MOST)
-                .plus(EventTime.USUALLY_AHEAD_AT_MOST)
-                .toMillis();
+        this.mostAheadMillis = time.recordsAheadAtMost().toMillis();
         this.clock = clock;
         this.commits = commits;
         this.remedy = remedy;
