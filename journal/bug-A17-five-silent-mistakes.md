@@ -1,6 +1,6 @@
 # A17. Five smaller ways to a wrong result with no error
 
-**Open.** Rank 2, wrong answer. Branches of a flow share one mutable record, a JSON key with a `Set` can split in two, `JsonCodec` accepts a quoted `"NaN"`, and a shortened time to live in event time keeps a key's old end. Use immutable records and a `SortedSet`, check for NaN in the record's constructor, and give the state a new name to shorten its life at once.
+**Open.** Rank 2, wrong answer. After an upgrade shortens a time to live in event time, a key that is written again keeps its old end until a later write passes it. Give the state a new name to shorten its life at once.
 
 ## How it showed
 All five were shown in the test kit, or with a codec alone.
@@ -14,16 +14,20 @@ All five were shown in the test kit, or with a codec alone.
 
 ## Fix
 These are fixed:
+- **1.** After a `map` the values have no codec, so nothing can copy them. `Branches` takes a `Fingerprint` of the value instead, and the call fails before a branch gets a value that another has changed. Like any failure, that blocks the range
+  until the job is mended, or makes a dead letter if the stage says so. It costs a walk over the value for each branch. It does not see a change beyond a value's first 4,096 parts, or one that a class's own `hashCode` ignores,
+  and it takes a field that caches something for a change, unless that is `transient` or its class has a `hashCode`.
 - **2.** `Codecs.STRING` throws `BadRecordException` for such a string. That costs a look at the bytes of each string. A job that cuts strings in the middle of a pair now gets dead letters, or blocks, where it wrote `?`.
-- **4, in part.** A number that is too large for its type is a bad record. That costs a wrapper around the parser.
+- **3.** `JsonCodec` writes a set in the order of its elements' JSON, unless it is declared as a `SortedSet`, an `EnumSet` or a `LinkedHashSet`. That costs writing each element twice. Stored keys would be orphaned, so such a codec has another
+  `keyFormat()`, and code that meets keys of an earlier release is refused until it says `withUnsortedSets()`. A set in a field of the type `Object` is not found.
+- **4.** A number that is too large for its type is a bad record. That costs a wrapper around the parser. So is a quoted `"NaN"` or `"Infinity"` in an input, which the engine now reads with `Codec.decodeInput`.
+  State may still hold those values, since a sound job's minimum can begin at infinity. A mapper with `ALLOW_NON_NUMERIC_NUMBERS` takes them in inputs too.
 - **5, in processing time.** A write sets the end anew. What has expired may still be deleted only at its old end.
 
-These are not, and no code was tried:
-- **1.** After a `map` the values have no codec, so nothing can copy them. The guide now has the rule.
-- **3.** Sorting would change the bytes of stored keys, and orphan their state. It needs a new format that old state does not take.
-- **4, for `"NaN"` and `"Infinity"`.** That is how the codec itself writes those values, and it cannot tell state from input. To refuse them would block a sound job whose stored minimum begins at infinity.
-- **5, in event time.** A cell holds its end, but not the time of its write. An end from a longer lifetime looks just like one from a later event.
+This is not:
+- **5, in event time.** A cell holds its end, but not the time of its write. An end from a longer lifetime looks just like one from a later event. The watermark bounds the time of earlier writes only in a first stage,
+  and not after its partitions have changed, so a limit by the watermark could end a life too soon, which is worse. The direction is a cell that also has its lifetime, under a new format.
 
 ## Test
-`SilentMistakesTest` has four tests for what is open, which are expected to fail. Its `aKeyWithHalfASurrogatePairIsNotCountedWithAnother` and `aShortenedTimeToLiveHoldsForWhatIsWrittenAgain`,
-and `FittingNumbersTest`, fail without the fixes.
+`SilentMistakesTest.aShortenedTimeToLiveInEventTimeHoldsForWhatIsWrittenAgain` is expected to fail. Its `noBranchGetsARecordThatAnotherHasChanged`, `aKeyWithHalfASurrogatePairIsNotCountedWithAnother`, `equalSetsAreOneKeyInJson`,
+`aQuotedNanInAnInputIsABadRecord` and `aShortenedTimeToLiveHoldsForWhatIsWrittenAgain`, and `FittingNumbersTest`, fail without the fixes.

@@ -17,6 +17,11 @@ public interface Codec<T> {
      */
     T decode(byte[] bytes, int offset, int length);
 
+    /** As {@link #decode}, for a record of a topic that others write. It may refuse what only a job's own state has reason to hold. */
+    default T decodeInput(byte[] bytes, int offset, int length) {
+        return decode(bytes, offset, length);
+    }
+
     /**
      * Names the layout of the bytes that it writes, with a version, as in {@code meter/2}. An upgrade is refused unless the
      * new codec reads every format that its state has been written in. The empty name is not checked.

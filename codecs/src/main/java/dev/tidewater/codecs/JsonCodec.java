@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -12,6 +13,7 @@ import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.exc.InvalidDefinitionException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.util.TokenBuffer;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Codec;
 import java.io.IOException;
@@ -24,24 +26,32 @@ public final class JsonCodec<T> implements Codec<T> {
     private final ObjectReader reader;
     private final ObjectWriter writer;
     private final ObjectMapper mapper;
+    private final boolean sortsSets;
 
-    private JsonCodec(Class<T> type, ObjectMapper mapper) {
+    private JsonCodec(Class<T> type, ObjectMapper mapper, boolean sortsSets) {
         this.type = type;
         this.mapper = mapper;
         this.reader = mapper.readerFor(type);
-        this.writer = mapper.writerFor(type);
+        this.sortsSets = sortsSets;
+        this.writer = (sortsSets ? JsonSets.sortedIn(mapper) : mapper).writerFor(type);
     }
 
     /**
      * Unknown fields are ignored, and a missing field is null. A record is bad if a primitive field is missing, a field
      * is repeated, a number is quoted, would be rounded or is too large for its type, text follows the value, or the type's constructor throws.
+     * A {@code Set} is written in the order of its elements' JSON, unless its declared type has an order of its own.
      */
     public static <T> JsonCodec<T> of(Class<T> type) {
         return of(type, STRICT);
     }
 
     public static <T> JsonCodec<T> of(Class<T> type, ObjectMapper mapper) {
-        return new JsonCodec<>(type, mapper);
+        return new JsonCodec<>(type, mapper, JsonFields.hasUnorderedSet(type, mapper));
+    }
+
+    /** Writes sets as they iterate, as release 0.1 did, for keys that it has stored. Equal sets can then be different keys. */
+    public JsonCodec<T> withUnsortedSets() {
+        return new JsonCodec<>(type, mapper, false);
     }
 
     /** The settings of {@link #of(Class)}, to add to: a module for {@code java.time}, say. */
@@ -62,6 +72,11 @@ public final class JsonCodec<T> implements Codec<T> {
     @Override
     public String format() {
         return "json";
+    }
+
+    @Override
+    public String keyFormat() {
+        return sortsSets ? format() + "/sorted-sets" : format();
     }
 
     @Override
@@ -89,9 +104,23 @@ public final class JsonCodec<T> implements Codec<T> {
 
     @Override
     public T decode(byte[] bytes, int offset, int length) {
+        return decode(bytes, offset, length, false);
+    }
+
+    /** Refuses a quoted {@code "NaN"} or {@code "Infinity"} for a number, unless the mapper has {@code ALLOW_NON_NUMERIC_NUMBERS}. */
+    @Override
+    public T decodeInput(byte[] bytes, int offset, int length) {
+        return decode(
+                bytes, offset, length, !mapper.isEnabled(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS.mappedFeature()));
+    }
+
+    private T decode(byte[] bytes, int offset, int length, boolean onlyFinite) {
         T value;
         try (FittingNumbers parser = new FittingNumbers(reader.createParser(bytes, offset, length))) {
             value = reader.readValue(parser);
+            if (onlyFinite && parser.sawNotFinite() && holdsNotFinite(value)) {
+                throw bad("a number is NaN or infinite");
+            }
         } catch (InvalidDefinitionException e) {
             // The fault is the job's, and would send every record to the dead letters.
             throw new IllegalStateException("Jackson cannot build a " + type.getName(), e);
@@ -104,6 +133,23 @@ public final class JsonCodec<T> implements Codec<T> {
             throw bad("it is null");
         }
         return value;
+    }
+
+    /** The text that was seen may have been meant as text. */
+    private boolean holdsNotFinite(T value) {
+        try (TokenBuffer tokens = new TokenBuffer(mapper, false)) {
+            writer.writeValue(tokens, value);
+            JsonParser parser = tokens.asParser();
+            while (parser.nextToken() != null) {
+                if (parser.isNaN()) {
+                    return true;
+                }
+            }
+            return false;
+        } catch (IOException e) {
+            // A type that is only read need not be writable.
+            return false;
+        }
     }
 
     /** It builds no value, since a type that is only published need not be readable. */

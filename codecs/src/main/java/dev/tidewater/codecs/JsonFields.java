@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** Asks Jackson how it writes one type, so that annotations and the mapper's settings count. */
@@ -32,6 +33,15 @@ final class JsonFields extends JsonFormatVisitorWrapper.Base {
 
     static String describe(Class<?> type, ObjectMapper mapper) {
         return Shape.describe(mapper.constructType(type), each -> shapeOf(each, mapper));
+    }
+
+    static boolean hasUnorderedSet(Class<?> type, ObjectMapper mapper) {
+        AtomicBoolean found = new AtomicBoolean();
+        String unused = Shape.describe(mapper.constructType(type), each -> {
+            found.compareAndSet(false, JsonSets.isUnordered(each));
+            return shapeOf(each, mapper);
+        });
+        return found.get();
     }
 
     private static Shape<JavaType> shapeOf(JavaType type, ObjectMapper mapper) {

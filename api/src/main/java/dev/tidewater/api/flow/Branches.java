@@ -14,7 +14,13 @@ final class Branches<K, V> implements Sink<K, V> {
 
     @Override
     public void accept(K key, V value, Context context) {
+        int before = sinks.size() > 1 ? Fingerprint.of(value) : 0;
         for (int i = 0; i < sinks.size(); i++) {
+            if (i > 0 && Fingerprint.of(value) != before) {
+                throw new IllegalStateException(
+                        "one branch of a flow has changed a " + value.getClass().getName()
+                                + " that its other branches get too; have that branch make a new object instead");
+            }
             sinks.get(i).accept(key, value, context);
         }
     }

@@ -53,7 +53,7 @@ public final class RecordTimes<K, V> implements BoundedLateness.Timestamps {
                 return recordMillis;
             }
             return time.millisOf(
-                    stage.valueCodec().decode(records.data(), records.valueStarts()[index], length), recordMillis);
+                    stage.valueCodec().decodeInput(records.data(), records.valueStarts()[index], length), recordMillis);
         } catch (Throwable e) {
             JobFailure.passOnIfFatal(e);
             // The range that owns the record meets the same error, and rejects it or holds at it.
@@ -76,7 +76,7 @@ public final class RecordTimes<K, V> implements BoundedLateness.Timestamps {
                     : stage.keyCodec().decode(records.data(), records.keyStarts()[index], keyLength);
             V value = length < 0
                     ? null
-                    : stage.valueCodec().decode(records.data(), records.valueStarts()[index], length);
+                    : stage.valueCodec().decodeInput(records.data(), records.valueStarts()[index], length);
             return DryCall.rejects(stage.function(), key, value, millis) ? WatermarkRule.NONE : millis;
         } catch (Throwable e) {
             JobFailure.passOnIfFatal(e);

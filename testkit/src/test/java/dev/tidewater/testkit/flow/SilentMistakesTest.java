@@ -2,6 +2,7 @@ package dev.tidewater.testkit.flow;
 
 import static dev.tidewater.testkit.flow.Rig.OUT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
@@ -20,11 +21,14 @@ import dev.tidewater.engine.KnownBug;
 import dev.tidewater.testkit.Disruption;
 import dev.tidewater.testkit.Input;
 import dev.tidewater.testkit.JobHarness;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -33,7 +37,18 @@ import org.junit.jupiter.api.Test;
 class SilentMistakesTest {
     record Tags(Set<String> names) {}
 
+    record SortedTags(SortedSet<String> names) {}
+
+    @SuppressWarnings("NonApiType") // The declared type is what is tested.
+    record Nested(List<Set<Tags>> all, LinkedHashSet<String> recent, SortedSet<String> down) {}
+
     record Price(double euros) {}
+
+    record Reading(String name, Float one, double[] many) {}
+
+    static final class Bill {
+        long net = 100;
+    }
 
     private static final ValueSpec<String> VALUE = new ValueSpec<>("value", Codecs.STRING);
     private static final MapSpec<String, String> MAP = new MapSpec<>("map", Codecs.STRING, Codecs.STRING);
@@ -92,7 +107,26 @@ class SilentMistakesTest {
         byte[] one = codec.encode(new Tags(new LinkedHashSet<>(List.of("a", "b"))));
         byte[] other = codec.encode(new Tags(new LinkedHashSet<>(List.of("b", "a"))));
 
-        KnownBug.expectFailure("A17", "but was", () -> assertThat(one).isEqualTo(other));
+        assertThat(one).isEqualTo(other);
+    }
+
+    @Test
+    void onlyACodecThatSortsSetsHasAnotherFormatForKeys() {
+        assertThat(JsonCodec.of(Tags.class).keyFormat()).isNotEqualTo("json");
+        assertThat(JsonCodec.of(Tags.class).withUnsortedSets().keyFormat()).isEqualTo("json");
+        assertThat(JsonCodec.of(SortedTags.class).keyFormat()).isEqualTo("json");
+    }
+
+    @Test
+    void setsAreSortedAtAnyDepthUnlessTheirTypeHasAnOrder() {
+        LinkedHashSet<String> backwards = new LinkedHashSet<>(List.of("b", "a"));
+        Set<Tags> tags = new LinkedHashSet<>(List.of(new Tags(Set.of("c")), new Tags(backwards)));
+
+        byte[] json = JsonCodec.of(Nested.class)
+                .encode(new Nested(List.of(tags), backwards, new TreeSet<>(backwards).descendingSet()));
+
+        assertThat(new String(json, StandardCharsets.UTF_8).replace('"', '\''))
+                .isEqualTo("{'all':[[{'names':['a','b']},{'names':['c']}]],'recent':['b','a'],'down':['b','a']}");
     }
 
     @Test
@@ -104,22 +138,54 @@ class SilentMistakesTest {
         job.input("in", Codecs.STRING, Codecs.STRING).send("ann", "{\"euros\":\"NaN\"}");
 
         int rejected = job.takeRejects("bad").size();
-        KnownBug.expectFailure("A17", "but was: 0", () -> assertThat(rejected).isOne());
+        assertThat(rejected).isOne();
     }
 
     @Test
-    void eachBranchGetsTheRecordAsItWas() {
+    void stateMayHoldInfinityAndAnInputMayHaveItAsText() {
+        Codec<Reading> codec = JsonCodec.of(Reading.class);
+        byte[] text = codec.encode(new Reading("NaN", 1f, new double[0]));
+        assertThat(codec.decodeInput(text, 0, text.length).name()).isEqualTo("NaN");
+
+        for (Reading reading : List.of(
+                new Reading("", Float.NaN, new double[0]),
+                new Reading("", 1f, new double[] {Double.NEGATIVE_INFINITY}))) {
+            byte[] bytes = codec.encode(reading);
+            assertThat(codec.encode(codec.decode(bytes, 0, bytes.length))).isEqualTo(bytes);
+            assertThatThrownBy(() -> codec.decodeInput(bytes, 0, bytes.length)).hasMessageContaining("NaN or infinite");
+        }
+    }
+
+    @Test
+    void noBranchGetsARecordThatAnotherHasChanged() {
         Rig rig = new Rig(Disruption.NONE, pipeline -> {
             Flow<String, StringBuilder> texts = pipeline.from(plain("left")).map(StringBuilder::new);
             texts.map(text -> text.append(" with tax").toString()).to(OUT);
             texts.map(StringBuilder::toString).to(OUT);
         });
 
-        List<String> results = rig.send("left", "k", "100", 0).results();
+        assertThatThrownBy(() -> rig.send("left", "k", "100", 0))
+                .hasMessageContainingAll("one branch", "StringBuilder", "new object");
+        assertThat(rig.results()).isEmpty();
+    }
 
-        assertThat(results).hasSize(2);
-        KnownBug.expectFailure(
-                "A17", "k 100 with tax", () -> assertThat(results).contains("k 100"));
+    @Test
+    void aChangeToAFieldIsSeenButTheLastBranchMayMakeOne() {
+        assertThatThrownBy(() -> doublingABill(true).send("left", "k", "", 0)).hasMessageContaining("one branch");
+        assertThat(doublingABill(false).send("left", "k", "", 0).results()).containsExactly("k 100", "k 200");
+    }
+
+    private static Rig doublingABill(boolean first) {
+        return new Rig(Disruption.NONE, pipeline -> {
+            Flow<String, List<Bill>> bills = pipeline.from(plain("left")).map(_ -> List.of(new Bill()));
+            for (boolean doubles : List.of(first, !first)) {
+                bills.map(list -> {
+                            list.getFirst().net *= doubles ? 2 : 1;
+                            return "" + list.getFirst().net;
+                        })
+                        .to(OUT);
+            }
+        });
     }
 
     @Test

@@ -388,7 +388,9 @@ public final class JobCall<K, V> implements Context {
         if (length < 0 && !stage.takesTombstones()) {
             throw new BadRecordException("no value");
         }
-        V value = length < 0 ? null : stage.valueCodec().decode(records.data(), records.valueStarts()[index], length);
+        V value = length < 0
+                ? null
+                : stage.valueCodec().decodeInput(records.data(), records.valueStarts()[index], length);
         long recordMillis = records.timestamps()[index];
         EventTime<V> time = stage.eventTime();
         timestampMillis = time == null || length < 0 ? recordMillis : time.millisOf(value, recordMillis);

@@ -1,0 +1,114 @@
+package dev.tidewater.codecs;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.BeanDescription;
+import com.fasterxml.jackson.databind.BeanProperty;
+import com.fasterxml.jackson.databind.JavaType;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.JsonSerializer;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializationConfig;
+import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.jsontype.TypeSerializer;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.ser.BeanSerializerModifier;
+import com.fasterxml.jackson.databind.ser.ContextualSerializer;
+import com.fasterxml.jackson.databind.type.CollectionType;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedSet;
+import org.jspecify.annotations.Nullable;
+
+/** Writes a set's elements in the order of their JSON, so that equal sets give equal bytes. */
+final class JsonSets extends JsonSerializer<Object> implements ContextualSerializer {
+    private static final class Element {
+        final @Nullable Object value;
+        final byte[] json;
+
+        Element(@Nullable Object value, byte[] json) {
+            this.value = value;
+            this.json = json;
+        }
+    }
+
+    private final ObjectMapper mapper;
+    private final JsonSerializer<Object> plain;
+
+    @SuppressWarnings("unchecked") // It is Jackson's serializer for a collection, and is given nothing else.
+    private JsonSets(ObjectMapper mapper, JsonSerializer<?> plain) {
+        this.mapper = mapper;
+        this.plain = (JsonSerializer<Object>) plain;
+    }
+
+    static ObjectMapper sortedIn(ObjectMapper original) {
+        ObjectMapper mapper = original.copy();
+        return mapper.registerModule(new SimpleModule("sorted sets")
+                .setSerializerModifier(new BeanSerializerModifier() {
+                    private static final long serialVersionUID = 1;
+
+                    @Override
+                    public JsonSerializer<?> modifyCollectionSerializer(
+                            SerializationConfig config,
+                            CollectionType type,
+                            BeanDescription bean,
+                            JsonSerializer<?> plain) {
+                        return type.isTypeOrSubTypeOf(Set.class) ? new JsonSets(mapper, plain) : plain;
+                    }
+                }));
+    }
+
+    /** Whether it is declared as a set whose order is neither fixed nor part of what it means. */
+    static boolean isUnordered(JavaType type) {
+        return type.isTypeOrSubTypeOf(Set.class)
+                && !type.isTypeOrSubTypeOf(SortedSet.class)
+                && !type.isTypeOrSubTypeOf(EnumSet.class)
+                && !type.isTypeOrSubTypeOf(LinkedHashSet.class);
+    }
+
+    @Override
+    public JsonSerializer<?> createContextual(SerializerProvider provider, @Nullable BeanProperty property)
+            throws JsonMappingException {
+        JsonSerializer<?> placed = provider.handleSecondaryContextualization(plain, property);
+        return property == null || holdsUnordered(property.getType()) ? new JsonSets(mapper, placed) : placed;
+    }
+
+    @Override
+    public boolean isEmpty(SerializerProvider provider, Object set) {
+        return plain.isEmpty(provider, set);
+    }
+
+    @Override
+    public void serialize(Object set, JsonGenerator out, SerializerProvider provider) throws IOException {
+        plain.serialize(sorted(set), out, provider);
+    }
+
+    @Override
+    public void serializeWithType(Object set, JsonGenerator out, SerializerProvider provider, TypeSerializer types)
+            throws IOException {
+        plain.serializeWithType(sorted(set), out, provider, types);
+    }
+
+    private static boolean holdsUnordered(JavaType type) {
+        return isUnordered(type)
+                || type.getBindings().getTypeParameters().stream().anyMatch(JsonSets::holdsUnordered)
+                || (type.isArrayType() && holdsUnordered(type.getContentType()));
+    }
+
+    private Set<@Nullable Object> sorted(Object set) throws IOException {
+        List<Element> elements = new ArrayList<>();
+        for (Object value : (Collection<?>) set) {
+            elements.add(new Element(value, mapper.writeValueAsBytes(value)));
+        }
+        elements.sort(Comparator.comparing(element -> element.json, Arrays::compareUnsigned));
+        Set<@Nullable Object> sorted = new LinkedHashSet<>();
+        elements.forEach(element -> sorted.add(element.value));
+        return sorted;
+    }
+}
