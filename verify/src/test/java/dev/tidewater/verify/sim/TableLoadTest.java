@@ -6,11 +6,20 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.Table;
+import dev.tidewater.engine.control.savepoints.Origin;
 import dev.tidewater.engine.port.OutputRecords.Entry;
+import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Response;
+import dev.tidewater.engine.protocol.SaveStatus;
+import dev.tidewater.engine.schema.JobSchema;
 import dev.tidewater.verify.sim.cluster.Cluster;
+import dev.tidewater.verify.sim.cluster.Machine;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -74,6 +83,42 @@ class TableLoadTest extends StagedCounts {
         pass(30);
 
         assertThat(counts()).hasSize(KEYS + 1);
+    }
+
+    @Test
+    void aJobFromASavepointWaitsForTheRowsThatCameAfterIt() {
+        startOneWorker();
+        operator.client().save("", _ -> {});
+        pass(20);
+        List<Result<Response.Saves>> answers = new ArrayList<>();
+        operator.client().saves(new Request.DescribeSaves(), answers::add);
+        pass(1);
+        SaveStatus saved = ((Result.Ok<Response.Saves>) answers.getFirst())
+                .value()
+                .latest()
+                .getFirst();
+
+        cluster.machines().forEach(Machine::losePower);
+        fillBothTopics();
+        cluster.kafka().empty(Cluster.TOPICS.control());
+        cluster.kafka().empty(Cluster.TOPICS.journal());
+        cluster.store().names().removeIf(name -> !name.startsWith("savepoint."));
+        cluster.startFrom(new Origin(saved.id(), JobSchema.of(cluster.job(), List.of()), false, Assertions::fail)
+                .allowingRepeats());
+        cluster.machines().forEach(cluster::boot);
+        pass(15);
+        rescaleToOne();
+
+        assertThat(counts()).hasSize(KEYS).containsOnly(1L);
+    }
+
+    @Test
+    void anEmptyTableHoldsNothingUp() {
+        send("k0", "order");
+
+        startOneWorker();
+
+        assertThat(counts()).containsExactly(0L);
     }
 
     private void fillBothTopics() {
