@@ -128,6 +128,11 @@ public final class KafkaLog implements Log, AutoCloseable {
     }
 
     @Override
+    public void idleExtent(Partition partition, int partitions, Consumer<Result<Extent>> then) {
+        io.submit(() -> offsets.idleExtent(partition, partitions, io.onLoop(then)));
+    }
+
+    @Override
     public void estimateExtent(Partition partition, Consumer<Result<Extent>> then) {
         io.submit(() -> offsets.estimateExtent(partition, io.onLoop(then)));
     }

@@ -14,7 +14,9 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
 
@@ -23,10 +25,13 @@ final class OffsetQueries {
     private record Query(Leader leader, long timestamp, Consumer<Result<Long>> then) {}
 
     private final Connections connections;
+    private final int replicaId;
     private final Map<Endpoint, List<Query>> waiting = new HashMap<>();
     private final Set<Endpoint> inFlight = new HashSet<>();
 
-    OffsetQueries(Connections connections) {
+    /** @param replicaId a consumer is told the high watermark, and Kafka's debugging tools the end of the leader's log */
+    OffsetQueries(Connections connections, int replicaId) {
+        this.replicaId = replicaId;
         this.connections = connections;
     }
 
@@ -69,18 +74,37 @@ final class OffsetQueries {
                         true, IsolationLevel.READ_UNCOMMITTED)
                 .setTimeoutMs(Connections.BROKER_TIMEOUT_MILLIS)
                 .setTargetTimes(List.copyOf(topics.values()));
-        connections.send(broker, Lane.QUERY, request, Connections.TIMEOUT_MILLIS, ListOffsetsResponse.class, result -> {
-            inFlight.remove(broker);
-            if (result instanceof Result.Failed) {
-                // Those that wait for this broker would only fail in their turn, seconds later.
-                queries.addAll(takeAll(broker));
+        connections.send(
+                broker,
+                Lane.QUERY,
+                withReplicaId(request),
+                Connections.TIMEOUT_MILLIS,
+                ListOffsetsResponse.class,
+                result -> {
+                    inFlight.remove(broker);
+                    if (result instanceof Result.Failed) {
+                        // Those that wait for this broker would only fail in their turn, seconds later.
+                        queries.addAll(takeAll(broker));
+                    }
+                    for (Query query : queries) {
+                        query.then()
+                                .accept(Answers.derive(
+                                        result,
+                                        response -> offsetOf(query.leader().partition(), response)));
+                    }
+                });
+    }
+
+    private AbstractRequest.Builder<ListOffsetsRequest> withReplicaId(ListOffsetsRequest.Builder builder) {
+        return new AbstractRequest.Builder<>(
+                ApiKeys.LIST_OFFSETS, builder.oldestAllowedVersion(), builder.latestAllowedVersion()) {
+            @Override
+            public ListOffsetsRequest build(short version) {
+                ListOffsetsRequest request = builder.build(version);
+                request.data().setReplicaId(replicaId);
+                return request;
             }
-            for (Query query : queries) {
-                query.then()
-                        .accept(Answers.derive(
-                                result, response -> offsetOf(query.leader().partition(), response)));
-            }
-        });
+        };
     }
 
     private static Result<Long> offsetOf(Partition partition, ListOffsetsResponse response) {

@@ -21,21 +21,30 @@ final class Offsets {
     private final BrokerViews views;
     private final LeaderCheck leaderCheck;
     private final OffsetQueries queries;
+    private final OffsetQueries logEnds;
+    private final ReplicationChecks replication;
 
     Offsets(Routes routes, Connections connections, Timers timers) {
         this.routes = routes;
         this.views = new BrokerViews(connections, timers);
         this.leaderCheck = new LeaderCheck(views::ask);
-        this.queries = new OffsetQueries(connections);
+        this.queries = new OffsetQueries(connections, ListOffsetsRequest.CONSUMER_REPLICA_ID);
+        this.logEnds = new OffsetQueries(connections, ListOffsetsRequest.DEBUGGING_REPLICA_ID);
+        this.replication = new ReplicationChecks(routes, timers, queries, logEnds);
     }
 
     void dispatch() {
         views.dispatch();
         queries.dispatch();
+        logEnds.dispatch();
     }
 
     void extent(Partition partition, Consumer<Result<Log.Extent>> then) {
         routes.find(partition, Answers.onOk(then, leader -> confirmedExtentAt(leader, routes.watching(then))));
+    }
+
+    void idleExtent(Partition partition, int partitions, Consumer<Result<Log.Extent>> then) {
+        replication.check(partition.topic(), partitions, Answers.onOk(then, _ -> extent(partition, then)));
     }
 
     void estimateExtent(Partition partition, Consumer<Result<Log.Extent>> then) {

@@ -3,6 +3,7 @@ package dev.tidewater.adapters.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Log.Compression;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;
@@ -24,6 +25,7 @@ import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -70,6 +72,29 @@ class SlowFollowerIT {
 
             assertThat(trace.map(found -> found.lastSequence().orElse(-1))).isEqualTo(Result.ok(2));
         }
+    }
+
+    @Test
+    void noPartitionOfATopicIsIdleWhileARecordWaitsForIt() throws Exception {
+        Partition written = new Partition(kafka.createTopic(2), 0);
+        Consumer<Consumer<Result<Log.Extent>>> askTheOther =
+                then -> kafka.log.idleExtent(new Partition(written.topic(), 1), 2, then);
+        eventually(askTheOther);
+
+        // A write that follows a fetch at once waits for the whole interval. A crowded machine may need a few tries.
+        Awaitility.await().atMost(Duration.ofMinutes(2)).until(() -> {
+            eventually(appending(written));
+            CompletableFuture<Result<Long>> waiting = start(appending(written));
+            while (!waiting.isDone()) {
+                if (call(askTheOther) instanceof Result.Failed<Log.Extent> failed
+                        && failed.detail().contains("wait for a follower")) {
+                    return true;
+                }
+            }
+            return false;
+        });
+
+        assertThat(eventually(askTheOther)).isEqualTo(new Log.Extent(0, 0));
     }
 
     @Test

@@ -14,7 +14,8 @@ import java.util.List;
  * Lets the clock move an idle partition's watermark only once its end is confirmed. An empty read proves nothing, since a
  * deposed leader gives those while its successor takes records, which would then all be late.
  *
- * <p>Time in which Kafka failed or was slow to answer does not count as quiet, since senders may be holding records back.
+ * <p>Time in which Kafka failed or was slow to answer does not count as quiet, since senders may be holding records back. Nor does
+ * time in which they wait for a follower.
  */
 final class IdlePartitions {
     private static final long SLOW_NANOS = Duration.ofSeconds(1).toNanos();
@@ -59,7 +60,8 @@ final class IdlePartitions {
         }
         asking.set(partition);
         long askedNanos = loop.nanos();
-        log.extent(layout.source(partition), extent -> {
+        int partitions = layout.inputs().get(layout.stageOf(partition)).partitions();
+        log.idleExtent(layout.source(partition), partitions, extent -> {
             asking.clear(partition);
             if (extent instanceof Result.Failed || loop.nanos() - askedNanos > SLOW_NANOS) {
                 claims.forEach(claim -> claim.queue().onInterruption(loop.jobNanos()));

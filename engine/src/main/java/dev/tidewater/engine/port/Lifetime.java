@@ -171,6 +171,11 @@ public final class Lifetime {
         }
 
         @Override
+        public void idleExtent(Partition partition, int partitions, Consumer<Result<Extent>> then) {
+            outer.log().idleExtent(partition, partitions, whileAlive(then));
+        }
+
+        @Override
         public void extent(Partition partition, Consumer<Result<Extent>> then) {
             outer.log().extent(partition, whileAlive(then));
         }

@@ -89,6 +89,14 @@ public interface Log {
      */
     void extent(Partition partition, Consumer<Result<Extent>> then);
 
+    /**
+     * The same, but it fails while a leader of any of the topic's partitions holds records that its followers are slow to take. Readers
+     * do not see those, and their sender's other records wait behind them. It may miss those of the last half second.
+     */
+    default void idleExtent(Partition partition, int partitions, Consumer<Result<Extent>> then) {
+        extent(partition, then);
+    }
+
     /** Asks only the broker that is thought to lead, whose answer may be out of date. Nothing may be concluded from its end. */
     default void estimateExtent(Partition partition, Consumer<Result<Extent>> then) {
         extent(partition, then);

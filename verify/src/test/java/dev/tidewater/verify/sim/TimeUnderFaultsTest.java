@@ -132,6 +132,27 @@ class TimeUnderFaultsTest {
     }
 
     @Test
+    void aRecordThatWaitsForItsFollowersIsNotLate() {
+        start(() -> timed(byField().idleAfter(Duration.ofSeconds(3))), 0);
+        send("ann", now());
+        runSeconds(1);
+
+        List<Runnable> mends = IntStream.range(0, 3)
+                .mapToObj(i -> cluster.kafka().broker(i).stallReplication())
+                .toList();
+        cluster.kafka()
+                .partitions("in")
+                .get(scenario.partitionOf("ann"))
+                .writeStray(new Entry(Codecs.STRING.encode("ann"), Codecs.LONG.encode(now()), List.of()));
+        runSeconds(8);
+        mends.forEach(Runnable::run);
+        runSeconds(20);
+
+        assertThat(published).hasSize(2);
+        assertThat(published).containsExactly("out ann", "out ann");
+    }
+
+    @Test
     void aBrokersClockThatIsAheadMakesNoEventLate() {
         start(() -> timed(byField().idleAfter(Duration.ofSeconds(5))), 0);
         brokersSkewMillis = HOUR;

@@ -116,6 +116,19 @@ public final class SimLog implements Log {
     }
 
     @Override
+    public void idleExtent(Partition partition, int partitions, Consumer<Result<Extent>> then) {
+        callConfirmed(
+                partition,
+                then,
+                (leader, answer) -> answer.accept(
+                        kafka.partitions(partition.topic()).stream().anyMatch(SimPartition::keepsWritersWaiting)
+                                ? Result.failed(
+                                        Result.Fault.UNAVAILABLE,
+                                        partition.topic() + " has records that still wait for a follower")
+                                : Result.ok(leader.extent())));
+    }
+
+    @Override
     public void estimateExtent(Partition partition, Consumer<Result<Extent>> then) {
         call(partition, then, (leader, answer) -> answer.accept(Result.ok(leader.extent())));
     }

@@ -243,6 +243,10 @@ public final class SimPartition {
         stalled = true;
     }
 
+    boolean keepsWritersWaiting() {
+        return stalled && replicatedBatches < batches.size();
+    }
+
     void resume() {
         stalled = false;
         replicateSoon();

@@ -1,0 +1,116 @@
+package dev.tidewater.adapters.kafka;
+
+import dev.tidewater.engine.port.Gathering;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.Result.Done;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+
+/**
+ * Finds out whether a topic's senders are waiting for a follower. Its leader then answers every reader at once, and shows none of
+ * the records that it has taken. A sender's other partitions wait behind such a one, so the whole topic is looked at.
+ */
+final class ReplicationChecks {
+    /** Well within what an idle watermark allows for clocks that differ, so no record that was sent since can be late. */
+    private static final long FRESH_MILLIS = 500;
+
+    private static final long PATIENCE_MILLIS = 1_000;
+    private static final long RETRY_MILLIS = 50;
+
+    private record Waiter(long askedMillis, Consumer<Result<Done>> then) {}
+
+    private static final class Topic {
+        final List<Waiter> waiters = new ArrayList<>();
+
+        /** All that its leaders had taken by then has been replicated. */
+        long replicatedMillis = Long.MIN_VALUE;
+
+        boolean surveying;
+    }
+
+    private final Routes routes;
+    private final Timers timers;
+    private final OffsetQueries highWatermarks;
+    private final OffsetQueries logEnds;
+    private final Map<String, Topic> topics = new HashMap<>();
+
+    ReplicationChecks(Routes routes, Timers timers, OffsetQueries highWatermarks, OffsetQueries logEnds) {
+        this.routes = routes;
+        this.timers = timers;
+        this.highWatermarks = highWatermarks;
+        this.logEnds = logEnds;
+    }
+
+    void check(String name, int partitions, Consumer<Result<Done>> then) {
+        Topic topic = topics.computeIfAbsent(name, _ -> new Topic());
+        topic.waiters.add(new Waiter(timers.nowMillis(), then));
+        serve(name, partitions, topic);
+    }
+
+    private void serve(String name, int partitions, Topic topic) {
+        while (!topic.waiters.isEmpty()
+                && topic.waiters.getFirst().askedMillis() - FRESH_MILLIS <= topic.replicatedMillis) {
+            topic.waiters.removeFirst().then().accept(Answers.DONE);
+        }
+        if (topic.waiters.isEmpty() || topic.surveying) {
+            return;
+        }
+        topic.surveying = true;
+        long startMillis = timers.nowMillis();
+        Gathering<Done> survey = new Gathering<>(partitions, result -> {
+            topic.surveying = false;
+            if (result instanceof Result.Ok) {
+                topic.replicatedMillis = startMillis;
+                serve(name, partitions, topic);
+            } else {
+                List<Waiter> failed = List.copyOf(topic.waiters);
+                topic.waiters.clear();
+                failed.forEach(waiter -> waiter.then().accept(result.map(_ -> Done.DONE)));
+            }
+        });
+        for (int index = 0; index < partitions; index++) {
+            Consumer<Result<Done>> then = survey.part(index);
+            routes.find(
+                    new Partition(name, index),
+                    ifAnswered(
+                            then,
+                            leader -> askEnd(
+                                    logEnds,
+                                    leader,
+                                    then,
+                                    end -> awaitReplication(leader, end, timers.nowMillis() + PATIENCE_MILLIS, then))));
+        }
+    }
+
+    private void awaitReplication(Leader leader, long end, long deadlineMillis, Consumer<Result<Done>> then) {
+        askEnd(highWatermarks, leader, then, replicated -> {
+            if (replicated >= end) {
+                then.accept(Answers.DONE);
+            } else if (timers.nowMillis() < deadlineMillis) {
+                timers.after(RETRY_MILLIS, () -> awaitReplication(leader, end, deadlineMillis, then));
+            } else {
+                then.accept(Answers.unavailable(leader.partition() + " has records that still wait for a follower"));
+            }
+        });
+    }
+
+    private void askEnd(OffsetQueries queries, Leader leader, Consumer<Result<Done>> then, Consumer<Long> next) {
+        queries.add(leader, ListOffsetsRequest.LATEST_TIMESTAMP, routes.watching(ifAnswered(then, next)));
+    }
+
+    /** A partition that fails is left to its own readers, who see that too. */
+    private static <T> Consumer<Result<T>> ifAnswered(Consumer<Result<Done>> then, Consumer<T> next) {
+        return result -> {
+            if (result instanceof Result.Ok<T>(T value)) {
+                next.accept(value);
+            } else {
+                then.accept(Answers.DONE);
+            }
+        };
+    }
+}
