@@ -27,10 +27,8 @@ What it cost:
 - Each worker makes up to four more small requests for each output in ten failure timeouts. No stored format changed. A result's timestamp is that of its commit, and no longer that of its sending.
 
 What it does not cover:
-- A broker also loses a producer when the topic is re-created, or is emptied and then reassigned. A copy that arrives after that, and within the limit, is still taken ([K23](bug-K23-wiped-topic-and-a-late-batch.md)).
-- Without DescribeConfigs on the cluster the job cannot read the expiry, and relies on its being at least 20 minutes ([O1](bug-O1-expiry-that-cannot-be-read.md)).
+- A broker also loses a producer when the topic is emptied and then reassigned, or is re-created on a Kafka before 4.1. A copy that arrives after that, and within the limit, is still taken ([K23](bug-K23-wiped-topic-and-a-late-batch.md)).
 - A topic that is re-created, or whose limit is removed, is unguarded until a worker next looks.
-- A record that an operator skipped can still come late, though now only within the limit ([K24](bug-K24-skipped-record-comes-late.md)).
 
 ## Test
 `HeldBackOutputTest.aBatchThatACutHeldBackIsNotTakenTwice` stages it. The simulator's `OUTPUTS` job now holds requests back, and freezes workers with their clocks, until producers are forgotten.

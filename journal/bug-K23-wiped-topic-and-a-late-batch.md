@@ -1,6 +1,6 @@
 # K23. A batch is repeated if its topic is wiped while a copy is on its way
 
-**Open.** Rank 2, wrong answer. If an output is re-created, or emptied and then reassigned, within five minutes of a failover, a batch that a cut or a freeze held back can be written again. Do neither until the output's `message.timestamp.before.max.ms` has passed since the last failover.
+**Open.** Rank 2, wrong answer. If an output is emptied and then reassigned, or is re-created on a Kafka before 4.1, within five minutes of a failover or a timed-out write, a batch that a cut or a freeze held back can be written again. Do neither until the output's `message.timestamp.before.max.ms` has passed since then.
 
 ## How it showed
 In the simulator, a worker's batch was held in its socket and the finisher published it. Five seconds later the topic was re-created, or purged and reassigned. When the cut healed, the record came again.
@@ -10,8 +10,18 @@ The rest of this report, a copy that arrives after the producer has expired, is 
 The limit on old stamps relies on a broker forgetting a producer only by age. A wiped partition forgets it at once, while the late copy's stamp is still young. A re-created topic also lacks the limit until a worker next looks.
 
 ## Fix
-Nothing has been built. From Kafka 4.1 on, a request that has left names the topic's id, so a re-created topic refuses it. The simulator does not imitate that. Naming the id of the batch's floor would extend it to a sender that froze before it had found the leader.
-For a purged and reassigned partition the broker has nothing left to tell the copies apart. There the finisher would have to wait out the limit before it publishes, which would make such a failover take five minutes.
+The re-created topic is fixed from Kafka 4.1 on. A batch now names the topic id of its floor, which is the topic that its evidence is about. The broker refuses a request for another id, and the client refuses
+a batch that had not left yet, on any version. The publisher then searches. That costs a search and a fence check after a re-creation, and a write that was unanswered just then is now a doubt where it used to be sent again.
+
+The rest cannot be fixed at a price that the job's other promises allow. Take two runs in which a worker goes silent with a batch committed, and the finisher finds that the partition lacks it.
+In the first the worker has died before it sent anything. In the second its request sits in a socket or a frozen machine. The finisher sees the same in both, and the wipe lies in the future.
+After the wipe the broker holds nothing of the producer, and a write names no leader epoch, so only the stamp is left to refuse the late copy. Whatever was published since, by the finisher or by a successor, is then repeated or overtaken.
+To be safe in the second run, the finisher must therefore publish nothing, and hand over nothing, until the limit has passed. It must then do so in the first run too, which is every ordinary crash under load.
+A worker would have to do the same after every write that times out. Each would take five minutes instead of seconds, to guard against an operator who empties and moves a live output within those minutes.
+
+Waiting only where a wipe has been seen does not help, since a copy that is published after the wipe is remembered. A skip publishes no copy, and it does wait ([K24](bug-K24-skipped-record-comes-late.md)).
+Kafka's transactions keep a producer's epoch outside the partition, and would close the gap. They would replace the way that outputs are published.
 
 ## Test
-`LateOutputTest.aBatchThatACutHeldBackIsNotRepeatedInATopicThatWasWipedMeanwhile` is expected to fail, in both ways.
+`LateOutputTest.aBatchThatACutHeldBackIsNotRepeatedInATopicThatWasWipedMeanwhile` passes for a re-created topic, and failed before. For a purged and reassigned one it is expected to fail.
+`OperatedLogContract.aBatchForATopicThatHasBeenCreatedAgainIsNotWrittenOnceTheClientKnows` holds Kafka and the simulator to the rule.

@@ -1,6 +1,6 @@
 # K29. One broker's wrong clock can let a batch in twice
 
-**Open.** Rank 2, wrong answer. If the journal's broker has a clock that is about `producer.id.expiration.ms` ahead (a day by default), and a cut holds a batch back for that long, its results come twice. Keep the brokers' clocks in step.
+**Fixed.** Rank 2, wrong answer.
 
 ## How it showed
 It was found by reading, and had two halves. One broker that was ahead moved idle watermarks, and made events late. [A15](bug-A15-outage-counts-as-idleness.md) fixed that.
@@ -11,9 +11,14 @@ The other half is that a wrong clock defeats the broker's memory of producers.
 By the same argument, an output's broker whose clock leaps a day ahead and back forgets producers whose batches it will still take. That was not run.
 
 ## Fix
-Nothing has been tried. The report proposed `message.timestamp.after.max.ms` for Kafka 3.9, where it is off by default. That does not help, on any version: the limit is judged when the batch arrives, and its stamp is then no longer ahead.
-A stamp would have to be the lower of two brokers' times, such as the journal's and the output's.
+A second clock now has to agree. If the journal's time is ahead of the node's by more than the topic's limit, the publisher stamps the batch with the node's time. An early stamp is safe, since it can only be refused.
+If the output's broker refuses it promptly, that shows the node's clock to be the wrong one, and the publisher goes by the journal's. A smaller lead is harmless, because the limit is at most a quarter of the expiry.
+
+Always taking the lower time was weighed. A node whose clock is behind would then stall its outputs, or put its own time on results. `message.timestamp.after.max.ms` does not help either: it is judged when the batch arrives.
+
+It costs a node whose clock is over five minutes behind one refused batch and one search for each term. While the journal's broker is that far ahead, each batch first reads the topic's limit.
+It covers one wrong clock of the journal's broker or of the node, and not both at once, as when they share a machine. An output's broker whose clock leaps a day ahead and back forgets its producers early, which is a wipe as in [K23](bug-K23-wiped-topic-and-a-late-batch.md).
 
 ## Test
-`HeldBackOutputTest.aBatchThatWasStampedByABrokerWhoseClockIsFarAheadIsNotTakenTwice`, which is expected to fail. The simulated broker has that limit, of an hour, and a day that is shorter than that.
-`TimeUnderFaultsTest.aBrokersClockThatIsAheadMakesNoEventLate` covers the half that is fixed.
+`HeldBackOutputTest.aBatchThatWasStampedByABrokerWhoseClockIsFarAheadIsNotTakenTwice` first showed the bug. `aWorkerWhoseOwnClockIsFarBehindPublishesWithTheBrokersTime` covers the other clock.
+`TimeUnderFaultsTest.aBrokersClockThatIsAheadMakesNoEventLate` covers the first half.

@@ -1,6 +1,6 @@
 # L5. A broker's outage blocks an output that retention has emptied
 
-**Open.** Rank 3, outage. If a rare record, such as a dead letter, is due while its empty partition has no leader for over ten seconds, that output blocks and asks for `resume-output`. Keep such topics' records for ever; if it happens and the record is not in the topic, `--resend` is right.
+**Open.** Rank 3, outage. If a rare record, such as a dead letter, is sent to a broker that has just frozen or been cut off, and retention has emptied that partition, the output blocks and asks for `resume-output`. Keep such topics' records for ever; if it happens and the record is not in the topic, `--resend` is right.
 
 ## How it showed
 On real processes, the dead-letter partition was empty, its leader was replaced after 14 s, and one bad record came in between. `status` then said that records had been deleted or compacted, though none had been meanwhile.
@@ -9,7 +9,11 @@ On real processes, the dead-letter partition was empty, its leader was replaced 
 In an empty partition every later epoch begins at the log's start, which `ProducerTrace.Scan` takes to mean that the place has been deleted. `OutputQueue` also counts a batch as perhaps written after a request that never left.
 
 ## Fix
-Nothing has been tried yet. Keep the log's start with each floor, and count nothing as missing while the start has not moved. Have the client say when a request never left.
+The case that was reported is fixed. The Kafka client now says when a batch never left, as when the partition has no leader or its broker refuses connections, and such a batch is not in doubt.
+
+What is left is a request that did leave, and got no answer. Keeping the log's start with each floor was weighed, and would guess. Take a partition that is empty at offset 1, before and after the outage, with a new leader that does not know the producer.
+In one run the request was lost. In the other an unclean election took the log back to 0, the record was written there, and it was then deleted and forgotten. The broker's answers are the same in both, so the output blocks.
 
 ## Test
-`OutputOutagesTest.anOutputThatRetentionHadEmptiedGetsThroughAnOutage`, in the simulator, is expected to fail. Its control, in which the output keeps its record, passes.
+`OutputOutagesTest.anOutputThatRetentionHadEmptiedGetsThroughAnOutage` passes, with an outage that the client notices before it sends.
+`anOutputThatRetentionHadEmptiedGetsThroughAnOutageThatSwallowedARequest` has the fault that it had before, and is expected to fail.

@@ -1,6 +1,6 @@
 # O1. A very short producer expiry that the job may not read leaves its outputs unguarded
 
-**Open.** Rank 3, wrong answer. If `producer.id.expiration.ms` is under 20 minutes and the job may not read it, a batch that a cut or a freeze holds back for minutes can be written twice. Leave that setting at a day or more, or give the job DescribeConfigs on the cluster.
+**Fixed.** Rank 3, wrong answer.
 
 ## How it showed
 A real broker forgot producers after a minute, and an ACL denied DescribeConfigs on the cluster. The job took a limit of five minutes on old stamps for a guard, and reported nothing. This is what is left of [B3](bug-B3-held-back-batch.md) on such a cluster.
@@ -9,7 +9,10 @@ A real broker forgot producers after a minute, and an ACL denied DescribeConfigs
 Only a broker's settings tell the expiry, and `OutputGuards` assumes at least 20 minutes if it is refused them.
 
 ## Fix
-Nothing has been built. Requiring the right would stop every job that has only the rights of `deploy/kafka/acls.txt`. The direction is to require either the right or an option by which the operator states the expiry.
+Nothing is assumed any more. The job reads the expiry, or takes it from `producer.id.expiration.ms` in its `--kafka-config`. What a broker says comes first. With neither, workers process nothing, and `status` names both ways out.
+
+An existing job under ACLs needs the right or the setting before it is upgraded. `deploy/kafka/client.properties` has the setting, so `acls.txt` still needs nothing on the cluster. A stated expiry that is too long cannot be noticed.
 
 ## Test
-`ShortExpiryIT.aLimitThatIsOverTheExpiryIsNotTakenForAGuardIfTheExpiryMayNotBeRead` is expected to fail.
+`ShortExpiryIT.aLimitThatIsOverTheExpiryIsNotTakenForAGuardIfTheExpiryMayNotBeRead` first showed the bug, and `anExpiryThatTheOperatorStatesDoesForOneThatMayNotBeRead` covers the way out.
+`DeploymentIT` runs the metering job with only the rights and the settings of `deploy/kafka`.

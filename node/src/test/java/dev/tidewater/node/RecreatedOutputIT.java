@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -203,7 +204,9 @@ class RecreatedOutputIT {
     }
 
     private void createOutput() throws Exception {
-        admin.createTopics(List.of(new NewTopic(OUTPUT, PARTITIONS, (short) BROKERS)))
+        // A skip behind a dead worker waits this out, and a fifth more.
+        Map<String, String> settings = Map.of("message.timestamp.before.max.ms", "25000");
+        admin.createTopics(List.of(new NewTopic(OUTPUT, PARTITIONS, (short) BROKERS).configs(settings)))
                 .all()
                 .get();
     }

@@ -47,6 +47,7 @@ public final class KafkaLog implements Log, AutoCloseable {
     private KafkaLog(AdminClientConfig config, Executor loop, BrokerClock clock) {
         this.clock = clock;
         List<Endpoint> bootstrap = bootstrapAddresses(config);
+        Optional<Long> statedExpiry = OutputGuards.statedExpiryIn(config.originals());
         connections = new Connections(config, timers);
         Brokers brokers = new Brokers(bootstrap, connections);
         routes = new Routes(brokers, connections, timers);
@@ -58,7 +59,7 @@ public final class KafkaLog implements Log, AutoCloseable {
         publishes = new Writes(Lane.PUBLISH, routes, connections, clock, timers);
         cluster = new ClusterRequests(brokers, connections, timers);
         settings = new SettingsChecks(brokers, connections);
-        guards = new OutputGuards(brokers, connections);
+        guards = new OutputGuards(brokers, connections, statedExpiry);
         probes = new PartitionProbes(brokers, connections, timers, settings);
         io = new IoThread(loop, timers, connections, this::dispatch);
     }
@@ -67,7 +68,8 @@ public final class KafkaLog implements Log, AutoCloseable {
      * Starts connecting, without waiting for Kafka to be up.
      *
      * @param clientConfig {@code bootstrap.servers}, and any of Kafka's {@code client.id}, {@code security.protocol},
-     *     {@code ssl.*}, {@code sasl.*}, timeouts, backoffs and buffer sizes
+     *     {@code ssl.*}, {@code sasl.*}, timeouts, backoffs and buffer sizes. It may also state the brokers'
+     *     {@code producer.id.expiration.ms}
      * @throws KafkaSetupException if the configuration is wrong
      */
     public static KafkaLog connect(Map<String, String> clientConfig, Executor loop) {
@@ -162,6 +164,11 @@ public final class KafkaLog implements Log, AutoCloseable {
     @Override
     public void guardOutput(String topic, boolean mayChange, Consumer<Result<Optional<String>>> then) {
         io.submit(() -> guards.guard(topic, mayChange, io.onLoop(then)));
+    }
+
+    @Override
+    public void findStampLimit(String topic, Consumer<Result<Long>> then) {
+        io.submit(() -> guards.findLimit(topic, io.onLoop(then)));
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.tidewater.adapters.kafka;
 
+import static org.apache.kafka.common.config.TopicConfig.CLEANUP_POLICY_COMPACT;
+import static org.apache.kafka.common.config.TopicConfig.CLEANUP_POLICY_CONFIG;
 import static org.apache.kafka.common.config.TopicConfig.MESSAGE_TIMESTAMP_BEFORE_MAX_MS_CONFIG;
 import static org.apache.kafka.common.config.TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG;
 
@@ -43,7 +45,7 @@ import org.slf4j.LoggerFactory;
 final class OutputGuards {
     private static final Logger LOG = LoggerFactory.getLogger(OutputGuards.class);
 
-    /** What the job sets, unless the expiry calls for less. It is also the most that will do if the expiry cannot be read. */
+    /** What the job sets, unless the expiry calls for less. */
     private static final long USUAL_LIMIT_MILLIS = Duration.ofMinutes(5).toMillis();
 
     static final Map<String, String> FOR_NEW_TOPIC = Map.of(
@@ -69,9 +71,23 @@ final class OutputGuards {
     /** By broker id, for the live brokers that have told it. */
     private final Map<Integer, Long> expiryMillis = new HashMap<>();
 
-    OutputGuards(Brokers brokers, Connections connections) {
+    /** What the operator says it is, for a job that the brokers do not tell. */
+    private final Optional<Long> statedExpiryMillis;
+
+    OutputGuards(Brokers brokers, Connections connections, Optional<Long> statedExpiryMillis) {
+        this.statedExpiryMillis = statedExpiryMillis;
         this.brokers = brokers;
         this.connections = connections;
+    }
+
+    /** @throws IllegalArgumentException if it is no number */
+    static Optional<Long> statedExpiryIn(Map<String, ?> clientConfig) {
+        Optional<String> text = Optional.ofNullable(clientConfig.get(EXPIRY))
+                .map(value -> value.toString().strip());
+        if (text.isPresent() && !text.get().matches("[0-9]{1,18}")) {
+            throw new IllegalArgumentException(EXPIRY + " is '" + text.get() + "', and not a number of milliseconds");
+        }
+        return text.map(Long::parseLong);
     }
 
     void guard(String topic, boolean mayChange, Consumer<Result<Optional<String>>> then) {
@@ -89,22 +105,53 @@ final class OutputGuards {
                                 Answers.onOk(then, found -> judge(broker, found, mayChange, then)))));
     }
 
-    /** The shortest time for which this broker, or another that has told it, remembers a producer. It is empty if none will tell. */
+    /** The shortest time for which this broker, or another that has told it, remembers a producer. It is empty if nobody will tell. */
     void findExpiry(Endpoint broker, Consumer<Result<Optional<Long>>> then) {
-        learnExpiry(
+        learnExpiry(broker, result -> then.accept(result.map(_ -> knownExpiryMillis())));
+    }
+
+    void findLimit(String topic, Consumer<Result<Long>> then) {
+        findSetting(
+                brokers.any(),
+                topic,
+                MESSAGE_TIMESTAMP_BEFORE_MAX_MS_CONFIG,
+                Answers.onOk(
+                        then,
+                        value -> then.accept(
+                                value.isPresent()
+                                        ? Result.ok(Long.parseLong(value.get()))
+                                        : Answers.unavailable("Kafka does not tell the "
+                                                + MESSAGE_TIMESTAMP_BEFORE_MAX_MS_CONFIG + " of " + topic))));
+    }
+
+    /** A topic whose settings cannot be read may be. */
+    void mayBeCompacted(Endpoint broker, String topic, Consumer<Result<Boolean>> then) {
+        findSetting(
                 broker,
+                topic,
+                CLEANUP_POLICY_CONFIG,
                 result -> then.accept(
-                        result.map(_ -> expiryMillis.values().stream().min(Long::compare))));
+                        result.map(policy -> policy.isEmpty() || policy.get().contains(CLEANUP_POLICY_COMPACT))));
+    }
+
+    private void findSetting(Endpoint broker, String topic, String name, Consumer<Result<Optional<String>>> then) {
+        describe(
+                broker,
+                ConfigResource.Type.TOPIC,
+                topic,
+                List.of(name),
+                result -> then.accept(result.map(found -> valueOf(found, name))));
+    }
+
+    private Optional<Long> knownExpiryMillis() {
+        return expiryMillis.values().stream().min(Long::compare).or(() -> statedExpiryMillis);
     }
 
     private void judge(
             Endpoint broker, DescribeConfigsResult found, boolean mayChange, Consumer<Result<Optional<String>>> then) {
         String topic = found.resourceName();
         Errors error = Errors.forCode(found.errorCode());
-        long mostMillis = expiryMillis.values().stream()
-                .mapToLong(expiry -> expiry / LIMITS_PER_EXPIRY)
-                .min()
-                .orElse(USUAL_LIMIT_MILLIS);
+        long mostMillis = knownExpiryMillis().orElse(0L) / LIMITS_PER_EXPIRY;
         long wantedMillis = Math.min(mostMillis, USUAL_LIMIT_MILLIS);
         Optional<Long> limit =
                 valueOf(found, MESSAGE_TIMESTAMP_BEFORE_MAX_MS_CONFIG).map(Long::parseLong);
@@ -112,6 +159,11 @@ final class OutputGuards {
             then.accept(unguarded(topic, "give the job's Kafka user DescribeConfigs on it, so that it can tell"));
         } else if (error != Errors.NONE) {
             then.accept(Answers.failure("describe the settings of " + topic, error));
+        } else if (knownExpiryMillis().isEmpty()) {
+            then.accept(unguarded(
+                    topic,
+                    "give the job's Kafka user DescribeConfigs on the cluster, or copy the brokers' " + EXPIRY
+                            + " into every node's --kafka-config"));
         } else if (mostMillis < LEAST_LIMIT_MILLIS) {
             then.accept(unguarded(topic, "raise the brokers' " + EXPIRY + " to at least " + LEAST_EXPIRY_MILLIS));
         } else if (valueOf(found, MESSAGE_TIMESTAMP_TYPE_CONFIG)

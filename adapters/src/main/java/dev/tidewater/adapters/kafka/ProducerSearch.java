@@ -41,7 +41,8 @@ final class ProducerSearch {
 
     /**
      * Kafka's default expiry. A replica that is rebuilt from a compacted log can briefly remember an expired producer by a
-     * batch that was not its last. So state is not believed once it is this old, or past a shorter expiry.
+     * batch that was not its last. So there state is not believed once it is this old, or past a shorter expiry. A longer one
+     * may have been set only lately. Retention takes the oldest batches first, so other logs' state is exact at any age.
      */
     private static final long MAX_STATE_AGE_MILLIS = Duration.ofDays(1).toMillis();
 
@@ -91,11 +92,17 @@ final class ProducerSearch {
             return;
         }
         guards.findExpiry(leader.broker(), Answers.onOk(then, expiryMillis -> {
-            if (ageMillis < Math.min(MAX_STATE_AGE_MILLIS, expiryMillis.orElse(MAX_STATE_AGE_MILLIS))) {
+            if (ageMillis < Math.min(MAX_STATE_AGE_MILLIS, expiryMillis.orElse(0L))) {
                 answerOnceReplicated(remembered);
-            } else {
-                scan(floor, end);
+                return;
             }
+            guards.mayBeCompacted(leader.broker(), partition.topic(), Answers.onOk(then, compacted -> {
+                if (compacted) {
+                    scan(floor, end);
+                } else {
+                    answerOnceReplicated(remembered);
+                }
+            }));
         }));
     }
 

@@ -8,6 +8,7 @@ import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.TopicId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -47,7 +48,21 @@ final class Writes {
             int bytes,
             Supplier<MemoryRecords> batch,
             BooleanSupplier expired,
+            Fate fate,
             Consumer<Result<Position>> then) {}
+
+    /** Tells a publisher that its batch failed without a broker having been able to take it. */
+    private static final class Fate {
+        boolean mayBeWritten;
+
+        Result<Position> explain(Result<Position> result) {
+            return !mayBeWritten
+                            && result instanceof Result.Failed<Position> failed
+                            && failed.fault() == Result.Fault.UNAVAILABLE
+                    ? Result.failed(Result.Fault.NOT_SENT, failed.detail())
+                    : result;
+        }
+    }
 
     private final Lane lane;
     private final Routes routes;
@@ -82,8 +97,10 @@ final class Writes {
             Supplier<MemoryRecords> batch,
             BooleanSupplier expired,
             Consumer<Result<Position>> then) {
-        routes.find(partition, Answers.onOk(then, leader -> {
-            Write write = new Write(partition, leader, bytes, batch, expired, routes.watching(then));
+        Fate fate = new Fate();
+        Consumer<Result<Position>> answer = lane == Lane.PUBLISH ? result -> then.accept(fate.explain(result)) : then;
+        routes.find(partition, Answers.onOk(answer, leader -> {
+            Write write = new Write(partition, leader, bytes, batch, expired, fate, routes.watching(answer));
             waiting.computeIfAbsent(leader.broker(), unused -> new ArrayDeque<>())
                     .add(write);
         }));
@@ -158,7 +175,7 @@ final class Writes {
                 lane,
                 ProduceRequest.builder(data),
                 Connections.timeoutMillis(bytes),
-                () -> writes.values().stream().anyMatch(write -> write.expired().getAsBoolean()),
+                () -> !leave(writes.values()),
                 ProduceResponse.class,
                 result -> {
                     if (lane == Lane.PUBLISH && timers.nowMillis() - sentMillis > SLOW_ANSWER_MILLIS) {
@@ -176,12 +193,21 @@ final class Writes {
                 });
     }
 
+    /** The connection asks this last of all, and sends the request if it says so. */
+    private static boolean leave(Collection<Write> writes) {
+        boolean inTime = writes.stream().noneMatch(write -> write.expired().getAsBoolean());
+        writes.forEach(write -> write.fate().mayBeWritten |= inTime);
+        return inTime;
+    }
+
+    /** A publisher needs no confirmation: its batch counts in whichever topic took it, and the next one finds the new id. */
     private void answer(Write write, ProduceResponse response, Moment sent) {
-        Result<Position> outcome = outcome(write.leader(), response, sent);
+        Result<Position> outcome = outcome(write, response, sent);
         boolean wentByName = response.data().responses().stream()
                 .anyMatch(topic -> !topic.name().isEmpty());
         if (outcome instanceof Result.Ok
                 && wentByName
+                && lane != Lane.PUBLISH
                 && !write.partition().topicId().equals(TopicId.UNKNOWN)) {
             confirmTopic(write, Answers.onOk(write.then(), _ -> write.then().accept(outcome)));
         } else {
@@ -209,7 +235,8 @@ final class Writes {
                 write.leader().broker(), lane, request, Connections.TIMEOUT_MILLIS, MetadataResponse.class, answer);
     }
 
-    private Result<Position> outcome(Leader leader, ProduceResponse response, Moment sent) {
+    private Result<Position> outcome(Write write, ProduceResponse response, Moment sent) {
+        Leader leader = write.leader();
         for (TopicProduceResponse topic : response.data().responses()) {
             if (!leader.leadsTopic(topic.name(), topic.topicId())) {
                 continue;
@@ -217,6 +244,7 @@ final class Writes {
             for (PartitionProduceResponse partition : topic.partitionResponses()) {
                 if (partition.index() == leader.partition().index()) {
                     Errors error = Errors.forCode(partition.errorCode());
+                    write.fate().mayBeWritten = error != Errors.UNKNOWN_TOPIC_ID;
                     // Not from an output: the answer to a repeated batch has the stamp of the first copy.
                     if (lane != Lane.PUBLISH && partition.logAppendTimeMs() != RecordBatch.NO_TIMESTAMP) {
                         clock.onStamp(partition.logAppendTimeMs(), sent);

@@ -158,7 +158,9 @@ class KafkaFailoverIT {
                 switch (result) {
                     case Result.Ok<T> ok -> onValue.accept(ok.value());
                     case Result.Failed<T> failed ->
-                        check(failed.fault() == Result.Fault.UNAVAILABLE, failed.toString());
+                        check(
+                                failed.fault() == Result.Fault.UNAVAILABLE || failed.fault() == Result.Fault.NOT_SENT,
+                                failed.toString());
                 }
                 kafka.loop.schedule(Duration.ofMillis(5), again);
             };

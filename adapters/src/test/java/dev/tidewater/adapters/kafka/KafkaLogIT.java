@@ -84,7 +84,7 @@ class KafkaLogIT extends LogContract {
             Result<Position> result = kafka.call(then ->
                     log.publish(partition, producer, 0, 1, record.toArray(), Compression.QUICK, log.nowMillis(), then));
 
-            assertThat(result.toString()).contains("UNAVAILABLE", "is not keeping up");
+            assertThat(result.toString()).contains("NOT_SENT", "is not keeping up");
         }
         assertThat(readToEnd(partition, 0)).isEmpty();
     }

@@ -3,7 +3,6 @@ package dev.tidewater.adapters.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.port.ProducerTrace;
@@ -31,8 +30,7 @@ class OldProducerStateIT {
 
             ProducerTrace trace = traceOfABatchFrom(Duration.ofHours(48), kafka);
 
-            KnownBug.expectFailure(
-                    "L3", "but was false", () -> assertThat(trace.remembered()).isTrue());
+            assertThat(trace.remembered()).isTrue();
         }
     }
 

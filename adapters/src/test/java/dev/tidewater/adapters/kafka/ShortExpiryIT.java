@@ -2,7 +2,6 @@ package dev.tidewater.adapters.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.Log.Compression;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;
@@ -13,6 +12,7 @@ import dev.tidewater.engine.wire.ByteWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -93,8 +93,7 @@ class ShortExpiryIT {
 
         ProducerTrace trace = trace(log);
 
-        KnownBug.expectFailure(
-                "K26", "but was true", () -> assertThat(trace.remembered()).isFalse());
+        assertThat(trace.remembered()).isFalse();
     }
 
     @Test
@@ -124,7 +123,23 @@ class ShortExpiryIT {
 
         Optional<String> problem = eventually(then -> log.guardOutput(topic, false, then));
 
-        KnownBug.expectFailure("O1", "was empty", () -> assertThat(problem).isPresent());
+        assertThat(problem.orElseThrow()).contains("DescribeConfigs on the cluster", "producer.id.expiration.ms");
+    }
+
+    @Test
+    void anExpiryThatTheOperatorStatesDoesForOneThatMayNotBeRead() throws Exception {
+        String topic = kafka.createTopic(1, Map.of(LIMIT, "300000"));
+        deny(AclOperation.DESCRIBE_CONFIGS, ResourceType.CLUSTER, Resource.CLUSTER_NAME);
+        Map<String, String> config = new HashMap<>(kafka.config);
+        config.put("producer.id.expiration.ms", Long.toString(EXPIRY.toMillis()));
+
+        try (KafkaLog told = KafkaLog.connect(config, kafka.loop)) {
+            assertThat(ShortExpiryIT.<Optional<String>>eventually(then -> told.guardOutput(topic, true, then)))
+                    .isEmpty();
+            Awaitility.await()
+                    .atMost(PATIENCE)
+                    .until(() -> ShortExpiryIT.<Long>eventually(then -> told.findStampLimit(topic, then)) == 15_000);
+        }
     }
 
     private static void publishLongAgo() {

@@ -2,7 +2,6 @@ package dev.tidewater.engine.commit;
 
 import dev.tidewater.engine.commit.JournalRecord.OutputBatch;
 import dev.tidewater.engine.port.Backoff;
-import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Position;
@@ -15,7 +14,10 @@ import dev.tidewater.engine.protocol.Resumption;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.EnumSet;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -29,12 +31,19 @@ import java.util.function.Supplier;
  * queue then sends nothing, and searches again until the partition or an operator settles it.
  */
 final class OutputQueue {
-    /** A batch may leave on evidence that is about to lapse, wait in the Kafka client, and then spend ten seconds on its way. */
-    private static final Duration LATE_BATCH_WAIT = Duration.ofNanos(
-                    EvidenceLifetime.USUAL_NANOS + Log.MAX_PUBLISH_WAIT_NANOS)
-            .plusSeconds(10);
-
     private static final Duration DOUBT_INTERVAL = Duration.ofSeconds(1);
+
+    /** An operator may lower the topic's limit to end a wait for late batches. */
+    private static final Duration LATE_BATCH_INTERVAL = Duration.ofSeconds(5);
+
+    /** A request that is never answered takes much longer than this to fail often enough to be reported. */
+    private static final Duration STALL = Duration.ofSeconds(15);
+
+    /** Fewer can come of another publisher's batch that was then lost with its leader. */
+    private static final int MOST_UNEXPLAINED_REFUSALS = 3;
+
+    private static final Set<Result.Fault> MAY_PASS =
+            EnumSet.of(Result.Fault.UNAVAILABLE, Result.Fault.NOT_SENT, Result.Fault.RECREATED);
 
     private record Request(BatchSizer.Sized sized, Evidence evidence) {
         OutputBacklog.Batch batch() {
@@ -47,6 +56,8 @@ final class OutputQueue {
     private final OutputWatch watch;
     private final OutputTopic topic;
     private final TimeInquiry time;
+    private final Stamps stamps;
+    private final LateBatches lateBatches;
     private final FenceCheck fenceCheck;
     private final Supplier<Optional<Evidence>> unfenced;
     private final EvidenceLifetime lifetime;
@@ -65,17 +76,15 @@ final class OutputQueue {
     /** Where a fenced term's records end, if they are added a few at a time. */
     private long expectedEnd;
 
-    /** Until then a batch of this queue that was never answered may still arrive. */
-    private long ownQuietNanos;
-
-    /** The same for the term's other publishers. */
-    private long othersQuietNanos;
-
     /** Whether the last commit counted soon enough to be evidence. */
     private boolean commitsAreInTime = true;
 
     private boolean awaitingCommit;
     private long refusedSequence = -1;
+
+    /** How often in a row the next sequence was refused, with no search finding the producer's state. */
+    private int unexplainedRefusals;
+
     private Optional<Evidence> evidence = Optional.empty();
     private Optional<OutputDoubt> doubt = Optional.empty();
     private boolean blocked;
@@ -93,6 +102,7 @@ final class OutputQueue {
             long producerId,
             OutputWatch watch,
             TimeInquiry time,
+            Stamps stamps,
             FenceCheck fenceCheck,
             Supplier<Optional<Evidence>> unfenced) {
         this.ports = ports;
@@ -101,10 +111,11 @@ final class OutputQueue {
         this.watch = watch;
         this.topic = watch.topic(partition.topic());
         this.time = time;
+        this.stamps = stamps;
         this.fenceCheck = fenceCheck;
         this.unfenced = unfenced;
         this.lifetime = new EvidenceLifetime(ports.loop());
-        this.ownQuietNanos = ports.loop().nanos();
+        this.lateBatches = new LateBatches(ports.loop(), topic);
         this.backoff = new Backoff(ports.loop());
         this.sizer = new BatchSizer(backlog, batch -> ports.log().tightBytes(batch.count(), batch.records()));
     }
@@ -119,7 +130,9 @@ final class OutputQueue {
             busy = true;
             // Batches that were expected are one backlog, of which the queue has had no room to see the rest.
             floor = expectedEnd > 0 && begun ? floor : batch.floor();
-            othersQuietNanos = expectedEnd > 0 ? othersQuietNanos : quietNanosFromNow();
+            if (expectedEnd == 0) {
+                lateBatches.onOthersMayHaveSent();
+            }
             begun = true;
             progressNanos = ports.loop().nanos();
             evidence.ifPresent(lifetime::onUsed);
@@ -129,7 +142,7 @@ final class OutputQueue {
 
     void expectThrough(long endSequence) {
         expectedEnd = endSequence;
-        othersQuietNanos = quietNanosFromNow();
+        lateBatches.onOthersMayHaveSent();
     }
 
     Optional<OutputBatch> unpublished() {
@@ -160,7 +173,7 @@ final class OutputQueue {
         return backoff.problem()
                 .map(why -> "cannot publish to " + partition + ": " + why)
                 .or(() -> doubt().map(OutputDoubt::describe))
-                .or(() -> awaitingLateBatches ? Optional.of(describeWait()) : Optional.empty());
+                .or(() -> awaitingLateBatches ? Optional.of(describeWait()) : describeStall());
     }
 
     /** How long it has had records to publish with none being acknowledged. */
@@ -174,8 +187,17 @@ final class OutputQueue {
     }
 
     private String describeWait() {
-        return "resumes publishing to " + partition + " within " + LATE_BATCH_WAIT.toSeconds()
-                + " s, when no earlier request can still arrive; there is nothing to do";
+        return "resumes publishing to " + partition + " within "
+                + lateBatches.wholeWait().toSeconds()
+                + " s, when no earlier request can still arrive. There is nothing to do, but a lower"
+                + " message.timestamp.before.max.ms on the topic shortens the wait";
+    }
+
+    private Optional<String> describeStall() {
+        return stuckNanos(ports.loop().nanos()) > STALL.toNanos()
+                ? Optional.of("has had no result acknowledged by " + partition + " for over " + STALL.toSeconds()
+                        + " s; check that partition's leader, and the way to it")
+                : Optional.empty();
     }
 
     Partition partition() {
@@ -184,15 +206,11 @@ final class OutputQueue {
 
     /** Whether it has no batch on its way, and will send none before it has begun and passed another fence check. */
     boolean isSilent() {
-        return blocked && ports.loop().nanos() >= ownQuietNanos;
+        return blocked && !lateBatches.mayOwnArrive();
     }
 
     void onOthersSilent() {
-        othersQuietNanos = ownQuietNanos;
-    }
-
-    private long quietNanosFromNow() {
-        return ports.loop().nanos() + LATE_BATCH_WAIT.toNanos();
+        lateBatches.onOthersSilent();
     }
 
     private void proceed() {
@@ -221,32 +239,58 @@ final class OutputQueue {
             time.whenLearnt(this::search);
             return;
         }
+        if (stamps.isDisputed(request.evidence(), topic.stampLimitMillis().orElse(0))) {
+            withStampLimit(limitMillis -> publish(request, stamps.choose(request.evidence(), limitMillis)));
+        } else {
+            publish(request, request.evidence().brokerMillis());
+        }
+    }
+
+    /** Reads it afresh, or else starts again with a search. */
+    private void withStampLimit(LongConsumer action) {
+        watch.learnStampLimit(topic, result -> {
+            switch (result) {
+                case Result.Ok<Long>(Long millis) -> action.accept(millis);
+                case Result.Failed<Long> failed -> backoff.retry(failed.detail(), this::search);
+            }
+        });
+    }
+
+    /** The evidence is about the topic of the floor. One that was created since knows nothing of any copy. */
+    private void publish(Request request, long stampMillis) {
         long sentNanos = ports.loop().nanos();
         ports.log()
                 .publish(
-                        partition,
+                        new Partition(partition.topic(), partition.index(), floor.topicId()),
                         producerId,
                         nextKafkaSequence(),
                         request.batch().count(),
                         request.batch().records(),
                         request.sized().compression(),
-                        request.evidence().brokerMillis(),
-                        result -> onAnswer(request, result, ports.loop().nanos() - sentNanos));
+                        stampMillis,
+                        result -> onAnswer(
+                                request, stampMillis, result, ports.loop().nanos() - sentNanos));
     }
 
-    private void onAnswer(Request request, Result<Position> result, long tookNanos) {
-        refused = result instanceof Result.Failed<Position> failed && failed.fault() != Result.Fault.UNAVAILABLE;
+    private void onAnswer(Request request, long stampMillis, Result<Position> result, long tookNanos) {
+        refused = result instanceof Result.Failed<Position> failed && !MAY_PASS.contains(failed.fault());
         switch (result) {
             case Result.Ok<Position>(Position end) -> onAcknowledged(request, end, tookNanos);
             case Result.Failed<Position> failed
-            when failed.fault() == Result.Fault.OUT_OF_SEQUENCE -> {
-                ports.witness().saw(Rare.OUTPUT_OUT_OF_SEQUENCE);
-                backoff.retry(failed.detail(), this::search);
-            }
+            when failed.fault() == Result.Fault.OUT_OF_SEQUENCE -> onOutOfSequence(failed.detail());
+            case Result.Failed<Position> failed
+            when failed.fault() == Result.Fault.RECREATED -> backoff.retry(failed.detail(), this::search);
             case Result.Failed<Position> failed
             when failed.fault() == Result.Fault.BATCH_REFUSED -> onRefused(request, failed.detail());
             case Result.Failed<Position> failed
             when failed.fault() == Result.Fault.STAMP_REFUSED -> {
+                Duration age = Duration.ofNanos(
+                        ports.loop().nanos() - request.evidence().moment().nanos());
+                stamps.onRefused(
+                        request.evidence(),
+                        stampMillis,
+                        age.toMillis(),
+                        topic.stampLimitMillis().orElse(0));
                 // Only new evidence justifies a new stamp, however young the old seems by this machine's clocks.
                 doubt = Optional.empty();
                 backoff.retry(failed.detail(), this::search);
@@ -256,7 +300,7 @@ final class OutputQueue {
                     unansweredThrough = Math.max(
                             unansweredThrough,
                             backlog.nextSequence() + request.batch().count());
-                    ownQuietNanos = quietNanosFromNow();
+                    lateBatches.onOwnUnanswered();
                 }
                 doubt = Optional.empty();
                 backoff.retry(failed.detail(), () -> send(request));
@@ -264,8 +308,20 @@ final class OutputQueue {
         }
     }
 
+    /** A broker holds to producer state that a search does not believe, and then only another id gets past it. */
+    private void onOutOfSequence(String detail) {
+        ports.witness().saw(Rare.OUTPUT_OUT_OF_SEQUENCE);
+        if (++unexplainedRefusals <= MOST_UNEXPLAINED_REFUSALS) {
+            backoff.retry(detail, this::search);
+        } else {
+            String why = "its broker expects another sequence of producer " + producerId + " than the records show";
+            block(Kind.OUT_OF_SEQUENCE, maybeWritten(), floor, why);
+        }
+    }
+
     private void onAcknowledged(Request request, Position end, long tookNanos) {
         backoff.succeeded();
+        unexplainedRefusals = 0;
         everAcknowledged = true;
         progressNanos = ports.loop().nanos();
         lifetime.onUsed(request.evidence());
@@ -337,14 +393,14 @@ final class OutputQueue {
             backlog.advanceBy(ahead);
             doubt = Optional.empty();
         }
+        if (ahead > 0 || trace.remembered()) {
+            unexplainedRefusals = 0;
+        }
         if (!resumptions.isEmpty()) {
             resumeOnceQuiet(began);
             return;
         }
-        // Nobody but this queue can have written for a term that is not fenced.
-        Optional<Evidence> alone = unfenced.get().filter(latest -> !lifetime.isOver(latest));
-        long end = Math.max(expectedEnd, backlog.endSequence());
-        long maybeWritten = Math.max(0, (alone.isPresent() ? unansweredThrough : end) - backlog.nextSequence());
+        long maybeWritten = maybeWritten();
         Optional<String> lostEvidence = lostEvidence(trace);
         if (trace.remembered() && ahead < 0) {
             String detail = "it has lost the last " + -ahead + " records that it acknowledged to this worker,"
@@ -354,10 +410,17 @@ final class OutputQueue {
             long records = isSameLog(trace) ? Math.min(maybeWritten, trace.deletedOffsets()) : maybeWritten;
             block(Kind.EVIDENCE_GONE, records, trace.end(), lostEvidence.get());
         } else {
-            doubt = doubt.filter(it -> it.kind() == Kind.RECORD_REFUSED);
+            doubt = doubt.filter(it -> it.kind() == Kind.RECORD_REFUSED || it.kind() == Kind.OUT_OF_SEQUENCE);
             floor = trace.end();
             proceedIfUnfenced(began);
         }
+    }
+
+    /** Nobody but this queue can have written for a term that is not fenced. */
+    private long maybeWritten() {
+        Optional<Evidence> alone = unfenced.get().filter(latest -> !lifetime.isOver(latest));
+        long end = Math.max(expectedEnd, backlog.endSequence());
+        return Math.max(0, (alone.isPresent() ? unansweredThrough : end) - backlog.nextSequence());
     }
 
     /** A queue that a commit may have called silent needs the check even with nothing to send, since that commit may bring more. */
@@ -405,6 +468,9 @@ final class OutputQueue {
         refused = true;
         doubt = Optional.of(new OutputDoubt(partition, kind, producerId, backlog.nextSequence(), records, end, detail));
         backoff.succeeded();
+        if (lateBatches.mayOwnArrive()) {
+            watch.learnStampLimit(topic, _ -> {});
+        }
         if (!blocked) {
             blocked = true;
             // The commit that this brings about says so, which spares a finisher the wait for late batches.
@@ -421,15 +487,28 @@ final class OutputQueue {
         Resumption next = resumptions.getFirst();
         boolean leavesAGap = next.nextSequence() > backlog.nextSequence()
                 || (next.nextSequence() == backlog.nextSequence() && next.producerId() != producerId);
-        long quietFromNanos = Math.max(ownQuietNanos, othersQuietNanos);
-        awaitingLateBatches = leavesAGap && searchBegan.moment().nanos() < quietFromNanos;
+        if (leavesAGap && lateBatches.isAnyKnown()) {
+            withStampLimit(_ -> awaitLateBatches(searchBegan));
+        } else {
+            resumeNow();
+        }
+    }
+
+    private void awaitLateBatches(Evidence searchBegan) {
+        awaitingLateBatches = lateBatches.leftNanosAt(searchBegan.moment().nanos()) > 0;
         if (awaitingLateBatches) {
             backoff.succeeded();
-            ports.loop().schedule(Math.max(0, quietFromNanos - ports.loop().nanos()), this::search);
+            long leftNanos = lateBatches.leftNanosAt(ports.loop().nanos());
+            ports.loop().schedule(Math.min(leftNanos, LATE_BATCH_INTERVAL.toNanos()), this::search);
         } else {
-            apply(resumptions.removeFirst());
-            search();
+            resumeNow();
         }
+    }
+
+    private void resumeNow() {
+        awaitingLateBatches = false;
+        apply(resumptions.removeFirst());
+        search();
     }
 
     /** The doubt may have settled itself before the operator did. Another id would then repeat what has been written since. */
@@ -439,6 +518,7 @@ final class OutputQueue {
             ports.witness().saw(Rare.OUTPUT_RESUMED);
             backlog.advanceBy(resumption.nextSequence() - backlog.nextSequence());
             producerId = resumption.producerId();
+            unexplainedRefusals = 0;
             floor = resumption.floor();
         }
     }

@@ -4,6 +4,7 @@ import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.protocol.Topics;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 
 /** What a term knows of a topic that it writes: how large a batch it takes, and a recent end of each partition. */
 public final class OutputTopic {
@@ -18,6 +19,7 @@ public final class OutputTopic {
     private final Map<Integer, Position> floors = new HashMap<>();
     private int maxMessageBytes = Topics.MAX_JOB_BATCH_BYTES;
     private int maxRecordBytes = MAX_RECORD_BYTES;
+    private OptionalLong stampLimitMillis = OptionalLong.empty();
     private boolean alsoInput;
 
     public OutputTopic(String name, int partitions) {
@@ -55,6 +57,15 @@ public final class OutputTopic {
     void setMaxMessageBytes(int bytes) {
         maxMessageBytes = Math.min(bytes, Topics.MAX_JOB_BATCH_BYTES);
         maxRecordBytes = recordBytesWithin(maxMessageBytes);
+    }
+
+    /** How old a stamp it takes, if that has been needed and so has been read. */
+    OptionalLong stampLimitMillis() {
+        return stampLimitMillis;
+    }
+
+    void setStampLimitMillis(long millis) {
+        stampLimitMillis = OptionalLong.of(millis);
     }
 
     /** A position that lies before everything that is appended to the partition from now on. */

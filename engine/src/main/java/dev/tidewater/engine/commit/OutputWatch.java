@@ -71,6 +71,25 @@ public final class OutputWatch {
         }
     }
 
+    /** Reads a topic's limit on old stamps, once it has seen to it that there is one. */
+    void learnStampLimit(OutputTopic topic, Consumer<Result<Long>> then) {
+        askForGuard(topic, guarded -> {
+            switch (guarded) {
+                case Result.Failed<Optional<String>> failed ->
+                    then.accept(Result.failed(failed.fault(), failed.detail()));
+                case Result.Ok<Optional<String>>(Optional<String> problem)
+                when problem.isPresent() -> then.accept(Result.failed(Result.Fault.REFUSED, problem.get()));
+                case Result.Ok<Optional<String>> _ ->
+                    ports.log().findStampLimit(topic.name(), result -> {
+                        if (result instanceof Result.Ok<Long>(Long millis)) {
+                            topic.setStampLimitMillis(millis);
+                        }
+                        then.accept(result);
+                    });
+            }
+        });
+    }
+
     private void learnAbout(OutputTopic topic, Duration interval, Runnable onLearnt) {
         Backoff backoff = new Backoff(ports.loop());
         unheard.put(topic.name(), backoff);
@@ -101,12 +120,16 @@ public final class OutputWatch {
     }
 
     private void guard(OutputTopic topic, Consumer<Result<Optional<String>>> then) {
-        ports.log().guardOutput(topic.name(), !topic.isAlsoInput(), result -> {
+        askForGuard(topic, result -> {
             if (result instanceof Result.Ok<Optional<String>>(Optional<String> problem)) {
                 problem.ifPresentOrElse(why -> unguarded.put(topic.name(), why), () -> unguarded.remove(topic.name()));
             }
             then.accept(result);
         });
+    }
+
+    private void askForGuard(OutputTopic topic, Consumer<Result<Optional<String>>> then) {
+        ports.log().guardOutput(topic.name(), !topic.isAlsoInput(), then);
     }
 
     private void refreshLater(OutputTopic topic, Duration interval, long round) {

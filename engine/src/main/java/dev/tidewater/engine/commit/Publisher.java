@@ -38,6 +38,7 @@ public final class Publisher {
     private final long producerId;
     private final OutputWatch watch;
     private final TimeInquiry time;
+    private final Stamps stamps = new Stamps();
     private final FenceCheck fenceCheck;
     private final Runnable onProgress;
     private final Map<Partition, OutputQueue> queues = new LinkedHashMap<>();
@@ -77,6 +78,11 @@ public final class Publisher {
     /** For a fenced term, which may have published any prefix of the commits that it is given. */
     public static Publisher ofFencedTerm(Ports ports, Partition journal, long producerId, FenceCheck leadership) {
         return new Publisher(ports, journal, producerId, new OutputWatch(ports), leadership, () -> {});
+    }
+
+    /** @see OutputTopic#markAsInput */
+    public void markAsInput(String topic) {
+        watch.topic(topic).markAsInput();
     }
 
     /** Says that nobody else had published for the term by a time, which spares the commits added next a search. */
@@ -190,7 +196,8 @@ public final class Publisher {
 
     private OutputQueue queueOf(Partition partition) {
         return queues.computeIfAbsent(
-                partition, _ -> new OutputQueue(ports, partition, producerId, watch, time, fenceCheck, () -> unfenced));
+                partition,
+                _ -> new OutputQueue(ports, partition, producerId, watch, time, stamps, fenceCheck, () -> unfenced));
     }
 
     private void onFinished(long commit, Unpublished done) {

@@ -206,6 +206,11 @@ public final class Lifetime {
         }
 
         @Override
+        public void findStampLimit(String topic, Consumer<Result<Long>> then) {
+            outer.log().findStampLimit(topic, whileAlive(then));
+        }
+
+        @Override
         public void exists(Partition partition, Consumer<Result<Boolean>> then) {
             outer.log().exists(partition, whileAlive(then));
         }

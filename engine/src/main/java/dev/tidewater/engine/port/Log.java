@@ -130,6 +130,11 @@ public interface Log {
         then.accept(Result.ok(Optional.empty()));
     }
 
+    /** How old a stamp may be for a topic to take its batch. A log that holds no batch back may answer 0. */
+    default void findStampLimit(String topic, Consumer<Result<Long>> then) {
+        then.accept(Result.ok(0L));
+    }
+
     /**
      * Whether any broker knows of a partition. "No" is the word of all brokers but one, so it shows that the partition had
      * acknowledged no record on two replicas before this call, however far behind some broker is. For a topic that may
@@ -156,6 +161,7 @@ public interface Log {
      * before its sequence, so it may refuse a batch that it already has. A batch that may have waited in this client for
      * {@link #MAX_PUBLISH_WAIT_NANOS}, as behind a quota or through a pause, fails and is not sent.
      *
+     * @param partition if it has a topic id, the batch reaches no other topic, unless it had left for a Kafka before 4.1
      * @param records {@code count} records in the layout of {@link OutputRecords}
      * @param stampMillis a time, by the brokers' clocks, at which the partition lacked these records. A topic that is
      *     {@linkplain #guardOutput guarded} then takes no second copy, however late this one arrives

@@ -19,6 +19,8 @@ public sealed interface Result<T> {
     enum Fault {
         /** No answer, or one that may change. A write may still take effect, even much later. */
         UNAVAILABLE,
+        /** Only from {@link Log#publish}: trying again may help, and this batch was not written and never will be. */
+        NOT_SENT,
         /** The offset is before the log's start. */
         TRIMMED,
         /** The partition has lost records that had been read, and may have others in their place. {@link Log#read} says it once. */

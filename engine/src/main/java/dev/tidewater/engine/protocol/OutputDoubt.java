@@ -31,7 +31,10 @@ public record OutputDoubt(
         TAIL_LOST,
         /** The topic refuses the next record for its size or its contents. */
         @Case(3)
-        RECORD_REFUSED
+        RECORD_REFUSED,
+        /** The broker refuses the next sequence, by producer state that a search cannot go by. */
+        @Case(40)
+        OUT_OF_SEQUENCE
     }
 
     /** Whether the broker expects a sequence that will never come, so that publishing can go on only under another id. */
@@ -47,7 +50,7 @@ public record OutputDoubt(
         return "cannot publish to " + partition + ": " + detail
                 + switch (kind) {
                     case EVIDENCE_GONE -> ", so " + unknown + ". Run " + command + " with --resend or --skip";
-                    case TAIL_LOST ->
+                    case TAIL_LOST, OUT_OF_SEQUENCE ->
                         (records == 0 ? "" : ", and " + unknown) + ". Run " + command + " with --resend or --skip";
                     case RECORD_REFUSED ->
                         ". Change the topic's settings to accept the record, or else run " + command + " with --skip";

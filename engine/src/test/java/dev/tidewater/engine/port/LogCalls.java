@@ -39,10 +39,14 @@ public abstract class LogCalls {
     /** Repeats a call while it is unavailable, as the engine does. */
     protected final <T> Result<T> settle(Consumer<Consumer<Result<T>>> call) {
         Result<T> result = await(start(call));
-        for (int attempt = 1; attempt < ATTEMPTS && faultOf(result) == Result.Fault.UNAVAILABLE; attempt++) {
+        for (int attempt = 1; attempt < ATTEMPTS && mayPass(result); attempt++) {
             result = await(start(call));
         }
         return result;
+    }
+
+    private static boolean mayPass(Result<?> result) {
+        return faultOf(result) == Result.Fault.UNAVAILABLE || faultOf(result) == Result.Fault.NOT_SENT;
     }
 
     protected static <T> T valueOf(Result<T> result) {

@@ -48,6 +48,19 @@ public abstract class OperatedLogContract extends LogCalls {
     }
 
     @Test
+    void aBatchForATopicThatHasBeenCreatedAgainIsNotWrittenOnceTheClientKnows() {
+        Partition original = identified(newPartition());
+        long producer = newProducerId();
+        valueOf(publish(original, producer, 0, "a"));
+
+        operator().recreate(original.topic(), 1);
+        assertThat(faultOf(read(original, 0, READ_BYTES))).isEqualTo(RECREATED);
+
+        assertThat(faultOf(publish(original, producer, 0, "a"))).isEqualTo(RECREATED);
+        assertThat(values(identified(original))).isEmpty();
+    }
+
+    @Test
     void aRecreatedTopicHasForgottenEveryProducerAndIsSearchedFromItsBeginning() {
         Partition partition = newPartition();
         long producer = newProducerId();

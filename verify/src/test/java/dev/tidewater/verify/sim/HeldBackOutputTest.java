@@ -5,7 +5,6 @@ import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.commit.Evidence;
 import dev.tidewater.engine.commit.FenceCheck;
 import dev.tidewater.engine.commit.JournalRecord.Commit;
@@ -19,6 +18,8 @@ import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Position;
+import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.wire.ByteWriter;
 import dev.tidewater.verify.sim.faults.LongAbsence;
 import dev.tidewater.verify.sim.ports.SimKafka;
@@ -126,7 +127,23 @@ class HeldBackOutputTest {
 
         finishAndForgetBefore(mend);
 
-        KnownBug.expectFailure("K29", "but was: 2", () -> assertThat(copies).isOne());
+        assertThat(copies).isOne();
+    }
+
+    @Test
+    void aWorkerWhoseOwnClockIsFarBehindPublishesWithTheBrokersTime() {
+        workerLoop.setWallSkewMillis(-Duration.ofDays(2).toMillis());
+        long startMillis = world.timeline().wallMillis();
+        Log log = log(workerLoop);
+        workerWhoseCommitCounted(ports(workerLoop, log), UNFENCED).add(commit);
+        world.timeline().runFor(SECONDS);
+
+        List<Result<Records>> read = new ArrayList<>();
+        log.read(OUTPUT, 0, 1 << 10, read::add);
+        world.timeline().runFor(SECONDS);
+        assertThat(copies).isOne();
+        assertThat(((Result.Ok<Records>) read.getFirst()).value().timestamps()[0])
+                .isGreaterThanOrEqualTo(startMillis);
     }
 
     private void finishAndForgetBefore(Runnable release) {

@@ -13,6 +13,7 @@ import dev.tidewater.engine.commit.JournalRecord.OutputBatch;
 import dev.tidewater.engine.commit.OutputWatch;
 import dev.tidewater.engine.commit.Publisher;
 import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
@@ -28,6 +29,7 @@ import dev.tidewater.verify.sim.ports.SimLoop;
 import dev.tidewater.verify.sim.ports.SimPartition;
 import dev.tidewater.verify.sim.world.Dice;
 import dev.tidewater.verify.sim.world.World;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -117,10 +119,54 @@ class LateOutputTest {
         mend.run();
         world.timeline().runFor(5 * SECONDS);
 
-        KnownBug.expectFailure(
-                "K24",
-                "successor's, term's]",
-                () -> assertThat(written.toString()).endsWith("successor's]"));
+        assertThat(written.toString()).endsWith("successor's]");
+    }
+
+    @Test
+    void aSkipWaitsOutTheTopicsLimitUnlessAnOperatorLowersIt() {
+        kafka.setMostStampAgeMillis(3_600_000);
+        Publisher finisher = Publisher.ofFencedTerm(ports(new SimLoop(world, "finisher")), JOURNAL, PRODUCER, UNFENCED);
+        finisher.resume(new Resumption(OUTPUT, PRODUCER, 1, end()));
+        finisher.add(commitAt(end()));
+        world.timeline().runFor(600 * SECONDS);
+        assertThat(finisher.problem().orElseThrow()).contains("within 4320 s", "message.timestamp.before.max.ms");
+
+        kafka.setMostStampAgeMillis(300_000);
+        world.timeline().runFor(10 * SECONDS);
+
+        assertThat(finisher.backlogBytes()).isZero();
+        assertThat(written).isEmpty();
+    }
+
+    @Test
+    void aSequenceThatTheBrokerRefusesForNoReasonThatASearchFindsIsPassedUnderANewId() {
+        Publisher.ofFencedTerm(ports(new SimLoop(world, "first")), JOURNAL, PRODUCER, UNFENCED)
+                .add(commitOf(1, "first", end()));
+        world.timeline().runFor(SECONDS);
+        Ports ports = blindToProducers(ports(new SimLoop(world, "finisher")));
+        Publisher finisher = Publisher.ofFencedTerm(ports, JOURNAL, PRODUCER, UNFENCED);
+        finisher.add(commitOf(3, "third", end()));
+        world.timeline().runFor(5 * SECONDS);
+
+        OutputDoubt doubt = finisher.doubts().getFirst();
+        assertThat(doubt.needsNewProducerId()).isTrue();
+        assertThat(finisher.problem().orElseThrow()).contains("resume-output");
+        finisher.resume(new Resumption(OUTPUT, PRODUCER + 1, doubt.firstSequence(), doubt.end()));
+        world.timeline().runFor(35 * SECONDS);
+
+        assertThat(written).containsExactly("first", "third");
+    }
+
+    /** As when a compacted topic's producer state is too old to be believed. */
+    private static Ports blindToProducers(Ports ports) {
+        Log log = (Log) Proxy.newProxyInstance(
+                Log.class.getClassLoader(), new Class<?>[] {Log.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("traceProducer")) {
+                        arguments[1] = Long.MAX_VALUE;
+                    }
+                    return method.invoke(ports.log(), arguments);
+                });
+        return new Ports(ports.loop(), log, null, null, null, null, ports.random(), _ -> {});
     }
 
     @ParameterizedTest
@@ -146,7 +192,11 @@ class LateOutputTest {
         mend.run();
         world.timeline().runFor(5 * SECONDS);
 
-        KnownBug.expectFailure("K23", "duplicate", () -> assertThat(written).doesNotHaveDuplicates());
+        if (recreated) {
+            assertThat(written).doesNotHaveDuplicates();
+        } else {
+            KnownBug.expectFailure("K23", "duplicate", () -> assertThat(written).doesNotHaveDuplicates());
+        }
     }
 
     private void skipAndPublishTheSuccessors(Commit commit) {

@@ -11,6 +11,7 @@ import dev.tidewater.verify.sim.ports.SimPartition;
 import dev.tidewater.verify.sim.world.Timeline;
 import java.lang.reflect.Proxy;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -29,13 +30,10 @@ class OutputOutagesTest extends StagedCounts {
     @Test
     void aJobWhoseOutputDoesNotAnswerIsUnhealthyWithinHalfAMinute() {
         publishingHangs = true;
-        count(35);
+        count(25);
         assertRight(2);
 
-        KnownBug.expectFailure(
-                "F7",
-                "Expecting actual not to be empty",
-                () -> assertThat(problems()).isNotEmpty());
+        assertThat(problems()).anyMatch(problem -> problem.contains("no result acknowledged by counts-0"));
     }
 
     @Test
@@ -53,14 +51,23 @@ class OutputOutagesTest extends StagedCounts {
 
     @Test
     void anOutputThatKeepsItsRecordsGetsThroughAnOutage() {
-        rejectOneInAnOutage(false);
+        rejectOneInAnOutage(false, cluster.kafka()::takeOffline);
 
         assertThat(only(REJECTS).extent().end()).isEqualTo(2);
     }
 
     @Test
     void anOutputThatRetentionHadEmptiedGetsThroughAnOutage() {
-        rejectOneInAnOutage(true);
+        rejectOneInAnOutage(true, cluster.kafka()::takeOfflineNoticeably);
+
+        assertThat(only(REJECTS).extent().end())
+                .as("dead letters, with the problems %s", problems())
+                .isEqualTo(2);
+    }
+
+    @Test
+    void anOutputThatRetentionHadEmptiedGetsThroughAnOutageThatSwallowedARequest() {
+        rejectOneInAnOutage(true, cluster.kafka()::takeOffline);
 
         KnownBug.expectFailure(
                 "L5",
@@ -84,14 +91,14 @@ class OutputOutagesTest extends StagedCounts {
         KnownBug.expectFailure("L11", "resume-output", () -> assertRight(4));
     }
 
-    private void rejectOneInAnOutage(boolean emptied) {
+    private void rejectOneInAnOutage(boolean emptied, Function<String, Runnable> outage) {
         send("key", "bad");
         pass(FORGETTING_SECONDS);
         if (emptied) {
             only(REJECTS).trim(1);
         }
         pass(30);
-        Runnable mend = cluster.kafka().takeOffline(REJECTS);
+        Runnable mend = outage.apply(REJECTS);
         send("key", "bad");
         pass(14);
         mend.run();

@@ -15,7 +15,9 @@ import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Rare;
+import dev.tidewater.engine.port.TopicUse;
 import dev.tidewater.engine.protocol.Admission;
+import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.OutputDoubt;
 import dev.tidewater.engine.protocol.Resumption;
 import java.util.Collection;
@@ -58,6 +60,10 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
                 Publisher.ofFencedTerm(ports, journal, admission.producerId(), context.decisions()::whenConfirmed);
         this.finisher = new Finisher(ports, journal, admission.term(), from, publisher, budget);
         this.fencing = new Backoff(ports.loop());
+        context.state().layout().inputs().stream()
+                .map(Layout.Input::topic)
+                .filter(topic -> context.topics().useOf(topic) == TopicUse.EXTERNAL)
+                .forEach(publisher::markAsInput);
     }
 
     static TermCloser close(

@@ -135,7 +135,9 @@ final class OutputResumer {
             text.append("The ranges of ").append(restarted).append(" fail over, as after a restart. ");
         }
         if (blocked.stream().anyMatch(it -> remedy.skip() || it.doubt().needsNewProducerId())) {
-            text.append("Publishing goes on within 30 s, when no earlier request can still arrive. ");
+            text.append(
+                    "Publishing goes on when no earlier request can still arrive. Behind a worker that died, that takes a"
+                            + " little longer than the topic's message.timestamp.before.max.ms, so usually six minutes. ");
         }
         return text.append("All state is kept.").toString();
     }

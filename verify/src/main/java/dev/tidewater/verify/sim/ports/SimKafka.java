@@ -26,6 +26,7 @@ public final class SimKafka {
     private final Map<String, Integer> maxMessageBytes = new HashMap<>();
     private final Map<String, Integer> outdatedCounts = new HashMap<>();
     private final Set<String> offline = new HashSet<>();
+    private final Set<String> knownOffline = new HashSet<>();
     private final List<Broker> brokers = new ArrayList<>();
     private final List<SimPartition.Observer> observers = new ArrayList<>();
     private final int firstSequence;
@@ -102,6 +103,16 @@ public final class SimKafka {
         return () -> offline.remove(topic);
     }
 
+    /** The same, but publishers find that out before they send, as when a dead broker's machine refuses their connections. */
+    public Runnable takeOfflineNoticeably(String topic) {
+        knownOffline.add(topic);
+        Runnable mend = takeOffline(topic);
+        return () -> {
+            knownOffline.remove(topic);
+            mend.run();
+        };
+    }
+
     /** Only published batches are held to it. */
     public void setMaxMessageBytes(String topic, int bytes) {
         maxMessageBytes.put(topic, bytes);
@@ -114,6 +125,10 @@ public final class SimKafka {
 
     void guard(String topic) {
         partitions(topic).forEach(partition -> partition.refuseStampsOlderThan(mostStampAgeMillis));
+    }
+
+    boolean isKnownOffline(String topic) {
+        return knownOffline.contains(topic);
     }
 
     int maxMessageBytes(String topic) {

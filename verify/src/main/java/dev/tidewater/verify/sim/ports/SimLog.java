@@ -15,6 +15,7 @@ import dev.tidewater.engine.port.Result.Done;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.wire.ByteReader;
 import dev.tidewater.verify.sim.world.Situation;
+import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.Violation;
 import dev.tidewater.verify.sim.world.Weather;
 import dev.tidewater.verify.sim.world.Weather.Mishap;
@@ -28,6 +29,7 @@ import java.util.function.Consumer;
 /** One process's client of the simulated Kafka. A request travels on whatever becomes of its sender or its timeout. */
 public final class SimLog implements Log {
     private static final int BATCH_HEADER_BYTES = 61;
+    private static final long NO_LEADER_NANOS = 100 * Timeline.MILLIS;
 
     private final World world;
     private final SimKafka kafka;
@@ -158,6 +160,16 @@ public final class SimLog implements Log {
         then.accept(Result.ok(Optional.empty()));
     }
 
+    /** Like {@link #guardOutput}, it takes no time. */
+    @Override
+    public void findStampLimit(String topic, Consumer<Result<Long>> then) {
+        List<SimPartition> partitions = kafka.partitions(topic);
+        then.accept(
+                partitions.isEmpty()
+                        ? noSuchTopic(topic)
+                        : Result.ok(partitions.getFirst().mostStampAgeMillis()));
+    }
+
     @Override
     public void growTopic(String topic, int partitions, Consumer<Result<Done>> then) {
         call(then, answer -> {
@@ -230,7 +242,11 @@ public final class SimLog implements Log {
         };
         pace.whenAllowed(() -> {
             if (clock.moment().mayBeLaterThan(sent, MAX_PUBLISH_WAIT_NANOS)) {
-                then.accept(Result.failed(Result.Fault.UNAVAILABLE, "the batch waited too long to be sent"));
+                then.accept(Result.failed(Result.Fault.NOT_SENT, "the batch waited too long to be sent"));
+            } else if (kafka.isKnownOffline(partition.topic())) {
+                loop.runAfter(
+                        NO_LEADER_NANOS,
+                        () -> then.accept(Result.failed(Result.Fault.NOT_SENT, partition + " has no leader")));
             } else {
                 new Call<>(watchingTheClock).send(atLeaderOf(partition, write));
             }

@@ -87,6 +87,10 @@ public final class SimPartition {
         mostStampAgeMillis = millis;
     }
 
+    long mostStampAgeMillis() {
+        return mostStampAgeMillis;
+    }
+
     /** As a compacted topic does. */
     public void requireKeys() {
         requiresKeys = true;

@@ -1,0 +1,39 @@
+package dev.tidewater.engine.commit;
+
+import dev.tidewater.engine.port.BrokerClock;
+
+/**
+ * Chooses a batch's stamp when the journal's broker is far ahead of this machine. A stamp that is too late would still be good once
+ * a copy has been forgotten, while one that is too early is only refused. So the earlier time is tried first, and the output's broker
+ * decides between the two clocks.
+ *
+ * <p>That is done only if they differ by more than the topic's limit. A smaller lead is harmless, and a time that is behind by more is
+ * refused, so no result bears the time of a slow machine.
+ */
+final class Stamps {
+    /** How far an output's broker has shown this machine's clock to be behind. */
+    private long provenLagMillis;
+
+    /** Whether the two clocks are too far apart for a topic with this limit. */
+    boolean isDisputed(Evidence evidence, long limitMillis) {
+        provenLagMillis = Math.min(provenLagMillis, Math.max(0, leadMillis(evidence)));
+        return leadMillis(evidence) - provenLagMillis - 2 * BrokerClock.TOLERANCE_MILLIS > limitMillis;
+    }
+
+    long choose(Evidence evidence, long limitMillis) {
+        return isDisputed(evidence, limitMillis)
+                ? evidence.moment().wallMillis() + provenLagMillis
+                : evidence.brokerMillis();
+    }
+
+    /** A refusal says nothing about the clocks if the batch had had time to grow old. */
+    void onRefused(Evidence evidence, long stampMillis, long ageMillis, long limitMillis) {
+        if (stampMillis < evidence.brokerMillis() && ageMillis < limitMillis / 2) {
+            provenLagMillis = leadMillis(evidence);
+        }
+    }
+
+    private static long leadMillis(Evidence evidence) {
+        return evidence.brokerMillis() - evidence.moment().wallMillis();
+    }
+}
