@@ -44,7 +44,7 @@ Its producers are still forgotten after 45 s, and it still checks every result.
 These held. On a real broker with ACLs, a job that is denied AlterConfigs or DescribeConfigs on an output waits and says what to do (`ShortExpiryIT`).
 The metering job of an earlier build, whose outputs had no limit, got one from its new workers and went on.
 A job of two stages, on brokers whose default is `LogAppendTime`, was killed under load and started with this build. It waited until each of its three topics had been given `CreateTime`, and then had all 60,000 results once.
-`status` names those topics one at a time, and meanwhile also gives the useless advice to rescale.
+`status` named those topics one at a time, and also gave the useless advice to rescale. Both are mended (`OutputOutagesTest.theStatusNamesEveryUnguardedOutputAndAdvisesNoRescale`).
 
 These did not hold, and have pages of their own: a wiped topic (K23), a skipped record (K24), an expiry that may not be read (O1),
 and a compacted output under a short expiry ([K26](bug-K26-compacted-output-and-short-expiry.md)).

@@ -1,6 +1,6 @@
 # F9. While any partition of any output is offline, a worker that joins processes nothing
 
-**Open.** Rank 3, broken promise. A worker that starts while a partition of any output has no leader is given ranges and processes none of them, even if they never write there. Do not restart or add workers while `status` or Kafka shows an offline partition.
+**Fixed.** Rank 3, broken promise.
 
 ## How it showed
 On real processes, `rejects-0` was offline, nothing was ever written to it, and the job was healthy. Two ranges were moved to a worker that had restarted, and gave no result for the rest of the run.
@@ -9,7 +9,11 @@ On real processes, `rejects-0` was offline, nothing was ever written to it, and 
 `OutputWatch.isReady` waits for the ends of every output, which fails if one partition fails. `Candidates.idle` does not know of it.
 
 ## Fix
-Nothing has been tried yet. Start with `Position.BEGINNING` as the floor of a partition that does not answer, or give such a worker no ranges, as for [F8](bug-F8-work-for-a-worker-that-is-cut-off.md).
+If the ends of an external output cannot be had all together, the term asks about each partition alone, and goes on meanwhile. Only a commit that has a record for a partition with no known end is held back, until that partition is back.
+
+Committing the record with `Position.BEGINNING` as its floor was weighed. If the worker then died, its finisher would count every record that retention had deleted as possibly its own, and would need an operator.
+
+While a commit is held back, the worker's other ranges wait too, as they did before, and so now do its reads and releases. A term still waits for every partition of a topic between stages, since marks go to them all.
 
 ## Test
-`OutputOutagesTest.aWorkerThatJoinsProcessesWhileAnOutputThatItDoesNotNeedIsOffline`, in the simulator, is expected to fail.
+`OutputOutagesTest.aWorkerThatJoinsProcessesWhileAnOutputThatItDoesNotNeedIsOffline` first showed the bug. `aWorkerThatThenNeedsThatOutputWaitsAndCanFailOverWithoutAnOperator` covers the commit that is held back.

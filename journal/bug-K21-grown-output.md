@@ -1,6 +1,6 @@
 # K21. After an output gains partitions, keys go to the wrong one
 
-**Open.** Rank 2, wrong answer. If an output gains partitions, the job keeps to the old number, so some keys are not where Kafka's partitioner puts them, which `status` reports. Add partitions to an output only while you move to a new job from a savepoint.
+**Fixed.** Rank 2, wrong answer.
 
 ## How it showed
 With four partitions in place of two, 7 of 20 keys were not in their default partition, and the job was healthy.
@@ -9,11 +9,15 @@ With four partitions in place of two, 7 of 20 keys were not in their default par
 The layout keeps the number that an output had when the job was created, and nothing compared it with Kafka's.
 
 ## Fix
-Only a part. The controller now asks for each output's size every ten seconds, and `status` names one that has grown, and the way out. Keys are still misplaced until an operator acts.
+The controller asks for each output's size every ten seconds, and logs a growth in the layout. Workers that write results to that topic then process nothing, and `status` names the way out.
+The operator lets the topic's consumers catch up, which keeps each key's order, and runs `resume-output --adopt-partitions`. That changes the number and fences every term, so no term ever has two numbers,
+and a key's results by the old one are all published before its first by the new. A topic of dead letters or late records is only reported.
 
-Two complete fixes were weighed, and neither was built. Workers could take up the new number by themselves, as Kafka's producer does. But a key's results would then be in two partitions, so a reader
-could see them out of order, and for a while two workers would disagree. Or the job could block. But a savepoint of several stages needs the later ones to go on, so there would be no way out.
-What is left is an order that adopts the new number in one plan, with an operator's consent to the change of order.
+Workers could have taken up the new number by themselves, as Kafka's producer does. But a reader could then see a key's results out of order, and for a while two workers would disagree.
+
+It costs an outage from the growth until the operator acts, and one failover of every worker. The control log has a new event, the layout two new fields, and there is a new remedy.
+For up to ten seconds after the growth, or after a controller has started, results still go by the old number, as those of a Kafka producer do until it has refreshed its metadata. They stay in order.
 
 ## Test
-`GrownOutputTest.theStatusSaysSoAndEveryResultStillComes` covers the report. `eachKeyIsInItsDefaultPartition` is expected to fail.
+`GrownOutputTest` checks the block and what `status` says, that each key is in its default partition and every result comes once after the order, and the same when the controllers die just then.
+Its check of the partitions failed before.

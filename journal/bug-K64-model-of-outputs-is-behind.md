@@ -1,6 +1,6 @@
 # K64. The model of outputs lacks the publisher's shortcut
 
-**Open.** Rank check, weak check. The Spin model of outputs does not have the publisher's shortcut of going on from its latest commit, in which a doubled batch has already been found, nor re-created outputs, lost tails or a waived journal. Only the simulator and unit tests cover those.
+**Fixed.** Rank check, weak check.
 
 ## How it showed
 It was found by reading. `outputs.pml` last changed in `805ef1d`. `OutputQueue.proceedOnLatestCommit` came in `d8283fe`, and `bb195ff` then fixed a doubled batch in it.
@@ -9,7 +9,9 @@ It was found by reading. `outputs.pml` last changed in `805ef1d`. `OutputQueue.p
 The code was changed and the model was not. Nothing in the build ties the two together.
 
 ## Fix
-Nothing has been tried yet. Add the shortcut and a waived commit to `outputs.pml`, with a safeguard whose removal brings back the bug of `bb195ff`.
+`outputs.pml` now has the shortcut: an owner whose evidence has lapsed may go on from its latest commit, and is not in doubt about records that it has never sent. It also has a waived journal, whose commits count although a finisher is at work, and a topic that is created again.
+
+It still leaves out an output that loses its tail, and a new producer id. The simulator covers those.
 
 ## Test
-There is none. A model that lacks a rule passes, and looking for the rule's name in it would test nothing.
+`ModelsIT` searches the model, and removes each safeguard in turn. Without `waivedCommitIsNoEvidence` it finds the doubled batch of `bb195ff`. It also finds one without `shortcutOnlyIfNeverSent`, and without `nameTheTopicsId`.

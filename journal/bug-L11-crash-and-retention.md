@@ -1,6 +1,6 @@
 # L11. A crash, a long stop and retention block the job, and the remedy doubles records
 
-**Open.** Rank 2, broken promise. If every node is killed under load, as `down` does, and stays down until Kafka has forgotten the producers and deleted the last results, the job blocks, and `resume-output` must repeat or skip those results. Stop workers with SIGTERM before a long stop, or keep outputs for longer than the stop.
+**Open.** Rank 2, broken promise. If every node is killed under load, as by a power cut, and stays down until Kafka has forgotten the producers and deleted the last results, the job blocks, and `resume-output` must repeat or skip those results. Stop a job with SIGTERM or `down`, and keep either outputs or `producer.id.expiration.ms` for longer than any outage.
 
 ## How it showed
 On real processes, after a stop of two days, `--resend` gave 401,193 results for 400,000 events: all the records in doubt had been written. A crash with a controller running cannot meet this, since the failover comes within seconds.
@@ -9,7 +9,14 @@ On real processes, after a stop of two days, `--resend` gave 401,193 results for
 A batch that was written, deleted and forgotten leaves the same broker as one that never arrived.
 
 ## Fix
-Nothing has been tried yet. Once both kinds of evidence are gone, only Kafka's transactions could tell, so blocking is right. But `down` could stop workers with SIGTERM, and once [L3](bug-L3-producer-state-older-than-a-day.md) is mended, a longer `producer.id.expiration.ms` covers any shorter stop.
+No orderly stop meets this any more. `down` gives the workers SIGTERM and waits, for up to 10 s, until the controller has fenced them and published their last results. A worker that gets SIGTERM and finds no controller
+takes no more records, publishes what it has, and commits once more to say so, within 1.5 s. `down` takes about three seconds longer. Since [L3](bug-L3-producer-state-older-than-a-day.md), a longer `producer.id.expiration.ms` also covers any shorter outage.
+
+What is left cannot be fixed, and the job blocks rather than guess. Take a commit with one result for a partition that another worker also writes, and let every node lose power just after the commit counts.
+In the first run this worker's batch was written, at offset 7, and the other's was not. In the second the other's was written there, and this one's was not. Two days later retention has emptied the partition and the broker has forgotten both producers.
+The journal, the store and every answer of the broker are then the same in both runs. Sending the result again is wrong in the first, and leaving it out is wrong in the second. Recording each acknowledgement only moves the gap, since the power can fail before that record too.
+Only a write to the output and the journal in one step, as by Kafka's transactions, would tell the runs apart.
 
 ## Test
-`OutputOutagesTest.aJobThatWasKilledUnderLoadGoesOnAlthoughRetentionHasEmptiedItsOutput`, in the simulator, is expected to fail. Its control, in which the output keeps its records, passes.
+`OutputOutagesTest.aJobThatWasKilledUnderLoadGoesOnAlthoughRetentionHasEmptiedItsOutput` is expected to fail. Its control, in which the output keeps its records, passes.
+`aWorkerThatIsStoppedUnderLoadWithNoControllerLeavesNoResultInDoubt` covers SIGTERM, and `LocalClusterIT` checks that `down` asks its workers to stop.

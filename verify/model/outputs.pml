@@ -17,7 +17,10 @@ mtype = {
     checkFenceAfterSearch,    // without it: exactlyOnceInOrder
     waitBeforeSkipping,       // without it: exactlyOnceInOrder
     checkFloorsEpoch,         // without it: exactlyOnceInOrder
-    stampByBrokersClock       // without it: exactlyOnceInOrder
+    stampByBrokersClock,      // without it: exactlyOnceInOrder
+    shortcutOnlyIfNeverSent,  // without it: exactlyOnceInOrder
+    waivedCommitIsNoEvidence, // without it: exactlyOnceInOrder
+    nameTheTopicsId           // without it: exactlyOnceInOrder
 }
 
 #define OUTPUTS 3
@@ -38,6 +41,12 @@ byte expected, mayRepeat, mayLose;
 
 // A batch that timed out and may still arrive. A count of 0 means none.
 byte lateFirst, lateCount;
+
+// The owner's outputs before this sequence may have been written by a request that it got no answer to.
+byte unansweredThrough;
+
+// The owner may go on from a commit once each time that its evidence has lapsed.
+bit shortcuts;
 
 bool finished, succeeded, senderSkewed, cutBack;
 
@@ -118,9 +127,15 @@ inline scan() {
 // Without readEndBeforeState, the end is taken when the answer comes, by which time it may cover another publisher's batch.
 #define LATER 255
 
+// A commit that counts shows that no finisher has been at work. Once the journal is waived, commits count whether or not one has.
+#define commitIsEvidence (started == 1 || !has(waivedCommitIsNoEvidence))
+#define neverSent (unansweredThrough <= next || !has(shortcutOnlyIfNeverSent))
+#define knowsItIsLacking (id == 0 && commitIsEvidence && neverSent)
+
 inline search() {
     describeProducer();
     mustSearch = false;
+    shortcuts = shortcuts && id > 0;
     behindAt = 0;
     lapsed = lapsed | (id < started - 1 && has(checkFenceAfterSearch) -> bitOf(id) : 0);
     if
@@ -142,7 +157,7 @@ inline search() {
         scan();
         next = greater(next, found);
         if
-        :: gone > 0 && next < OUTPUTS && has(blockIfOffsetsDeleted) && (has(resumeOnlyThatDoubt) || !resumed) ->
+        :: gone > 0 && next < OUTPUTS && !knowsItIsLacking && has(blockIfOffsetsDeleted) && (has(resumeOnlyThatDoubt) || !resumed) ->
             promise(blocksOnlyIfUnknown, lastKnown == 255);
             inDoubt = lesser(gone, OUTPUTS - next);
             doubtEnd = replicated
@@ -180,6 +195,7 @@ inline sendLate(count) {
     faults--;
     lateFirst = next;
     lateCount = count;
+    unansweredThrough = (id == 0 && commitIsEvidence -> greater(unansweredThrough, next + count) : unansweredThrough);
     next = (has(oneBatchInFlight) -> next : next + count)
 }
 
@@ -204,6 +220,12 @@ end:
             (replicated == length || faults > 0) ->
         faults = faults - (replicated < length);
         search()
+    }
+    // The shortcut: in place of a search, the owner takes its latest commit for new evidence.
+    :: d_step { mustSearch && knowsItIsLacking && inDoubt == 0 && awaits[id] == 0 && behindAt == 0 && next < OUTPUTS &&
+            shortcuts > 0 ->
+        shortcuts--;
+        mustSearch = false
     }
     :: d_step { inDoubt > 0 && isLeading -> resume(0) }
     // A skip waits until no batch is on its way, and every fenced publisher's evidence is too old to send on.
@@ -236,15 +258,28 @@ inline truncate() {
 // The fault model: producer state is not lost while a batch is unreplicated, nor before the topic's limit on old stamps has passed.
 #define mayForget (replicated == length && length > forgotten)
 
+#define ALL (bitOf(replicated) - 1)
+
+inline refuseEarlierBatches(refuses, evenUnsent) {
+    shortcuts = shortcuts || (!searchDue[0] && commitIsEvidence);
+    for (i : 0 .. started - 1) {
+        searchDue[i] = searchDue[i] || (refuses && evenUnsent)
+    }
+    lateFirst = (refuses -> 0 : lateFirst);
+    lateCount = (refuses -> 0 : lateCount);
+    forgotten = length
+}
+
 // From now on the topic refuses every stamp that was taken before. So a batch on its way is as good as lost, and a publisher
 // whose batches bear the time of its evidence writes nothing until it has searched, whatever its own clocks say.
 inline forget() {
-    for (i : 0 .. started - 1) {
-        searchDue[i] = searchDue[i] || (has(stampByEvidence) && has(refuseOldStamps))
-    }
-    lateFirst = (has(refuseOldStamps) -> 0 : lateFirst);
-    lateCount = (has(refuseOldStamps) -> 0 : lateCount);
-    forgotten = length
+    refuseEarlierBatches(has(refuseOldStamps), has(stampByEvidence))
+}
+
+// A topic that is created again forgets at once, and refuses the batches that name the old one.
+inline recreate() {
+    refuseEarlierBatches(has(nameTheTopicsId), true);
+    deleted = ALL
 }
 
 inline read(sequence) {
@@ -257,8 +292,6 @@ inline read(sequence) {
         expected = sequence + 1
     fi
 }
-
-#define ALL (bitOf(replicated) - 1)
 
 active proctype broker() {
 end:
@@ -281,6 +314,7 @@ end:
     :: d_step { faults > 0 && mayForget -> faults--; forget() }
     :: d_step { faults > 0 && mayForget -> faults--; forget(); deleted = ALL }
     :: d_step { faults > 0 && mayForget -> faults--; forget(); deleted = deleted | bitOf(length - 1) }
+    :: d_step { faults > 0 && mayForget -> faults--; recreate() }
     // Stamps from a clock that is ahead still look young when a copy is forgotten.
     :: d_step { faults > 0 && mayForget && senderSkewed -> forgotten = length }
     :: d_step { faults > 0 && !senderSkewed && !has(stampByBrokersClock) -> faults--; senderSkewed = true }
@@ -294,6 +328,9 @@ inline startFinisher(noted) {
     nextOf[started] = noted;
     floorOf[started] = (cutBack && !has(checkFloorsEpoch));
     searchDue[started] = has(searchBeforeFinishing);
+    // The owner can no longer make use of these.
+    unansweredThrough = (has(waivedCommitIsNoEvidence) -> 0 : unansweredThrough);
+    shortcuts = shortcuts && !has(waivedCommitIsNoEvidence);
     run publisher(started);
     started++
 }

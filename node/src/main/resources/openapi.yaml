@@ -243,6 +243,7 @@ paths:
       description: >-
         The action is resend, which may duplicate the records in doubt, or skip, which may lose them. It covers all the topic's
         blocked partitions unless one is named. It is refused if nothing is blocked, or if more than max_records are in doubt.
+        The action adopt-partitions has the job spread its keys over all the partitions of an output that has gained some.
       requestBody:
         required: true
         content:

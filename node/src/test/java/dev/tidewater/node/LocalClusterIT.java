@@ -182,7 +182,11 @@ class LocalClusterIT {
     @Test
     @Order(9)
     void comesBackAtAnotherSizeWithEveryWorkersDiskWiped() throws Exception {
+        String worker = cluster.status().workers().getFirst().id();
         cluster.run("down").succeeds();
+        assertThat(cluster.directory().resolve("logs/" + worker + ".log"))
+                .content()
+                .contains("Asked to stop");
         assertThat(cluster.running()).isEmpty();
         assertThat(cluster.run("status").failsInOneLine()).contains("tidewater up");
         cluster.wipe("workers");

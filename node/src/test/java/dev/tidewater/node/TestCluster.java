@@ -9,6 +9,7 @@ import dev.tidewater.node.local.LocalCluster;
 import dev.tidewater.node.local.Member;
 import dev.tidewater.node.remote.UnavailableException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -77,9 +78,27 @@ record TestCluster(Path directory) implements AutoCloseable {
         }
     }
 
+    /** Otherwise {@code down} would take seconds to have their last results published. */
+    private void killWorkers() {
+        try {
+            for (Member member : record().processes()) {
+                if (member.kind().equals("worker")) {
+                    // The pid of one that has ended may be a stranger's by now.
+                    ProcessHandle.of(member.pid())
+                            .filter(process ->
+                                    process.info().commandLine().orElse("").contains(directory.toString()))
+                            .ifPresent(ProcessHandle::destroyForcibly);
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     @Override
     public void close() {
         if (Files.exists(directory.resolve("cluster.json"))) {
+            killWorkers();
             run("down").succeeds();
         }
     }

@@ -227,6 +227,11 @@ public final class KafkaLog implements Log, AutoCloseable {
     }
 
     @Override
+    public void estimateEnd(Partition partition, Consumer<Result<Position>> then) {
+        io.submit(() -> offsets.estimateEnd(partition, routes.watching(io.onLoop(then))));
+    }
+
+    @Override
     public void maxMessageBytes(String topic, Consumer<Result<Integer>> then) {
         io.submit(() -> cluster.maxMessageBytes(topic, io.onLoop(then)));
     }

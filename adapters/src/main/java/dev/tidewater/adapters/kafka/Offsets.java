@@ -52,16 +52,19 @@ final class Offsets {
     void estimateEnds(String topic, int partitions, Consumer<Result<List<Position>>> then) {
         Gathering<Position> ends = new Gathering<>(partitions, routes.watching(then));
         for (int index = 0; index < partitions; index++) {
-            Consumer<Result<Position>> part = ends.part(index);
-            routes.find(
-                    new Partition(topic, index),
-                    Answers.onOk(
-                            part,
-                            leader -> queries.add(
-                                    leader,
-                                    ListOffsetsRequest.LATEST_TIMESTAMP,
-                                    end -> part.accept(end.map(leader::positionAt)))));
+            estimateEnd(new Partition(topic, index), ends.part(index));
         }
+    }
+
+    void estimateEnd(Partition partition, Consumer<Result<Position>> then) {
+        routes.find(
+                partition,
+                Answers.onOk(
+                        then,
+                        leader -> queries.add(
+                                leader,
+                                ListOffsetsRequest.LATEST_TIMESTAMP,
+                                end -> then.accept(end.map(leader::positionAt)))));
     }
 
     /** Every record that was acknowledged before this call is before the answer, in this leader's log. */

@@ -23,6 +23,10 @@ public final class OutputBuffer {
         return count == 0;
     }
 
+    public boolean hasFloor() {
+        return topic.hasFloor(partition.index());
+    }
+
     public int size() {
         return records.size();
     }

@@ -21,6 +21,7 @@ public final class OutputTopic {
     private int maxRecordBytes = MAX_RECORD_BYTES;
     private OptionalLong stampLimitMillis = OptionalLong.empty();
     private boolean alsoInput;
+    private boolean internal;
 
     public OutputTopic(String name, int partitions) {
         this.name = name;
@@ -32,8 +33,17 @@ public final class OutputTopic {
         alsoInput = true;
     }
 
-    boolean isAlsoInput() {
+    public boolean isAlsoInput() {
         return alsoInput;
+    }
+
+    /** It lies between stages, so marks go to all its partitions. */
+    public void markAsInternal() {
+        internal = true;
+    }
+
+    boolean isInternal() {
+        return internal;
     }
 
     public String name() {
@@ -71,6 +81,14 @@ public final class OutputTopic {
     /** A position that lies before everything that is appended to the partition from now on. */
     Position floorOf(int partition) {
         return floors.getOrDefault(partition, Position.BEGINNING);
+    }
+
+    boolean hasFloor(int partition) {
+        return floors.containsKey(partition);
+    }
+
+    public boolean hasAllFloors() {
+        return floors.size() >= partitions;
     }
 
     void setFloor(int partition, Position floor) {

@@ -1,6 +1,7 @@
 package dev.tidewater.engine.commit;
 
 import dev.tidewater.engine.port.Backoff;
+import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.port.Result;
@@ -14,10 +15,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Keeps a term's {@link OutputTopic}s up to date. The term processes nothing until it has heard about each once, since a
- * commit must hold only records that their topics take, and a floor for each batch. An old floor is still true, so later
+ * commit must hold only records that their topics take, and a floor for each batch. It goes on without the floor of a partition
+ * that is offline, until it has a record for it. An old floor is still true, so later
  * rounds only keep searches short and ahead of retention. Nor does it process while a topic is known not to be
  * {@linkplain dev.tidewater.engine.port.Log#guardOutput guarded} against late batches.
  */
@@ -32,6 +35,7 @@ public final class OutputWatch {
     private final Map<String, OutputTopic> topics = new LinkedHashMap<>();
     private final Map<String, Backoff> unheard = new LinkedHashMap<>();
     private final Map<String, String> unguarded = new LinkedHashMap<>();
+    private final Map<Partition, String> floorless = new LinkedHashMap<>();
     private final Set<String> askingForLimit = new HashSet<>();
 
     /** One that surveys nothing, and learns a topic's limit only when a batch is refused. */
@@ -53,12 +57,18 @@ public final class OutputWatch {
         return unheard.isEmpty() && unguarded.isEmpty();
     }
 
-    Optional<String> problem() {
-        return unheard.entrySet().stream()
+    /** @param needsAFloor whether a commit waits for the end of some partition */
+    public Stream<String> problems(boolean needsAFloor) {
+        Stream<String> floors = floorless.entrySet().stream()
+                .filter(_ -> needsAFloor)
+                .limit(1)
+                .map(each -> "cannot commit until Kafka describes " + each.getKey() + ": " + each.getValue());
+        Stream<String> topics = unheard.entrySet().stream()
                 .flatMap(topic -> topic.getValue().problem().stream()
                         .map(why -> "cannot process until Kafka describes output " + topic.getKey() + ": " + why))
-                .findFirst()
-                .or(() -> unguarded.values().stream().findFirst().map(why -> "cannot process, since " + why));
+                .limit(1);
+        return Stream.of(floors, topics, unguarded.values().stream().map(why -> "cannot process, since " + why))
+                .flatMap(problems -> problems);
     }
 
     OutputTopic topic(String name) {
@@ -97,12 +107,48 @@ public final class OutputWatch {
                 then -> askForLimit(topic, then),
                 _ -> backoff.<Optional<String>>persist(then -> guard(topic, then), _ -> {
                     guardLater(topic, interval, onLearnt);
-                    backoff.<List<Position>>persist(then -> askForFloors(topic, then), _ -> {
+                    learnFloors(topic, backoff, onLearnt, () -> {
                         unheard.remove(topic.name());
                         onLearnt.run();
                         refreshLater(topic, interval, 1);
                     });
                 }));
+    }
+
+    /** A partition that is offline must not hold up a term that may never write to it. So in the end each is asked about alone. */
+    private void learnFloors(OutputTopic topic, Backoff backoff, Runnable onLearnt, Runnable onHeard) {
+        askForFloors(topic, result -> {
+            if (!(result instanceof Result.Failed<List<Position>> failed)) {
+                onHeard.run();
+            } else if (backoff.problem().isEmpty()
+                    || topic.isInternal()
+                    || failed.fault() != Result.Fault.UNAVAILABLE) {
+                backoff.retry(failed.detail(), () -> learnFloors(topic, backoff, onLearnt, onHeard));
+            } else {
+                for (int index = 0; index < topic.partitions(); index++) {
+                    learnFloor(topic, new Partition(topic.name(), index), new Backoff(ports.loop()), onLearnt);
+                }
+                onHeard.run();
+            }
+        });
+    }
+
+    private void learnFloor(OutputTopic topic, Partition partition, Backoff backoff, Runnable onLearnt) {
+        ports.log().estimateEnd(partition, result -> {
+            switch (result) {
+                case Result.Ok<Position>(Position end) -> {
+                    if (!topic.hasFloor(partition.index())) {
+                        topic.setFloor(partition.index(), end);
+                    }
+                    floorless.remove(partition);
+                    onLearnt.run();
+                }
+                case Result.Failed<Position> failed -> {
+                    floorless.put(partition, failed.detail());
+                    backoff.retry(failed.detail(), () -> learnFloor(topic, partition, backoff, onLearnt));
+                }
+            }
+        });
     }
 
     /** Somebody may change the topic's settings or the brokers', or create the topic again. */

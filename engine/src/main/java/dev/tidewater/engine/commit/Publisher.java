@@ -156,8 +156,7 @@ public final class Publisher {
     }
 
     public Optional<String> problem() {
-        return watch.problem()
-                .or(time::problem)
+        return time.problem()
                 .or(() -> queues.values().stream()
                         .flatMap(queue -> queue.problem().stream())
                         .findFirst());

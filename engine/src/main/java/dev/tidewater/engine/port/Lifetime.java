@@ -211,6 +211,11 @@ public final class Lifetime {
         }
 
         @Override
+        public void estimateEnd(Partition partition, Consumer<Result<Position>> then) {
+            outer.log().estimateEnd(partition, whileAlive(then));
+        }
+
+        @Override
         public void exists(Partition partition, Consumer<Result<Boolean>> then) {
             outer.log().exists(partition, whileAlive(then));
         }

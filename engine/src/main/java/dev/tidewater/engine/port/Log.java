@@ -195,6 +195,11 @@ public interface Log {
     /** The ends of a topic's first so many partitions, with one request to each leader. Any of them may be out of date. */
     void estimateEnds(String topic, int partitions, Consumer<Result<List<Position>>> then);
 
+    /** The same for one partition, whatever has become of the others. */
+    default void estimateEnd(Partition partition, Consumer<Result<Position>> then) {
+        estimateEnds(partition.topic(), partition.index() + 1, ends -> then.accept(ends.map(List::getLast)));
+    }
+
     /** A topic's {@code max.message.bytes}, or Kafka's default if this client may not read the topic's settings. */
     void maxMessageBytes(String topic, Consumer<Result<Integer>> then);
 }

@@ -4,11 +4,13 @@ import dev.tidewater.api.Job;
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.wire.Field;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -25,8 +27,33 @@ public record Layout(
         @Field(1) String instance,
         @Field(2) List<Input> inputs,
         @Field(3) List<Topic> outputs) {
-    /** An output, with the number of partitions that its keys are spread over. */
-    public record Topic(@Field(1) String name, @Field(2) int partitions) {}
+    /**
+     * An output, with the number of partitions that its keys are spread over.
+     *
+     * @param grownTo the larger number that Kafka has, until an operator adopts it; or else 0
+     * @param firstTerm terms with a lower number began with fewer partitions
+     */
+    public record Topic(
+            @Field(1) String name,
+            @Field(2) int partitions,
+            @Field(value = 40, optional = true) int grownTo,
+            @Field(value = 41, optional = true) long firstTerm) {
+        public Topic(String name, int partitions) {
+            this(name, partitions, 0, 0);
+        }
+
+        public boolean hasGrown() {
+            return grownTo > 0;
+        }
+
+        public Topic foundWith(int count) {
+            return new Topic(name, partitions, count > partitions ? count : 0, firstTerm);
+        }
+
+        public Topic adoptedFrom(Term term) {
+            return new Topic(name, grownTo, 0, term.number());
+        }
+    }
 
     /**
      * What a stage reads.
@@ -71,6 +98,24 @@ public record Layout(
                 instance,
                 inputs,
                 Stream.concat(outputs.stream(), Stream.of(output)).toList());
+    }
+
+    public Layout withChanged(Topic output) {
+        return new Layout(
+                instance,
+                inputs,
+                outputs.stream()
+                        .map(each -> each.name().equals(output.name()) ? output : each)
+                        .toList());
+    }
+
+    public Optional<Topic> findOutput(String name) {
+        return outputs.stream().filter(output -> output.name().equals(name)).findFirst();
+    }
+
+    /** Whether an output has had its new partitions adopted since this term began. */
+    public boolean outdates(Term term) {
+        return outputs.stream().anyMatch(output -> term.number() < output.firstTerm());
     }
 
     public Layout with(int stage, InputState state) {

@@ -53,6 +53,11 @@ public sealed interface Remedy {
             return blocked.topic().equals(topic) && partition.orElse(blocked.index()) == blocked.index();
         }
     }
+
+    /** Has the job spread its keys over all the partitions of an output that has gained some. */
+    @Case(40)
+    record AdoptPartitions(@Field(1) String topic) implements Remedy {}
+
     /**
      * Has a stage go on reading a topic that was created again, or partitions that have lost records.
      *

@@ -32,6 +32,8 @@ public enum Wait {
     TURN("its turn on a busy worker; rebalance or rescale the job"),
     @Case(14)
     SERVICE("a service that the job calls to answer; check that system, and the service's timeout and limit"),
+    @Case(40)
+    OUTPUT_SETUP("an output topic to be ready for it; the problem that names the topic says what to do"),
     @Case(70)
     STOP("a new job to take over, since this one is being stopped, or has stopped, at a savepoint");
 

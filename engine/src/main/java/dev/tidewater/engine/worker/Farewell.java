@@ -13,6 +13,8 @@ public final class Farewell {
     /** Several times what a standby controller needs to take over. */
     private static final int TIMEOUTS_WITHOUT_CONTROLLER = 10;
 
+    private static final Duration TIME_TO_PUBLISH = Duration.ofMillis(1_500);
+
     /** Why the worker may exit now. */
     public enum Outcome {
         /** It holds nothing that the job needs. */
@@ -48,11 +50,11 @@ public final class Farewell {
         holding = term.holdsRanges();
         long silentNanos = loop.nanos() - Math.max(startNanos, term.controllerHeardNanos());
         if (loop.nanos() >= deadlineNanos) {
-            end(Outcome.OUT_OF_TIME);
+            giveUp(Outcome.OUT_OF_TIME);
         } else if (silentNanos
                 >= (holding ? TIMEOUTS_WITHOUT_CONTROLLER : 1)
                         * settings.failureTimeout().toNanos()) {
-            end(Outcome.NO_CONTROLLER);
+            giveUp(Outcome.NO_CONTROLLER);
         } else {
             loop.schedule(settings.tickInterval(), this::watch);
         }
@@ -60,6 +62,16 @@ public final class Farewell {
 
     void onTermEnded(WorkerTerm.Ending ending) {
         end(ending == WorkerTerm.Ending.DISMISSED ? Outcome.DRAINED : Outcome.FENCED);
+    }
+
+    /** Its term may be finished only days later, when Kafka can no longer tell whether a last batch was written. */
+    private void giveUp(Outcome outcome) {
+        if (holding) {
+            term.quit(() -> end(outcome));
+            loop.schedule(TIME_TO_PUBLISH, () -> end(outcome));
+        } else {
+            end(outcome);
+        }
     }
 
     private void end(Outcome outcome) {

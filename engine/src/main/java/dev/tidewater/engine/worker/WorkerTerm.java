@@ -251,6 +251,11 @@ final class WorkerTerm implements Exchange.Handler {
         return !ranges.isEmpty();
     }
 
+    /** @see Committer#quit */
+    void quit(Runnable onPublished) {
+        workshop.committer().quit(onPublished);
+    }
+
     long controllerHeardNanos() {
         return link.heardNanos();
     }
@@ -272,6 +277,7 @@ final class WorkerTerm implements Exchange.Handler {
         waiver.update(assignment);
         cuts.update(assignment);
         workshop.inputs().update(assignment.layout());
+        workshop.committer().onLayout(assignment.layout());
         Set<Epoch> granted = assignment.grants().stream().map(Grant::epoch).collect(Collectors.toSet());
         for (Epoch epoch : List.copyOf(ranges.keySet())) {
             if (!granted.contains(epoch)) {

@@ -6,7 +6,7 @@ import java.util.Optional;
 /**
  * The body of {@code POST /v1/resume-output}.
  *
- * @param action "resend" or "skip"
+ * @param action "resend", "skip" or "adopt-partitions"
  */
 public record ResumeOutput(
         String topic, Optional<Integer> partition, String action, Optional<Long> maxRecords, Optional<Boolean> confirm)
@@ -15,8 +15,11 @@ public record ResumeOutput(
 
     @Override
     public Remedy toRemedy() {
+        if (action.equals("adopt-partitions")) {
+            return new Remedy.AdoptPartitions(topic);
+        }
         if (!action.equals("resend") && !action.equals("skip")) {
-            throw new IllegalArgumentException("the action must be resend or skip");
+            throw new IllegalArgumentException("the action must be resend or skip, or else adopt-partitions");
         }
         return new Remedy.ResumeOutput(topic, partition, action.equals("skip"), maxRecords);
     }

@@ -99,9 +99,20 @@ public final class LocalCluster {
         directory.read();
         return directory.locked(() -> {
             List<Member> alive = directory.read().alive();
+            if (alive.stream().anyMatch(member -> member.is(Member.WORKER))) {
+                Stopper.finishWorkers(alive, this::hasWorkers);
+            }
             Stopper.stop(alive);
             return alive.size();
         });
+    }
+
+    private boolean hasWorkers() {
+        try {
+            return !job().status().workers().isEmpty();
+        } catch (ProblemException e) {
+            return false;
+        }
     }
 
     /** Starts the workers that are lacking and lets them join first, so that the rescale is one plan. */

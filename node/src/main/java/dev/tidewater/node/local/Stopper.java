@@ -11,10 +11,24 @@ final class Stopper {
     /** Nodes have nothing to save, so this is only for one that is paused or stuck. */
     private static final Duration NODE_GRACE = Duration.ofSeconds(3);
 
+    private static final Duration FINISHING_GRACE = Duration.ofSeconds(10);
     private static final Duration BROKER_GRACE = Duration.ofSeconds(20);
     private static final Duration AFTER_KILL = Duration.ofSeconds(30);
 
     private Stopper() {}
+
+    /**
+     * Has a controller fence the workers and publish their last results, which Kafka may have lost all trace of after a long stop.
+     * It gives up on a job that is stuck, since {@link #stop} loses nothing either.
+     *
+     * @param hasWorkers asks the controller, and is false too if none answers
+     */
+    static void finishWorkers(List<Member> members, BooleanSupplier hasWorkers) {
+        if (members.stream().anyMatch(member -> member.is(Member.CONTROLLER)) && hasWorkers.getAsBoolean()) {
+            members.stream().filter(member -> member.is(Member.WORKER)).forEach(Member::terminate);
+            var _ = Poll.until(FINISHING_GRACE, () -> !hasWorkers.getAsBoolean());
+        }
+    }
 
     static void stop(List<Member> members) {
         stop(members, Member.CONTROLLER, NODE_GRACE);

@@ -4,8 +4,10 @@ import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Partitioner;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.jobs.Ledger;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,14 +27,47 @@ class GrownOutputTest extends StagedJob {
     }
 
     @Test
-    void theStatusSaysSoAndEveryResultStillComes() {
+    void theJobWaitsAndTheStatusSaysForWhat() {
+        List<Partition> written = new ArrayList<>();
+        cluster.kafka().observe((partition, _, _) -> written.add(partition));
+        senders.touchEveryKey();
+        world.timeline().runFor(30 * SECONDS);
+
+        assertThat(written).noneMatch(partition -> partition.topic().equals(topic));
         assertThat(operator.status().orElseThrow().problems())
-                .anyMatch(problem -> problem.startsWith("output " + topic + " now has " + partitions));
-        serveEveryKey();
+                .anyMatch(problem -> problem.startsWith("output " + topic + " now has " + partitions)
+                        && problem.contains("--adopt-partitions"))
+                .noneMatch(problem -> problem.contains("rescale"));
     }
 
     @Test
-    void eachKeyIsInItsDefaultPartition() {
+    void eachKeyIsInItsDefaultPartitionAndEveryResultComesOnceTheyAreAdopted() {
+        List<Integer> misplacedIn = watchForMisplacedKeys();
+        senders.touchEveryKey();
+        world.timeline().runFor(10 * SECONDS);
+
+        operator.client().remedy(new Remedy.AdoptPartitions(topic), true, _ -> {});
+        serveEveryKey();
+
+        assertThat(misplacedIn).as("misplaced keys").isEmpty();
+        progress.await("the job to be at rest", progress::unrest);
+    }
+
+    @Test
+    void aLeaderThatDiesAsTheyAreAdoptedLeavesNoWorkerWithTheOldNumber() {
+        List<Integer> misplacedIn = watchForMisplacedKeys();
+        senders.touchEveryKey();
+
+        operator.client().remedy(new Remedy.AdoptPartitions(topic), true, _ -> {
+            cluster.controllers().forEach(Machine::kill);
+            cluster.controllers().forEach(cluster::boot);
+        });
+        serveEveryKey();
+
+        assertThat(misplacedIn).as("misplaced keys").isEmpty();
+    }
+
+    private List<Integer> watchForMisplacedKeys() {
         List<Integer> misplacedIn = new ArrayList<>();
         cluster.kafka().observe((partition, _, entry) -> {
             byte[] key = entry.key();
@@ -41,11 +76,6 @@ class GrownOutputTest extends StagedJob {
                 misplacedIn.add(partition.index());
             }
         });
-        serveEveryKey();
-
-        KnownBug.expectFailure(
-                "K21",
-                "misplaced keys",
-                () -> assertThat(misplacedIn).as("misplaced keys").isEmpty());
+        return misplacedIn;
     }
 }

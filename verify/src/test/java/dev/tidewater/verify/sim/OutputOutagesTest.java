@@ -10,6 +10,8 @@ import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.ports.SimPartition;
 import dev.tidewater.verify.sim.world.Timeline;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
@@ -20,6 +22,7 @@ class OutputOutagesTest extends StagedCounts {
     private static final long FORGETTING_SECONDS = SimPartition.PRODUCER_EXPIRY_MILLIS / 1000 + 15;
 
     private boolean publishingHangs;
+    private boolean unguarded;
 
     @BeforeEach
     void start() {
@@ -46,7 +49,58 @@ class OutputOutagesTest extends StagedCounts {
         count(1);
         pass(60);
 
-        KnownBug.expectFailure("F9", "until Kafka describes output rejects", () -> assertRight(4));
+        assertRight(4);
+    }
+
+    @Test
+    void aWorkerThatThenNeedsThatOutputWaitsAndCanFailOverWithoutAnOperator() {
+        send("key", "bad");
+        pass(FORGETTING_SECONDS);
+        only(REJECTS).trim(1);
+        Runnable mend = cluster.kafka().takeOffline(REJECTS);
+        restart(cluster.workers());
+        pass(30);
+        send("key", "bad");
+        count(20);
+        assertThat(problems()).anyMatch(problem -> problem.contains("until Kafka describes rejects-0"));
+
+        restart(cluster.workers());
+        pass(30);
+        mend.run();
+        pass(30);
+
+        assertRight(22);
+        assertThat(only(REJECTS).extent().end()).isEqualTo(2);
+    }
+
+    @Test
+    void theStatusNamesEveryUnguardedOutputAndAdvisesNoRescale() {
+        unguarded = true;
+        count(40);
+
+        assertThat(problems())
+                .anyMatch(problem -> problem.contains("counts is unguarded"))
+                .anyMatch(problem -> problem.contains("rejects is unguarded"))
+                .anyMatch(problem -> problem.contains("an output topic to be ready"))
+                .noneMatch(problem -> problem.contains("rescale"));
+    }
+
+    @Test
+    void aWorkerThatIsStoppedUnderLoadWithNoControllerLeavesNoResultInDoubt() {
+        cluster.controllers().forEach(Machine::kill);
+        Machine worker = cluster.workers().getFirst();
+        worker.terminate(Duration.ofMinutes(3), _ -> {});
+        int sent = 2;
+        for (; worker.alive(); sent++) {
+            send("key", "count");
+            world.timeline().runFor(10 * Timeline.MILLIS);
+        }
+        pass(FORGETTING_SECONDS);
+        only(COUNTS.topic()).trim(only(COUNTS.topic()).extent().end());
+        cluster.machines().forEach(cluster::boot);
+        pass(60);
+
+        assertRight(sent);
     }
 
     @Test
@@ -124,6 +178,11 @@ class OutputOutagesTest extends StagedCounts {
     private Ports hanging(Ports ports) {
         Log log = (Log) Proxy.newProxyInstance(
                 Log.class.getClassLoader(), new Class<?>[] {Log.class}, (_, method, arguments) -> {
+                    if (unguarded && method.getName().equals("guardOutput")) {
+                        ((Consumer<Result<?>>) arguments[2])
+                                .accept(Result.ok(Optional.of(arguments[0] + " is unguarded")));
+                        return null;
+                    }
                     if (!publishingHangs || !method.getName().equals("publish")) {
                         return method.invoke(ports.log(), arguments);
                     }

@@ -40,6 +40,10 @@ public sealed interface ControlEvent {
     @Case(3)
     record OutputAdded(@Field(1) Layout.Topic topic) implements ControlEvent {}
 
+    /** An output has been found to have more partitions, or an operator has adopted them. */
+    @Case(40)
+    record OutputChanged(@Field(1) Layout.Topic topic) implements ControlEvent {}
+
     /** What is known about the topic that the stage with this number reads has changed. */
     @Case(30)
     record InputChanged(@Field(1) int stage, @Field(2) InputState state) implements ControlEvent {}

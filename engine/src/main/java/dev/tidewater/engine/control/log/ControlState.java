@@ -68,6 +68,7 @@ public final class ControlState {
                 restored.starts().forEach(this::startFrom);
             }
             case ControlEvent.OutputAdded(Layout.Topic topic) -> layout = Optional.of(layout().with(topic));
+            case ControlEvent.OutputChanged(Layout.Topic topic) -> layout = Optional.of(layout().withChanged(topic));
             case ControlEvent.StoreMarked(StoreMarker marker) -> storeMarker = Optional.of(marker);
             case ControlEvent.JournalChosen(TopicId topic) -> {
                 journalId = topic;

@@ -63,6 +63,7 @@ public final class Assignments {
                     ControlEvent.RemedySpent _,
                     ControlEvent.CallHung _,
                     ControlEvent.StopChanged _,
+                    ControlEvent.OutputChanged _,
                     ControlEvent.HangCleared _ -> changedForAll();
             case ControlEvent.SaveEnded _ when state.stop().isPresent() -> changedForAll();
             case ControlEvent.InputChanged(int stage, InputState input) ->

@@ -84,6 +84,8 @@ public final class FailureDetector {
         boolean maySuspect = !grace.isUnderWay(now);
         if (!member.resumptions().isEmpty()) {
             fence.accept(member, "an operator has resumed its output");
+        } else if (context.state().layout().outdates(member.term())) {
+            fence.accept(member, "an operator has adopted an output's new partitions");
         } else if (now >= presence.deadlineNanos && context.state().isDismissed(member)) {
             fence.accept(member, "it has left");
         } else if (now >= presence.deadlineNanos && presence.disconnects > 0) {

@@ -28,6 +28,7 @@ public final class Remedies {
     private final RecordSkipper skipper;
     private final HungCalls hungCalls;
     private final OutputResumer resumer;
+    private final PartitionAdopter adopter;
     private final InputResetter resetter;
     private final InputWatch inputWatch;
     private final StoreAcceptor storeAcceptor;
@@ -49,6 +50,7 @@ public final class Remedies {
         this.state = context.state();
         this.skipper = new RecordSkipper(context, roster, stuck);
         this.resumer = new OutputResumer(context, roster, closingTerms, journalReplacer);
+        this.adopter = new PartitionAdopter(context, journalReplacer);
 
         InputResets resets = new InputResets(context, roster, planning);
         this.resetter = new InputResetter(context, resets);
@@ -88,6 +90,7 @@ public final class Remedies {
             case Remedy.AcceptStore _ -> storeAcceptor.assess(request.confirmed(), then);
             case Remedy.ReplaceJournal _ -> then.accept(journalReplacer.assess());
             case Remedy.ResumeOutput resume -> resumer.assess(resume, then);
+            case Remedy.AdoptPartitions adopt -> then.accept(adopter.assess(adopt));
             case Remedy.ResetInput reset -> resetter.assess(reset, then);
         }
     }
@@ -100,6 +103,7 @@ public final class Remedies {
             case Remedy.AcceptStore _ -> true;
             case Remedy.ReplaceJournal _ -> journalReplacer.completeIfReady();
             case Remedy.ResumeOutput _ -> true;
+            case Remedy.AdoptPartitions _ -> true;
             case Remedy.ResetInput _ -> true;
         };
     }

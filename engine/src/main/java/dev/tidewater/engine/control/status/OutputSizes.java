@@ -1,20 +1,21 @@
 package dev.tidewater.engine.control.status;
 
+import dev.tidewater.engine.control.log.ControlEvent;
 import dev.tidewater.engine.control.log.LeaderContext;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.TopicUse;
 import dev.tidewater.engine.protocol.Layout;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.Map;
-import java.util.TreeMap;
 
-/** Reports outputs that have gained partitions. The job keeps to the old number, since a key that moved would lose its order. */
+/**
+ * Logs and reports outputs that have gained partitions. Workers then wait for an operator, since the old number puts keys in the wrong
+ * partitions, and the new one lets a reader see a key's newer results first.
+ */
 final class OutputSizes {
     private static final Duration INTERVAL = Duration.ofSeconds(10);
 
     private final LeaderContext context;
-    private final Map<String, String> problems = new TreeMap<>();
 
     OutputSizes(LeaderContext context) {
         this.context = context;
@@ -30,21 +31,28 @@ final class OutputSizes {
     }
 
     Collection<String> problems() {
-        return problems.values();
+        return context.state().layout().outputs().stream()
+                .filter(Layout.Topic::hasGrown)
+                .map(OutputSizes::describe)
+                .toList();
     }
 
-    private void check(Layout.Topic output) {
-        context.ports().log().countPartitions(output.name(), result -> {
-            if (result instanceof Result.Ok<Integer>(Integer count)) {
-                problems.compute(output.name(), (_, _) -> count > output.partitions() ? describe(output, count) : null);
+    private void check(Layout.Topic asked) {
+        context.ports().log().countPartitions(asked.name(), result -> {
+            Layout.Topic output =
+                    context.state().layout().findOutput(asked.name()).orElseThrow();
+            if (result instanceof Result.Ok<Integer>(Integer count)
+                    && !output.foundWith(count).equals(output)) {
+                context.decisions().decide(new ControlEvent.OutputChanged(output.foundWith(count)));
             }
         });
     }
 
-    private static String describe(Layout.Topic output, int count) {
-        return "output " + output.name() + " now has " + count
-                + " partitions, but the job spreads its keys over the first "
-                + output.partitions() + ", so some are not where Kafka's partitioner puts them."
-                + " To use them all, start a new job from a savepoint";
+    private static String describe(Layout.Topic output) {
+        return "output " + output.name() + " now has " + output.grownTo() + " partitions instead of "
+                + output.partitions()
+                + ", which moves some keys, so workers that write results to it process nothing."
+                + " Let its consumers catch up, and then run 'tidewater resume-output --topic " + output.name()
+                + " --adopt-partitions'";
     }
 }

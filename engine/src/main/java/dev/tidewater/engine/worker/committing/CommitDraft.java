@@ -61,6 +61,10 @@ public final class CommitDraft {
                     .anyMatch(stage -> !stage.isInternal() && stage.input().equals(topic.name()))) {
                 known.markAsInput();
             }
+            if (layout.inputs().stream().anyMatch(input -> input.topic().equals(topic.name()))
+                    && !known.isAlsoInput()) {
+                known.markAsInternal();
+            }
             topics.put(topic.name(), new Topic(topics.size(), known, new OutputBuffer[topic.partitions()]));
         }
         this.topicOfOutput = outputs.stream()
@@ -85,6 +89,26 @@ public final class CommitDraft {
     /** The layout may also have topics that only older code wrote. */
     List<OutputTopic> writtenTopics() {
         return written;
+    }
+
+    /** Whether Kafka or the job has another number of partitions than this term, for a topic in which records are placed by key. */
+    boolean misplacesKeysIn(Layout layout) {
+        return topicOfOutput.stream()
+                .map(Topic::known)
+                .anyMatch(own -> layout.findOutput(own.name())
+                        .filter(now -> now.hasGrown() || now.partitions() != own.partitions())
+                        .isPresent());
+    }
+
+    /** Whether it may have a record for a partition of which no end is known yet. */
+    boolean lacksAFloor() {
+        if (written.stream().allMatch(OutputTopic::hasAllFloors)) {
+            return false;
+        }
+        return used.stream().anyMatch(buffer -> !buffer.hasFloor())
+                || held.stream()
+                        .anyMatch(late -> late != null
+                                && !topicOfOutput.get(late.output()).known().hasAllFloors());
     }
 
     public long number() {

@@ -17,6 +17,7 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Patience;
 import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.protocol.Admission;
+import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.OutputDoubt;
 import dev.tidewater.engine.protocol.Resumption;
 import dev.tidewater.engine.protocol.Settings;
@@ -76,6 +77,9 @@ public final class Committer {
     private long publishedNanos;
     private long turnEndBytes = Long.MAX_VALUE;
     private boolean slow;
+    private boolean misplacesKeys;
+    private boolean lacksAFloor;
+    private boolean quitting;
 
     private long counted;
     private Restatement restatement = Restatement.NONE;
@@ -122,9 +126,24 @@ public final class Committer {
     public boolean hasRoom() {
         return counted > 0
                 && !journal.isWaived()
-                && outputs.isReady()
+                && !awaitsOutputSetup()
+                && !quitting
                 && draft.bytes() < room.bytes()
                 && publisher.backlogBytes() < (long) MOST_UNPUBLISHED_COMMITS * room.bytes();
+    }
+
+    private boolean awaitsOutputSetup() {
+        return !outputs.isReady() || misplacesKeys || lacksAFloor;
+    }
+
+    public void onLayout(Layout layout) {
+        misplacesKeys = draft.misplacesKeysIn(layout);
+    }
+
+    /** Takes no more records, and runs an action once the journal says that all outputs are published. A finisher then has nothing to find out. */
+    public void quit(Runnable onPublished) {
+        quitting = true;
+        checkFence(() -> whenPublished(() -> checkFence(onPublished)));
     }
 
     /** Whether commits take so long that a range which is left out of a few would stand still for seconds. */
@@ -154,6 +173,9 @@ public final class Committer {
 
     /** Why there is no room, or why what has been processed does not count yet. */
     public Optional<Wait> waitsFor() {
+        if (awaitsOutputSetup()) {
+            return Optional.of(Wait.OUTPUT_SETUP);
+        }
         if (publisher.backlogBytes()
                 >= (long) MOST_UNPUBLISHED_COMMITS * Math.max(room.bytes(), settings.commitBytes())) {
             return Optional.of(Wait.OUTPUTS);
@@ -206,7 +228,12 @@ public final class Committer {
         long now = loop.nanos();
         // Even an idle term commits now and then, which is how it would find that it cannot.
         boolean overdue = now - restatedNanos >= 2 * settings.failureTimeout().toNanos();
-        if (journal.isBusy() || !(wanted || overdue)) {
+        // Without a floor, a finisher could not tell that the record was never written, and would need an operator.
+        if (lacksAFloor != draft.lacksAFloor()) {
+            lacksAFloor = !lacksAFloor;
+            wake.run();
+        }
+        if (lacksAFloor || journal.isBusy() || !(wanted || overdue)) {
             return;
         }
         long dueNanos = cadence.dueNanos(intake, facilities.tally().events);
@@ -281,8 +308,12 @@ public final class Committer {
 
     public List<String> problems() {
         Optional<String> throttling = facilities.ports().log().throttling().map(why -> "is throttled by Kafka: " + why);
-        return Stream.of(throttling, journal.problem(), publisher.problem())
-                .flatMap(Optional::stream)
+        return Stream.of(
+                        throttling.stream(),
+                        journal.problem().stream(),
+                        outputs.problems(lacksAFloor),
+                        publisher.problem().stream())
+                .flatMap(problems -> problems)
                 .toList();
     }
 

@@ -279,6 +279,11 @@ public final class SimLog implements Log {
     }
 
     @Override
+    public void estimateEnd(Partition partition, Consumer<Result<Position>> then) {
+        call(partition, then, (leader, answer) -> answer.accept(Result.ok(leader.end(kafka.idOf(partition.topic())))));
+    }
+
+    @Override
     public void maxMessageBytes(String topic, Consumer<Result<Integer>> then) {
         call(
                 then,
