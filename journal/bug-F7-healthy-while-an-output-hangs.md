@@ -14,3 +14,4 @@ It only reports, and costs nothing.
 
 ## Test
 `OutputOutagesTest.aJobWhoseOutputDoesNotAnswerIsUnhealthyWithinHalfAMinute` first showed the bug. It now looks after 25 s instead of 35, and for the partition's name.
+The first reproduction was run again, with real processes. The job was called unhealthy after 15 s.

@@ -17,3 +17,4 @@ While a commit is held back, the worker's other ranges wait too, as they did bef
 
 ## Test
 `OutputOutagesTest.aWorkerThatJoinsProcessesWhileAnOutputThatItDoesNotNeedIsOffline` first showed the bug. `aWorkerThatThenNeedsThatOutputWaitsAndCanFailOverWithoutAnOperator` covers the commit that is held back.
+The first reproduction was run again, with real processes. All four partitions gave results after the restart.

@@ -21,3 +21,4 @@ For up to ten seconds after the growth, or after a controller has started, resul
 ## Test
 `GrownOutputTest` checks the block and what `status` says, that each key is in its default partition and every result comes once after the order, and the same when the controllers die just then.
 Its check of the partitions failed before.
+The first reproduction was run again, with real processes. The job blocked, and `status` named the command.

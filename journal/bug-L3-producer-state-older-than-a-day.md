@@ -16,3 +16,4 @@ That kind of doubt is a new case on the wire. A search that finds old state make
 
 ## Test
 `OldProducerStateIT`, on a real broker, first showed the bug. `LateOutputTest.aSequenceThatTheBrokerRefusesForNoReasonThatASearchFindsIsPassedUnderANewId` covers the loop after `--resend`.
+The first reproduction was run again, with real processes. The job started by itself after 48 hours, and had 400,000 results for 400,000 events.

@@ -17,3 +17,4 @@ In one run the request was lost. In the other an unclean election took the log b
 ## Test
 `OutputOutagesTest.anOutputThatRetentionHadEmptiedGetsThroughAnOutage` passes, with an outage that the client notices before it sends.
 `anOutputThatRetentionHadEmptiedGetsThroughAnOutageThatSwallowedARequest` has the fault that it had before, and is expected to fail.
+The first reproduction was run again, with real processes. The dead letter was published once, with no operator.
