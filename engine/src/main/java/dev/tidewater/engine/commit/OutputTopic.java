@@ -4,6 +4,7 @@ import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.protocol.Topics;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 
 /** What a term knows of a topic that it writes: how large a batch it takes, and a recent end of each partition. */
 public final class OutputTopic {
@@ -18,7 +19,9 @@ public final class OutputTopic {
     private final Map<Integer, Position> floors = new HashMap<>();
     private int maxMessageBytes = Topics.MAX_JOB_BATCH_BYTES;
     private int maxRecordBytes = MAX_RECORD_BYTES;
+    private OptionalLong stampLimitMillis = OptionalLong.empty();
     private boolean alsoInput;
+    private boolean internal;
 
     public OutputTopic(String name, int partitions) {
         this.name = name;
@@ -30,8 +33,17 @@ public final class OutputTopic {
         alsoInput = true;
     }
 
-    boolean isAlsoInput() {
+    public boolean isAlsoInput() {
         return alsoInput;
+    }
+
+    /** It lies between stages, so marks go to all its partitions. */
+    public void markAsInternal() {
+        internal = true;
+    }
+
+    boolean isInternal() {
+        return internal;
     }
 
     public String name() {
@@ -57,9 +69,26 @@ public final class OutputTopic {
         maxRecordBytes = recordBytesWithin(maxMessageBytes);
     }
 
+    /** How old a stamp it takes, if that has been needed and so has been read. */
+    OptionalLong stampLimitMillis() {
+        return stampLimitMillis;
+    }
+
+    void setStampLimitMillis(long millis) {
+        stampLimitMillis = OptionalLong.of(millis);
+    }
+
     /** A position that lies before everything that is appended to the partition from now on. */
     Position floorOf(int partition) {
         return floors.getOrDefault(partition, Position.BEGINNING);
+    }
+
+    boolean hasFloor(int partition) {
+        return floors.containsKey(partition);
+    }
+
+    public boolean hasAllFloors() {
+        return floors.size() >= partitions;
     }
 
     void setFloor(int partition, Position floor) {
