@@ -18,4 +18,4 @@ It costs a worker that has an idle partition two more requests to each of the to
 It does not cover a sender that waits behind a stalled partition of another topic, or one that is itself cut off from Kafka. The job cannot tell either from a quiet one.
 
 ## Test
-`TimeUnderFaultsTest.aRecordThatWaitsForItsFollowersIsNotLate`, in the simulator, fails without the fix. `SlowFollowerIT.noPartitionOfATopicIsIdleWhileARecordWaitsForIt` asks real brokers.
+`TimeUnderFaultsTest.aRecordThatWaitsForItsFollowersIsNotLate`, in the simulator, fails without the fix. `SlowFollowerIT.noPartitionOfATopicIsIdleWhileARecordWaitsForIt` asks real brokers. The trial `cut-broker` has not been run again.

@@ -136,18 +136,16 @@ final class Cluster {
         worker = startWorker();
         awaitHandover();
         if (nowMillis != sinceMillis) {
-            runUntilQuiet();
+            var _ = runUntilAnswered();
             loop.setWallMillis(nowMillis);
         }
     }
 
     /** Runs until the job has nothing left to do, and throws if that is because it is stuck. */
     void settle() {
-        runUntilQuiet();
-        JobStatus status = ask(Client::status);
+        JobStatus status = runUntilAnswered();
         for (int round = 0; round < MOST_ROUNDS_FOR_TABLES && awaitsTables(status); round++) {
-            runUntilQuiet();
-            status = ask(Client::status);
+            status = runUntilAnswered();
         }
         List<String> problems = status.problems();
         if (!problems.isEmpty()) {
@@ -218,6 +216,19 @@ final class Cluster {
             for (long since = loop.nanos();
                     loop.nanos() - since < SETTINGS.tickInterval().toNanos(); ) {
                 step();
+            }
+        }
+    }
+
+    /** After a crash the new worker holds its requests back for a while, in which nothing else happens. */
+    private JobStatus runUntilAnswered() {
+        while (true) {
+            runUntilQuiet();
+            JobStatus status = ask(Client::status);
+            if (!status.problems().isEmpty()
+                    || status.ranges().stream()
+                            .noneMatch(range -> range.waitsFor().equals(Optional.of(Wait.SERVICE)))) {
+                return status;
             }
         }
     }

@@ -25,8 +25,11 @@ import dev.tidewater.engine.protocol.StoreMarker;
 import dev.tidewater.engine.protocol.TermFigures;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.run.Run;
+import dev.tidewater.engine.schema.Code;
 import dev.tidewater.engine.store.StoreGuard;
 import dev.tidewater.engine.time.JobClock;
+import dev.tidewater.engine.worker.call.CallTrace;
+import dev.tidewater.engine.worker.call.RequestLease;
 import dev.tidewater.engine.worker.call.RunningCall;
 import dev.tidewater.engine.worker.call.ServiceRequests;
 import dev.tidewater.engine.worker.call.Stages;
@@ -80,6 +83,7 @@ final class WorkerTerm implements Exchange.Handler {
     private final Cuts cuts;
     private final PartCopies partCopies;
     private final StoreGuard guard;
+    private final CallTrace trace;
     private final Repairs repairs;
     private final Scrubber scrubber;
     private final JournalWaiver waiver;
@@ -99,6 +103,8 @@ final class WorkerTerm implements Exchange.Handler {
             Settings settings,
             Topics topics,
             Job job,
+            Code code,
+            CallTrace trace,
             Exchange exchange,
             List<Address> controllers,
             Message.Assignment first,
@@ -106,6 +112,8 @@ final class WorkerTerm implements Exchange.Handler {
             Runnable onGranted,
             Consumer<Ending> onEnded) {
         this.guard = guard;
+        this.trace = trace;
+        trace.beginTerm(first.layout().instance(), code.build());
         this.lifetime = new Lifetime(guard.ports());
         this.ports = lifetime.ports();
 
@@ -129,17 +137,25 @@ final class WorkerTerm implements Exchange.Handler {
                 committer::earliestMillis,
                 this::wake);
         JobClock clock = new JobClock(ports.loop(), ports.log()::nowMillis, () -> committer.counted() > 0);
-        Stages stages = new Stages(job, layout, ports.loop(), clock, draft::maxRecordBytes);
+        Stages stages = new Stages(job, code, layout, ports.loop(), clock, draft::maxRecordBytes);
         this.workshop = new Workshop(
                 facilities,
                 stages,
-                new ServiceRequests(ports.tasks(), ports.loop(), settings.callTimeout()),
+                new ServiceRequests(
+                        ports.tasks(),
+                        ports.loop(),
+                        settings.callTimeout(),
+                        new RequestLease(
+                                ports.loop(),
+                                settings.failureTimeout(),
+                                committer::unfencedNanos,
+                                committer::checkFence)),
                 pulse,
                 inputs,
                 draft,
                 committer,
                 new Skips(),
-                new RunningCall(stages),
+                new RunningCall(stages, trace),
                 this::wake,
                 link::reportSoon);
         this.snapshots = new Snapshots(facilities, ranges.values());
@@ -167,6 +183,8 @@ final class WorkerTerm implements Exchange.Handler {
             Settings settings,
             Topics topics,
             Job job,
+            Code code,
+            CallTrace trace,
             Exchange exchange,
             List<Address> controllers,
             Message.Assignment first,
@@ -174,7 +192,19 @@ final class WorkerTerm implements Exchange.Handler {
             Runnable onGranted,
             Consumer<Ending> onEnded) {
         WorkerTerm term = new WorkerTerm(
-                guard, leftovers, settings, topics, job, exchange, controllers, first, stance, onGranted, onEnded);
+                guard,
+                leftovers,
+                settings,
+                topics,
+                job,
+                code,
+                trace,
+                exchange,
+                controllers,
+                first,
+                stance,
+                onGranted,
+                onEnded);
         exchange.handleWith(term);
         term.link.start();
         term.tick();
@@ -196,8 +226,9 @@ final class WorkerTerm implements Exchange.Handler {
                     take(assignment);
                 }
             }
-            case Message.Handover(String instance, Checkpoint closing)
+            case Message.Handover(String instance, Checkpoint closing, Optional<Long> sinceFenceMillis)
             when instance.equals(instance()) -> {
+                workshop.services().fences().onNews(sinceFenceMillis);
                 handovers.put(closing.epoch(), closing);
                 if (handovers.size() > MOST_EARLY_HANDOVERS) {
                     handovers.pollFirstEntry();
@@ -224,6 +255,7 @@ final class WorkerTerm implements Exchange.Handler {
                     Message.Join _,
                     Message.Heartbeat _,
                     Message.Stuck _,
+                    Message.Died _,
                     Message.Busy _,
                     Message.TimedOut _,
                     Message.Trial _,
@@ -258,6 +290,11 @@ final class WorkerTerm implements Exchange.Handler {
         return !ranges.isEmpty();
     }
 
+    /** @see Committer#quit */
+    void quit(Runnable onPublished) {
+        workshop.committer().quit(onPublished);
+    }
+
     long controllerHeardNanos() {
         return link.heardNanos();
     }
@@ -276,9 +313,11 @@ final class WorkerTerm implements Exchange.Handler {
             return;
         }
         workshop.skips().update(assignment.remedies(), assignment.hungCalls());
+        workshop.services().fences().onNews(assignment.sinceFenceMillis());
         waiver.update(assignment);
         cuts.update(assignment);
         workshop.inputs().update(assignment.layout());
+        workshop.committer().onLayout(assignment.layout());
         Set<Epoch> granted = assignment.grants().stream().map(Grant::epoch).collect(Collectors.toSet());
         for (Epoch epoch : List.copyOf(ranges.keySet())) {
             if (!granted.contains(epoch)) {
@@ -292,6 +331,7 @@ final class WorkerTerm implements Exchange.Handler {
         }
         if (!granted.isEmpty()) {
             newestEpoch = Optional.of(ranges.lastKey());
+            trace.onGranted(ranges.lastKey());
             onGranted.run();
         }
         cuts.onLeader(assignment.controller());

@@ -21,6 +21,7 @@ import dev.tidewater.engine.wire.ByteWriter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -163,17 +164,19 @@ class FieldChangesTest {
     }
 
     @Test
-    void whatHasNoDescriptionOfItsFieldsIsLeftToTheTrial() {
-        assertThat(obstacle(
-                        schemaOf(sending(new Described(FROM_TO), new Described(FROM_TO))),
-                        schemaOf(sending(new Described(""), new Described("")))))
-                .isEmpty();
+    void whatHadNoDescriptionOfItsFieldsIsLeftToTheTrialOnceItIsVouchedFor() {
+        JobSchema now = schemaOf(sending(new Described(FROM_TO), new Described(FROM_TO)));
+        JobSchema then = schemaOf(sending(new Described(""), new Described("")));
+
+        assertThat(obstacle(now, then)).contains("--same-fields between");
+        assertThat(obstacle(now.withSameFields(List.of("between")), then)).isEmpty();
     }
 
     /** As a jar with an earlier build's codecs does. Nobody can tell whether it has every field. */
     @Test
     void codeThatDoesNotDescribeItsFieldsCannotFollowCodeThatDoes() {
-        assertThat(obstacle(expiring(FROM_TO), expiring(""))).isEmpty();
+        assertThat(obstacle(expiring(FROM_TO).withSameFields(List.of("sum.ttl")), expiring("")))
+                .isEmpty();
         assertThat(obstacle(expiring(""), expiring(FROM_TO))).contains("does not describe the fields of sum.ttl");
         // An earlier build's controller drops the descriptions of the workers that it admits.
         assertThat(obstacle(ofEarlierBuild(expiring("")), expiring(FROM_TO))).isEmpty();
@@ -261,6 +264,86 @@ class FieldChangesTest {
     @Test
     void aFieldIsNotErasedInTheStepFromCodeThatDescribedNone() {
         String refusal = obstacle(expiring("record/1[object(sum:long)]"), ofEarlierBuild(expiring("")));
+
+        assertThat(refusal).isNotEmpty().contains("--same-fields sum.ttl");
+    }
+
+    @Test
+    void theStepFromCodeThatDescribedNoFieldsIsVouchedForOnceAndTheSameJarNeedsNothing() {
+        JobSchema earlier = ofEarlierBuild(expiring(""));
+        JobSchema rebuilt = expiring("record/1[object(sum:long)]");
+        JobSchema vouched = rebuilt.withSameFields(List.of("sum.ttl"));
+
+        assertThat(obstacle(expiring(""), earlier)).isEmpty();
+        assertThat(obstacle(rebuilt, earlier, expiring(""))).contains("--same-fields");
+        assertThat(obstacle(vouched, earlier)).isEmpty();
+        assertThat(obstacle(rebuilt, earlier, vouched)).isEmpty();
+        assertThat(obstacle(
+                        expiring("record/1[object(total:long)]").withSameFields(List.of("sum.ttl")), earlier, vouched))
+                .contains("--abandon-state sum.ttl.sum");
+    }
+
+    @Test
+    void aHandWrittenCodecThatWouldEraseWhatIsStoredIsRefusedUnlessItNamesTheOldFormat() {
+        record Shorter(Set<String> olderFormats) implements Codec<String> {
+            @Override
+            public byte[] encode(String value) {
+                return new byte[0];
+            }
+
+            @Override
+            public String decode(byte[] bytes, int offset, int length) {
+                return "";
+            }
+        }
+        Function<Codec<String>, Stage<?, ?>> keeping = codec -> Job.reading("in", Codecs.STRING, Codecs.BYTES)
+                .keeping(new ValueSpec<>("stored", codec))
+                .process((_, _, _) -> {})
+                .stages()
+                .getFirst();
+        byte[] key = {'k'};
+
+        assertThat(tryOneByte(keeping.apply(new Shorter(Set.of())), key)).contains("its layout has changed");
+        assertThat(tryOneByte(keeping.apply(new Shorter(Set.of())), key, "stored"))
+                .isEmpty();
+        assertThat(tryOneByte(keeping.apply(new Shorter(Set.of("longer"))), key))
+                .isEmpty();
+        assertThat(tryOneByte(keeping.apply(Codecs.STRING), key)).isEmpty();
+    }
+
+    @Test
+    void aHandWrittenCodecThatGivesTheSameBytesAnotherMeaningIsRefused() {
+        Codec<Integer> negating = new Codec<>() {
+            @Override
+            public byte[] encode(Integer value) {
+                return new byte[] {(byte) ~value};
+            }
+
+            @Override
+            public Integer decode(byte[] bytes, int offset, int length) {
+                return ~bytes[offset];
+            }
+        };
+        Job job = Job.reading("in", Codecs.STRING, Codecs.BYTES)
+                .keeping(new ValueSpec<>("stored", negating))
+                .process((_, _, _) -> {});
+
+        String refusal = tryOneByte(job.stages().getFirst(), new byte[] {'k'});
+
+        KnownBug.expectFailure(
+                "K37",
+                "Expecting actual not to be empty",
+                () -> assertThat(refusal).isNotEmpty());
+    }
+
+    @Test
+    void theSidesOfAJoinAreNotSwappedInTheStepFromCodeThatDescribedNone() {
+        Function<String, JobSchema> joining = sides -> new JobSchema(
+                List.of(new JobSchema.StageSchema("join", "", "", Optional.empty(), List.of(), "", sides)),
+                List.of(),
+                !sides.isEmpty());
+
+        String refusal = obstacle(joining.apply("[payments] with [orders]"), joining.apply(""));
 
         KnownBug.expectFailure(
                 "U4",

@@ -10,7 +10,10 @@ import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.ports.SimPartition;
 import dev.tidewater.verify.sim.world.Timeline;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -19,6 +22,7 @@ class OutputOutagesTest extends StagedCounts {
     private static final long FORGETTING_SECONDS = SimPartition.PRODUCER_EXPIRY_MILLIS / 1000 + 15;
 
     private boolean publishingHangs;
+    private boolean unguarded;
 
     @BeforeEach
     void start() {
@@ -29,13 +33,10 @@ class OutputOutagesTest extends StagedCounts {
     @Test
     void aJobWhoseOutputDoesNotAnswerIsUnhealthyWithinHalfAMinute() {
         publishingHangs = true;
-        count(35);
+        count(25);
         assertRight(2);
 
-        KnownBug.expectFailure(
-                "F7",
-                "Expecting actual not to be empty",
-                () -> assertThat(problems()).isNotEmpty());
+        assertThat(problems()).anyMatch(problem -> problem.contains("no result acknowledged by counts-0"));
     }
 
     @Test
@@ -48,19 +49,79 @@ class OutputOutagesTest extends StagedCounts {
         count(1);
         pass(60);
 
-        KnownBug.expectFailure("F9", "until Kafka describes output rejects", () -> assertRight(4));
+        assertRight(4);
+    }
+
+    @Test
+    void aWorkerThatThenNeedsThatOutputWaitsAndCanFailOverWithoutAnOperator() {
+        send("key", "bad");
+        pass(FORGETTING_SECONDS);
+        only(REJECTS).trim(1);
+        Runnable mend = cluster.kafka().takeOffline(REJECTS);
+        restart(cluster.workers());
+        pass(30);
+        send("key", "bad");
+        count(20);
+        assertThat(problems()).anyMatch(problem -> problem.contains("until Kafka describes rejects-0"));
+
+        restart(cluster.workers());
+        pass(30);
+        mend.run();
+        pass(30);
+
+        assertRight(22);
+        assertThat(only(REJECTS).extent().end()).isEqualTo(2);
+    }
+
+    @Test
+    void theStatusNamesEveryUnguardedOutputAndAdvisesNoRescale() {
+        unguarded = true;
+        count(40);
+
+        assertThat(problems())
+                .anyMatch(problem -> problem.contains("counts is unguarded"))
+                .anyMatch(problem -> problem.contains("rejects is unguarded"))
+                .anyMatch(problem -> problem.contains("an output topic to be ready"))
+                .noneMatch(problem -> problem.contains("rescale"));
+    }
+
+    @Test
+    void aWorkerThatIsStoppedUnderLoadWithNoControllerLeavesNoResultInDoubt() {
+        cluster.controllers().forEach(Machine::kill);
+        Machine worker = cluster.workers().getFirst();
+        worker.terminate(Duration.ofMinutes(3), _ -> {});
+        int sent = 2;
+        for (; worker.alive(); sent++) {
+            send("key", "count");
+            world.timeline().runFor(10 * Timeline.MILLIS);
+        }
+        pass(FORGETTING_SECONDS);
+        only(COUNTS.topic()).trim(only(COUNTS.topic()).extent().end());
+        cluster.machines().forEach(cluster::boot);
+        pass(60);
+
+        assertRight(sent);
     }
 
     @Test
     void anOutputThatKeepsItsRecordsGetsThroughAnOutage() {
-        rejectOneInAnOutage(false);
+        rejectOneInAnOutage(false, cluster.kafka()::takeOffline);
 
         assertThat(only(REJECTS).extent().end()).isEqualTo(2);
     }
 
     @Test
     void anOutputThatRetentionHadEmptiedGetsThroughAnOutage() {
-        rejectOneInAnOutage(true);
+        rejectOneInAnOutage(true, cluster.kafka()::takeOfflineNoticeably);
+
+        assertThat(only(REJECTS).extent().end())
+                .as("dead letters, with the problems %s", problems())
+                .isEqualTo(2);
+    }
+
+    @Test
+    void anOutputThatRetentionHadEmptiedGetsThroughAnOutageThatSwallowedARequest() {
+        rejectOneInAnOutage(true, cluster.kafka()::takeOffline);
 
         KnownBug.expectFailure(
                 "L5",
@@ -84,14 +145,14 @@ class OutputOutagesTest extends StagedCounts {
         KnownBug.expectFailure("L11", "resume-output", () -> assertRight(4));
     }
 
-    private void rejectOneInAnOutage(boolean emptied) {
+    private void rejectOneInAnOutage(boolean emptied, Function<String, Runnable> outage) {
         send("key", "bad");
         pass(FORGETTING_SECONDS);
         if (emptied) {
             only(REJECTS).trim(1);
         }
         pass(30);
-        Runnable mend = cluster.kafka().takeOffline(REJECTS);
+        Runnable mend = outage.apply(REJECTS);
         send("key", "bad");
         pass(14);
         mend.run();
@@ -117,6 +178,11 @@ class OutputOutagesTest extends StagedCounts {
     private Ports hanging(Ports ports) {
         Log log = (Log) Proxy.newProxyInstance(
                 Log.class.getClassLoader(), new Class<?>[] {Log.class}, (_, method, arguments) -> {
+                    if (unguarded && method.getName().equals("guardOutput")) {
+                        ((Consumer<Result<?>>) arguments[2])
+                                .accept(Result.ok(Optional.of(arguments[0] + " is unguarded")));
+                        return null;
+                    }
                     if (!publishingHangs || !method.getName().equals("publish")) {
                         return method.invoke(ports.log(), arguments);
                     }
