@@ -1,6 +1,6 @@
 # K3. A worker's clock that jumped deleted state and fired timers
 
-**Fixed.** Rank 1, wrong answer.
+**Open.** Rank 1, wrong answer. No timer fires early and no state expires early, but while a worker's clock has differed from the brokers' ever since it joined, state outlives its time to live by that difference. Set a machine's clock before you start its worker.
 
 ## How it showed
 A job dropped orders that it had seen in the last hour. Its worker's clock was two hours ahead for five seconds, and all 200 orders then went through a second time.
@@ -37,3 +37,7 @@ A new owner whose clock was two hours wrong from its start, in either direction,
 A timer that was set on a clock that had always been behind did fire early at first. `aTimerThatIsSetWhileAClockHasAlwaysBeenBehindDoesNotFireEarly`, `aTimerThatIsSetWhileTheClocksHaveNeverAgreedFiresAfterItsTime` and
 `aTimerThatWouldBeInDoubtForHoursIsNotSetUntilTheClockIs` fail without the hold.
 Commit `2a59a93` first tried to let the leading controller's clock decide. It is not part of this build: if that controller shares a machine with the journal's broker, one clock that is ahead outvotes the worker and expires state, which is worse.
+
+State that outlives its time is a wrong answer too (PR36). On real processes, 660 reads saw such state on a worker that had started ten minutes ahead. `stateThatIsWrittenWhileAClockHasAlwaysBeenAheadExpiresInTime` shows it, and is expected to fail.
+Nothing has been tried for that yet. Neither clock can be shown right, so the direction is to block calls and refuse reads that use a time to live until the clocks agree, as is done for long timers. That would stop a job that now runs,
+and slow brokers must not cause it, although their time is then known only roughly.

@@ -471,6 +471,23 @@ class TimeUnderFaultsTest {
         assertThat(published).isEmpty();
     }
 
+    @Test
+    void stateThatIsWrittenWhileAClockHasAlwaysBeenAheadExpiresInTime() {
+        start(
+                () -> source().expiring(SEEN, Ttl.inProcessingTime(Duration.ofSeconds(10)))
+                        .process((_, _, context) -> {
+                            context.emit(OUT, context.state(SEEN).orElse(false) ? "seen" : "new", "");
+                            context.state(SEEN).set(true);
+                        }),
+                HOUR);
+        send("ann", now());
+        runSeconds(30);
+        send("ann", now());
+        runSeconds(5);
+
+        KnownBug.expectFailure("K3", "out seen", () -> assertThat(published).doesNotContain("out seen"));
+    }
+
     private static Job firesAfter(long millis) {
         return source().onFailure(OnFailure.DEAD_LETTER)
                 .onTimer((key, _, context) -> context.emit(OUT, key, ""))
