@@ -29,5 +29,5 @@ It cannot see that a second producer's later record has both the older partition
 
 ## Attacked
 A job could be started on a copy that had failed halfway, still ran or had been refused, and it then lacked the other records in silence. The copy now keeps a note in the store from when it has found the topic empty until it has succeeded, so it needs to write there.
-A start with `--fresh-input` on that topic is refused meanwhile, unless it has `--skip-lost-input`. `StopAtSavepointTest.aFreshInputWhoseCopyHasNotFinishedIsRefused` fails without that, and `ChangingInputIT` sees the note come and go.
+A start with `--fresh-input` on that topic is refused meanwhile. `StopAtSavepointTest.aFreshInputWhoseCopyHasNotFinishedIsRefused` fails without that, and `ChangingInputIT` sees the note come and go.
 The note belongs to one savepoint, so a start from another savepoint on that copy is not refused. The merge was read again, and no fault was found.

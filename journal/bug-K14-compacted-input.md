@@ -19,7 +19,7 @@ A stage that resumes from a savepoint has no backlog end, and a reset after a lo
 A job is also blocked where the cleaner has removed only aborted records or markers, or where it resumes inside its first backlog, although nothing that it should count is lost.
 
 **Not covered.** A record from before the job was created, which is compacted away while the job works through that backlog, looks like one that had gone before.
-`savepoint copy-unread` reads with Kafka's own consumer, and copies what compaction has left without saying so.
+`savepoint copy-unread` had the same fault, which is [Q1](bug-Q1-copy-of-a-compacted-input.md).
 
 ## Test
 `KafkaLossesTest.eventsThatAreCompactedAwayUnreadAreNotPassedInSilence` found a healthy job with 3 counts of 5 without the fix. `CompactedInputTest` has the backlog, the way out and a savepoint.

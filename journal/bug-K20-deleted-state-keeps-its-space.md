@@ -1,6 +1,6 @@
-# K20. Deleted state keeps its space and its bytes
+# K20. Deleted state kept its space and its bytes
 
-**Open.** Rank 3, broken promise. State that a job deletes or lets expire stays in the store and on disks until about as much has been written again. Size the store and the disks for the most state that the job has ever had, and do not count on a deletion to erase anything.
+**Fixed.** Rank 3, broken promise.
 
 ## How it showed
 On real processes, 98 MB were written and all deleted. After 152 snapshots and 48 merges, the store and the disk each had 99 MB.
@@ -9,7 +9,12 @@ On real processes, 98 MB were written and all deleted. After 152 snapshots and 4
 `MergePolicy.choose` sees only sizes, and deletions are small.
 
 ## Fix
-Nothing has been tried yet. Count the deletions in a run, and merge to the bottom when they are a large share of the keys beneath them, or older than some limit.
+A run's description now counts its cells and its deletions. A range's runs of 1 MiB or more are merged to the bottom when they have a deletion for every two other cells, and any runs when they have held a deletion for a day.
+The second rule is for small state, and for one deletion that hides a whole collection or a large value.
+
+What it cost: about two cells are rewritten for each deletion, and a range that deletes anything is rewritten once a day. Runs' descriptions have two more fields. The files are as they were.
+
+What it does not cover: the day begins again when a range changes its owner. Deletions that an older build wrote are not counted until they are merged. Savepoints keep what they had.
 
 ## Test
-`StoredStateTest.deletedStateGivesItsSpaceBack`, in the simulator, is expected to fail.
+`StoredStateTest.deletedStateGivesItsSpaceBack` was expected to fail, and passes. `MergePolicyTest` has both rules.

@@ -1,15 +1,17 @@
-# K44. A store that is always slower than the fixed timeouts stops the job for good
+# K44. A store that was always slower than the fixed timeouts stopped the job for good
 
-**Open.** Rank 3, outage. If S3 always takes over about 3 s for a read or 30 s for a write, every attempt is given up, and the job stalls for as long as that lasts. Use a store in the same region, with no archival storage class.
+**Fixed.** Rank 3, outage.
 
 ## How it showed
-It was found by reading, and a test confirms it for reads: a server that answers rightly after 8 s is never heard. A busy job also stops some 20 s into any outage of its store, and catches up afterwards.
+It was found by reading, and a test confirmed it for reads: a server that answered rightly after 8 s was never heard.
 
 ## Cause
-`S3Store` gives each attempt a fixed time, which does not grow after a timeout. `Snapshots.hasRoomFor` holds processing back while nothing can be uploaded.
+`S3Store` gave each attempt a fixed time, which did not grow after a timeout.
 
 ## Fix
-Nothing has been tried yet. Let the limit grow with each timeout, as it does for Kafka.
+Reads and writes each have a `Patience`. After a request whose attempts have timed out, the limit is four times as long, up to ten minutes. It falls back about a minute after the last request that needed it.
+So for that minute a read that hangs is tried again later than usual. A server that sends nothing at all for two minutes is still given up.
+A busy job still stops some 20 s into an outage of its store, since its memory is bounded, and catches up afterwards.
 
 ## Test
-`SlowStoreIT` is expected to fail.
+`SlowStoreIT` was expected to fail, and passes. `PatienceTest` has the fall.

@@ -19,13 +19,12 @@ the ranges of many others brought all their spans at once.
 What it cost: a second failover, before the first has been saved, can wait for one upload. A worker that takes over from many reads their journals one after another once its budget is full,
 and while the store takes no uploads, the ranges beyond the budget wait.
 
-What it does not cover: one range's spans are still folded in one piece. A range that an earlier build has already piled up needs a heap that holds them, once.
-A worker that copies a savepoint's parts, or tries new code on the state, reads spans outside this budget.
+What it does not cover: a worker that copies a savepoint's parts, or tries new code on the state, reads spans outside this budget.
 
 ## Test
 `UnsavedSpansTest`. Without the fix, the last owner brings 36 MB in each of its two cases, where the limits are 12 and 10 MB.
 In the first reproduction, run again with twelve restarts, no worker ran out of memory, and all 98,000 results came once the store had room.
 
 ## Attacked
-The fix was only read, and nothing was found to be wrong. Two cases were not run. A joined range that inherits many large spans is one range, so the budget does not bound it.
+The fix was only read, and nothing was found to be wrong. Two cases were not run. A joined range that inherits many large spans is one range, so the budget did not bound it. That has since been fixed, as [Q4](bug-Q4-spans-of-a-joined-range.md).
 And if the range that began first cannot read its journal while the budget is full, the others wait until it can.

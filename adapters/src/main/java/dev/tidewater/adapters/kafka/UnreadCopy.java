@@ -3,6 +3,8 @@ package dev.tidewater.adapters.kafka;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.engine.checkpoint.ReadEnd;
 import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.savepoint.SavedPositions;
@@ -113,6 +115,7 @@ public final class UnreadCopy {
     private final Admin admin;
     private final KafkaConsumer<byte[], byte[]> consumer;
     private final KafkaProducer<byte[], byte[]> producer;
+    private final Log log;
     private final SavedPositions saved;
     private final AtomicReference<@Nullable Exception> failure = new AtomicReference<>();
     private long copied;
@@ -121,7 +124,9 @@ public final class UnreadCopy {
             Admin admin,
             KafkaConsumer<byte[], byte[]> consumer,
             KafkaProducer<byte[], byte[]> producer,
+            Log log,
             SavedPositions saved) {
+        this.log = log;
         this.admin = admin;
         this.consumer = consumer;
         this.producer = producer;
@@ -131,7 +136,7 @@ public final class UnreadCopy {
     /**
      * Returns how many records it copied. Nobody may write to either topic meanwhile.
      *
-     * @param onLoss is told, before anything is copied, of each partition that lacks a saved offset, and may throw
+     * @param onLoss is told, before anything is copied, of each partition that lacks a saved offset or unread records, and may throw
      * @throws KafkaSetupException if the copy would not be exact, or Kafka fails
      */
     public static long run(
@@ -174,11 +179,12 @@ public final class UnreadCopy {
                     ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG,
                     Math.max(MIN_FETCH_BYTES, BUFFER_BYTES / partitions));
             try (var consumer = new KafkaConsumer<>(reading, new ByteArrayDeserializer(), new ByteArrayDeserializer());
-                    var producer = new KafkaProducer<>(writing, new ByteArraySerializer(), new ByteArraySerializer())) {
+                    var producer = new KafkaProducer<>(writing, new ByteArraySerializer(), new ByteArraySerializer());
+                    KafkaLog log = KafkaLog.connect(clientConfig, Runnable::run)) {
                 TopicDescription empty = Objects.requireNonNull(topics.get(target));
                 List<TopicPartition> to =
                         partitionsOf(target, empty.partitions().size());
-                UnreadCopy copy = new UnreadCopy(admin, consumer, producer, saved);
+                UnreadCopy copy = new UnreadCopy(admin, consumer, producer, log, saved);
                 copy.requireEmpty(to);
                 progress.onBegun(Leader.idOf(empty.topicId()));
                 long copied = copy.copy(partitionsOf(input.topic(), partitions), to, partitioner, order, onLoss);
@@ -246,6 +252,21 @@ public final class UnreadCopy {
             ages.accept(record.timestamp() < 0 ? 0 : nowMillis - record.timestamp());
             sizes.accept(UnreadMerge.bytesOf(record));
         });
+        // After the survey, since what is removed later makes the copy differ from that.
+        List<String> compacted = new ArrayList<>();
+        for (TopicPartition partition : from) {
+            CompactedOffsets.lossIn(
+                            log,
+                            new Partition(partition.topic(), partition.partition()),
+                            Math.max(
+                                    saved.firstUnread(partition.partition()),
+                                    Objects.requireNonNull(starts.get(partition))),
+                            Objects.requireNonNull(ends.get(partition)))
+                    .ifPresent(compacted::add);
+        }
+        if (!compacted.isEmpty()) {
+            onLoss.accept(compacted);
+        }
         requireKept(from.getFirst().topic(), to.getFirst().topic(), Math.max(0, ages.getMax()), sizes.getSum());
         merge.forEach(record -> send(record, to, partitioner));
         producer.flush();

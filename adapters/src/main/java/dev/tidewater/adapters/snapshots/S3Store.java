@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
+import software.amazon.awssdk.core.exception.ApiCallAttemptTimeoutException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -49,6 +50,8 @@ final class S3Store implements OpenStore {
     private static final int MAX_CUT_READS = 10;
     private static final long SLOWEST_BYTES_PER_MILLI = 500;
 
+    private final Patience reads = new Patience(READ_PATIENCE, System::nanoTime);
+    private final Patience writes = new Patience(WRITE_PATIENCE, System::nanoTime);
     private final S3Client s3;
     private final String bucket;
     private final String keyPrefix;
@@ -76,6 +79,7 @@ final class S3Store implements OpenStore {
     @Override
     public void upload(String name, Disk disk, long size) throws IOException {
         call(
+                writes,
                 "upload",
                 name,
                 () -> size <= PART_BYTES ? uploadWhole(name, disk, size) : uploadInParts(name, disk, size));
@@ -91,9 +95,9 @@ final class S3Store implements OpenStore {
                 .bucket(bucket)
                 .key(keyPrefix + name)
                 .range("bytes=" + position + "-" + (position + length - 1))
-                .overrideConfiguration(within(READ_PATIENCE, length))
+                .overrideConfiguration(within(reads, length))
                 .build();
-        byte[] bytes = call("read", name, () -> readAgainIfCut(request, length));
+        byte[] bytes = call(reads, "read", name, () -> readAgainIfCut(request, length));
         if (bytes.length != length) {
             throw new EOFException("%s gave %d bytes from position %d, not %d"
                     .formatted(describe(name), bytes.length, position, length));
@@ -104,10 +108,11 @@ final class S3Store implements OpenStore {
     @Override
     public void delete(String name) throws IOException {
         call(
+                writes,
                 "delete",
                 name,
                 () -> s3.deleteObject(request ->
-                        request.bucket(bucket).key(keyPrefix + name).overrideConfiguration(within(WRITE_PATIENCE, 0))));
+                        request.bucket(bucket).key(keyPrefix + name).overrideConfiguration(within(writes, 0))));
     }
 
     /** Servers differ in whether they take such a request, and with which checksum, so one by one is the fallback. */
@@ -115,7 +120,7 @@ final class S3Store implements OpenStore {
     public void deleteAll(List<String> names) throws IOException {
         for (int from = 0; from < names.size(); from += MAX_DELETIONS) {
             List<String> some = names.subList(from, Math.min(names.size(), from + MAX_DELETIONS));
-            if (!call("delete", some.getFirst(), () -> deletesTogether(some))) {
+            if (!call(writes, "delete", some.getFirst(), () -> deletesTogether(some))) {
                 OpenStore.super.deleteAll(some);
             }
         }
@@ -127,8 +132,8 @@ final class S3Store implements OpenStore {
         var pages = s3.listObjectsV2Paginator(request -> request.bucket(bucket)
                 .prefix(keyPrefix + prefix)
                 .delimiter("/")
-                .overrideConfiguration(within(WRITE_PATIENCE, 0)));
-        return call("list", prefix, () -> {
+                .overrideConfiguration(within(writes, 0)));
+        return call(writes, "list", prefix, () -> {
             SortedMap<String, Long> sizes = new TreeMap<>();
             pages.contents().forEach(object -> sizes.put(object.key().substring(keyPrefix.length()), object.size()));
             sizes.remove("");
@@ -149,10 +154,10 @@ final class S3Store implements OpenStore {
     }
 
     private OptionalLong lookUp(String name, ToLongFunction<HeadObjectResponse> property) throws IOException {
-        return call("look up", name, () -> {
+        return call(reads, "look up", name, () -> {
             try {
                 return OptionalLong.of(property.applyAsLong(s3.headObject(request ->
-                        request.bucket(bucket).key(keyPrefix + name).overrideConfiguration(within(READ_PATIENCE, 0)))));
+                        request.bucket(bucket).key(keyPrefix + name).overrideConfiguration(within(reads, 0)))));
             } catch (S3Exception e) {
                 if (e.statusCode() == HttpURLConnection.HTTP_NOT_FOUND) {
                     return OptionalLong.empty();
@@ -175,10 +180,8 @@ final class S3Store implements OpenStore {
     /** Also loads the SDK's classes now, rather than during a failover. */
     private void probe() throws IOException {
         try {
-            s3.listObjectsV2(request -> request.bucket(bucket)
-                    .prefix(keyPrefix)
-                    .maxKeys(1)
-                    .overrideConfiguration(within(READ_PATIENCE, 0)));
+            s3.listObjectsV2(request ->
+                    request.bucket(bucket).prefix(keyPrefix).maxKeys(1).overrideConfiguration(within(reads, 0)));
         } catch (RuntimeException e) {
             if (e instanceof S3Exception answer
                     && (answer.statusCode() == HttpURLConnection.HTTP_NOT_FOUND
@@ -200,7 +203,7 @@ final class S3Store implements OpenStore {
         try {
             return s3.deleteObjects(request -> request.bucket(bucket)
                             .delete(all -> all.objects(objects).quiet(true))
-                            .overrideConfiguration(within(WRITE_PATIENCE, 0)))
+                            .overrideConfiguration(within(writes, 0)))
                     .errors()
                     .isEmpty();
         } catch (S3Exception e) {
@@ -213,7 +216,7 @@ final class S3Store implements OpenStore {
         return s3.putObject(
                         request -> request.bucket(bucket)
                                 .key(keyPrefix + name)
-                                .overrideConfiguration(within(WRITE_PATIENCE, size)),
+                                .overrideConfiguration(within(writes, size)),
                         body(disk, name, 0, size))
                 .eTag();
     }
@@ -232,7 +235,7 @@ final class S3Store implements OpenStore {
                         .key(key)
                         .uploadId(id)
                         .partNumber(parts.size() + 1)
-                        .overrideConfiguration(within(WRITE_PATIENCE, length))
+                        .overrideConfiguration(within(writes, length))
                         .build();
                 String tag =
                         s3.uploadPart(part, body(disk, name, start, length)).eTag();
@@ -255,14 +258,22 @@ final class S3Store implements OpenStore {
         }
     }
 
-    private <T> T call(String verb, String name, Supplier<T> request) throws IOException {
+    private <T> T call(Patience patience, String verb, String name, Supplier<T> request) throws IOException {
+        Duration given = patience.limit();
+        long startNanos = System.nanoTime();
         try {
-            return request.get();
+            T answer = request.get();
+            patience.answeredAfter(Duration.ofNanos(System.nanoTime() - startNanos));
+            return answer;
         } catch (SdkException | UncheckedIOException e) {
+            if (e instanceof ApiCallAttemptTimeoutException) {
+                patience.timedOut(given);
+            }
             throw new IOException("cannot " + verb + " " + describe(name) + ": " + e.getMessage(), e);
         } catch (RuntimeException e) {
             // A timeout aborts the request from another thread, and the SDK passes on whatever that makes its HTTP
             // client throw.
+            patience.timedOut(given);
             throw new IOException("cannot " + verb + " " + describe(name) + ": " + e, e);
         }
     }
@@ -313,9 +324,9 @@ final class S3Store implements OpenStore {
     }
 
     /** Limits each attempt, since a socket's own timeout does not cover a blocked write or a trickling answer. */
-    private static AwsRequestOverrideConfiguration within(Duration patience, long bytes) {
+    private static AwsRequestOverrideConfiguration within(Patience patience, long bytes) {
         return AwsRequestOverrideConfiguration.builder()
-                .apiCallAttemptTimeout(patience.plusMillis(bytes / SLOWEST_BYTES_PER_MILLI))
+                .apiCallAttemptTimeout(patience.limit().plusMillis(bytes / SLOWEST_BYTES_PER_MILLI))
                 .build();
     }
 }

@@ -2,7 +2,12 @@ package dev.tidewater.adapters.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidewater.api.Partitioner;
+import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Log.Compression;
 import dev.tidewater.engine.port.OutputRecords;
@@ -11,6 +16,10 @@ import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.port.ProducerTrace;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.TopicId;
+import dev.tidewater.engine.savepoint.SavedPositions;
+import dev.tidewater.engine.savepoint.Savepoint;
+import dev.tidewater.engine.savepoint.SavepointId;
 import dev.tidewater.engine.wire.ByteWriter;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -90,6 +99,45 @@ class ProducerStateIT {
         assertThat(trace(partition, producerId).lastSequence()).hasValue(1);
         move(partition, 2);
         assertThat(trace(partition, producerId).lastSequence()).hasValue(1);
+    }
+
+    @Test
+    void aCopyOfUnreadInputSaysWhatCompactionHasRemoved() throws Exception {
+        Partition source = create(
+                "unread",
+                List.of(1),
+                Map.of("cleanup.policy", "compact", "segment.ms", "100", "min.cleanable.dirty.ratio", "0"));
+        Partition target = create("copy", List.of(1), Map.of("retention.ms", "-1"));
+        try (KafkaProducer<String, String> sender = kafka.producer(Map.of())) {
+            Awaitility.await().atMost(PATIENCE).until(() -> {
+                sender.send(new ProducerRecord<>(source.topic(), "key", "event"))
+                        .get();
+                return firstOffsetIn(source) > 1;
+            });
+        }
+        Savepoint.Input input = new Savepoint.Input("stage", source.topic(), false, 1);
+        List<Checkpoint> parts = List.of(Checkpoint.empty(new Epoch(1), Range.whole(0), 1));
+        Savepoint savepoint = new Savepoint(new SavepointId("id"), "job", "", 0, List.of(input), List.of(), parts);
+        UnreadCopy.Progress unrecorded = new UnreadCopy.Progress() {
+            @Override
+            public void onBegun(TopicId topic) {}
+
+            @Override
+            public void onFinished(TopicId topic) {}
+        };
+
+        assertThatThrownBy(() -> UnreadCopy.run(
+                        kafka.config,
+                        input,
+                        new SavedPositions(savepoint, 0),
+                        Partitioner.NONE,
+                        target.topic(),
+                        KeyOrder.AGREED,
+                        losses -> {
+                            throw new IllegalStateException(losses.toString());
+                        },
+                        unrecorded))
+                .hasMessageContainingAll("unread-0: compaction has removed", "from 1 on");
     }
 
     @Test

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
-import dev.tidewater.engine.KnownBug;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -28,10 +27,7 @@ class SlowStoreIT {
                 + stub.getAddress().getPort())) {
             store.read("quick", 0, 1);
 
-            KnownBug.expectFailure(
-                    "K44",
-                    "timeout",
-                    () -> assertThatCode(() -> readWithASecondTry(store)).doesNotThrowAnyException());
+            assertThatCode(() -> readWithASecondTry(store)).doesNotThrowAnyException();
         } finally {
             stub.stop(0);
         }

@@ -76,7 +76,7 @@ final class Creation {
         List<Layout.Topic> outputs = topics.outputsOf(context.job()).stream()
                 .map(topic -> new Layout.Topic(topic, found.apply(topic).partitions()))
                 .toList();
-        return new Layout(instance, inputs, outputs);
+        return new Layout(context.state().chosenInstance().orElse(instance), inputs, outputs);
     }
 
     private static Layout withBacklogs(LeaderContext context, Layout layout, List<Log.Extent> extents) {

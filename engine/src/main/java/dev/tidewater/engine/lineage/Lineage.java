@@ -44,6 +44,9 @@ public final class Lineage {
     /** The inherited spans as local runs that the store does not have yet; null until they have been folded. */
     private @Nullable List<Layer> folded;
 
+    /** Of a frozen epoch, which saves nothing: the oldest inherited spans as local runs, while the others have yet to be folded. */
+    private List<Layer> foldedFirst = List.of();
+
     private List<Layer> readable = List.of();
     private List<Layer> readableState = List.of();
     private List<List<Layer>> byFamily = List.of();
@@ -161,6 +164,7 @@ public final class Lineage {
 
     public void close() {
         update(null, List.of());
+        releaseFoldedFirst();
     }
 
     @Nullable
@@ -172,8 +176,23 @@ public final class Lineage {
         return !inherited.isEmpty();
     }
 
+    void oldestSpansSaved(int count, List<Layer> runs) {
+        inherited = List.copyOf(inherited.subList(count, inherited.size()));
+        update(null, stack(runs, layers));
+    }
+
+    void oldestSpansFolded(List<Layer> runs) {
+        runs.forEach(layer -> shelf.hold(layer.run().name()));
+        foldedFirst = stack(runs, foldedFirst);
+    }
+
+    private void releaseFoldedFirst() {
+        foldedFirst.forEach(layer -> shelf.release(layer.run().name()));
+        foldedFirst = List.of();
+    }
+
     void inheritanceFolded(List<Layer> runs) {
-        update(runs, layers);
+        update(stack(runs, foldedFirst), layers);
     }
 
     void inheritanceSaved(List<Layer> runs) {

@@ -8,6 +8,7 @@ import dev.tidewater.engine.run.Family;
 import dev.tidewater.engine.run.Layer;
 import dev.tidewater.engine.run.MergePolicy;
 import dev.tidewater.engine.savepoint.SavepointId;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -26,6 +27,10 @@ final class Merges {
     /** A merge is long if it rewrites as much as this many full snapshots would. */
     private static final int SNAPSHOTS_PER_LONG_MERGE = 4;
 
+    /** What a deletion hides is dropped after about this long at the latest, unless the range keeps changing owners. */
+    private static final Duration LONGEST_DELETION = Duration.ofDays(1);
+
+    private final Loop loop;
     private final Family family;
     private final Lineage lineage;
     private final RunShelf shelf;
@@ -33,6 +38,10 @@ final class Merges {
     private final long longBytes;
     private final BooleanSupplier frozen;
     private final Runnable onMerged;
+
+    /** When there last were no deletions, or a merge dropped them. */
+    private long cleanNanos;
+
     private boolean shortIsRunning;
     private List<Layer> inLongMerge = List.of();
 
@@ -45,6 +54,8 @@ final class Merges {
             RunShelf shelf,
             BooleanSupplier frozen,
             Runnable onMerged) {
+        this.loop = loop;
+        this.cleanNanos = loop.nanos();
         this.family = family;
         this.lineage = lineage;
         this.shelf = shelf;
@@ -62,6 +73,7 @@ final class Merges {
         if (inLongMerge.isEmpty()) {
             toRewrite(layers)
                     .or(() -> MergePolicy.choose(layers, shelf.files()::isLocal, this::mayJoinNewer))
+                    .or(() -> toReclaim(layers))
                     .ifPresentOrElse(this::merge, backoff::succeeded);
         } else {
             List<Layer> above = layers.subList(0, Collections.indexOfSubList(layers, inLongMerge));
@@ -94,6 +106,16 @@ final class Merges {
                 .findFirst();
     }
 
+    private Optional<MergePolicy.Choice> toReclaim(List<Layer> layers) {
+        if (layers.stream().allMatch(layer -> layer.run().deletions() == 0)) {
+            cleanNanos = loop.nanos();
+            return Optional.empty();
+        }
+        boolean overdue = loop.nanos() - cleanNanos > LONGEST_DELETION.toNanos();
+        return MergePolicy.chooseForDeletions(layers, shelf.files()::isLocal, this::mayJoinNewer, overdue)
+                .filter(choice -> lineage.hasNothingBeneath(layers.subList(choice.from(), choice.until())));
+    }
+
     /** Reads have become dear and processing will soon wait, so the merge must not give way to other work any more. */
     private boolean isUrgent() {
         return lineage.layers(family).size() - inLongMerge.size() >= MOST_LAYERS / 2;
@@ -121,6 +143,9 @@ final class Merges {
                         () -> !frozen.getAsBoolean())
                 .onSaved(run -> {
                     ended.run();
+                    if (nothingBeneath) {
+                        cleanNanos = loop.nanos();
+                    }
                     lineage.mergeSaved(inputs, run);
                     onMerged.run();
                 })

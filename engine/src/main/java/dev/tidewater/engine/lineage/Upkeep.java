@@ -9,7 +9,9 @@ import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Tally;
 import dev.tidewater.engine.run.Family;
+import dev.tidewater.engine.run.Layer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
@@ -99,12 +101,39 @@ public final class Upkeep {
                     listener.onLineageChanged();
                 })
                 .onFailed(() -> foldInheritance(spans, kind, onReadable))
-                .write((name, family) -> shelf.files()
-                        .fold(
-                                name,
-                                family,
-                                lineage.slice(),
-                                spans.stream().flatMap(Upkeep::withinSlice).toList()));
+                .write(recipeOf(spans));
+    }
+
+    /** Replaces the oldest of the inherited spans with runs, so that they can leave memory before the others come. */
+    public void foldOldestSpans(List<Inherited> spans, Tasks.Kind kind, Runnable then) {
+        if (closed) {
+            return;
+        }
+        List<Layer> written = new ArrayList<>();
+        shelf.draft(Family.ofState(), kind, snapshotBackoff, () -> !frozen)
+                .onWritten(written::addAll)
+                .onSaved(runs -> {
+                    lineage.oldestSpansSaved(spans.size(), runs);
+                    listener.onLineageChanged();
+                })
+                .finishVia(finish -> {
+                    if (frozen && !closed) {
+                        lineage.oldestSpansFolded(written);
+                    }
+                    finish.run();
+                    then.run();
+                })
+                .onFailed(() -> foldOldestSpans(spans, kind, then))
+                .write(recipeOf(spans));
+    }
+
+    private RunDraft.Recipe recipeOf(List<Inherited> spans) {
+        return (name, family) -> shelf.files()
+                .fold(
+                        name,
+                        family,
+                        lineage.slice(),
+                        spans.stream().flatMap(Upkeep::withinSlice).toList());
     }
 
     /** When the oldest change that a snapshot could take was made. */

@@ -82,10 +82,14 @@ public final class RangeState {
                     facilities,
                     sources,
                     start.spans(),
-                    spans -> upkeep.foldInheritance(
-                            spans, isServed() ? Tasks.Kind.UPKEEP : Tasks.Kind.RECOVERY, this::tick));
+                    (spans, then) -> upkeep.foldOldestSpans(spans, kindOfFold(), then),
+                    spans -> upkeep.foldInheritance(spans, kindOfFold(), this::tick));
         }
         workingSet.start();
+    }
+
+    private Tasks.Kind kindOfFold() {
+        return isServed() ? Tasks.Kind.UPKEEP : Tasks.Kind.RECOVERY;
     }
 
     public RangeCache cache() {

@@ -2,6 +2,7 @@ package dev.tidewater.engine.migration;
 
 import dev.tidewater.engine.checkpoint.Span;
 import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.lineage.Upkeep;
 import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.protocol.Grant.Source;
@@ -9,42 +10,64 @@ import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
-/** Brings an epoch's inherited spans: each from the owner that wrote it, or else from that owner's journal. */
+/** Brings an epoch's inherited spans: each from the owner that wrote it, or else from that owner's journal. A range that was joined from those of many
+ * workers could inherit more than a heap holds, so it brings the spans of a few terms at a time, and saves them first if they are large. */
 final class SpanCopy {
+    /** Puts the oldest spans in runs, and then says that they need no memory any more. */
+    interface Saver {
+        void save(List<Upkeep.Inherited> oldest, Runnable then);
+    }
+
+    /** No term leaves much more than twice snapshot-journal-bytes. */
+    private static final int TERMS_AT_ONCE = 4;
+
     private final Facilities facilities;
     private final Sources sources;
     private final Consumer<List<Upkeep.Inherited>> then;
-    private final int count;
+    private final List<Span> spans;
+    private final Saver saver;
     private final TreeMap<Integer, Upkeep.Inherited> arrived = new TreeMap<>();
-    private final SpanBudget.Account account;
 
     /** Whether some keys have several spans, because an earlier owner ended before it had saved those that it inherited. */
     private final boolean piled;
 
+    private SpanBudget.Account account;
+    private int begun;
+    private int awaited;
     private boolean replayed;
     private boolean complete;
 
-    private SpanCopy(Facilities facilities, Sources sources, List<Span> spans, Consumer<List<Upkeep.Inherited>> then) {
+    private SpanCopy(
+            Facilities facilities,
+            Sources sources,
+            List<Span> spans,
+            Saver saver,
+            Consumer<List<Upkeep.Inherited>> then) {
         this.facilities = facilities;
         this.sources = sources;
-        this.count = spans.size();
+        this.spans = spans;
+        this.saver = saver;
         this.account = facilities.spans().open();
         this.piled = arePiled(spans);
         this.then = then;
     }
 
     static SpanCopy start(
-            Facilities facilities, Sources sources, List<Span> spans, Consumer<List<Upkeep.Inherited>> then) {
-        SpanCopy copy = new SpanCopy(facilities, sources, spans, then);
-        for (int index = 0; index < spans.size(); index++) {
-            copy.bring(index, spans.get(index));
-        }
+            Facilities facilities,
+            Sources sources,
+            List<Span> spans,
+            Saver saver,
+            Consumer<List<Upkeep.Inherited>> then) {
+        SpanCopy copy = new SpanCopy(facilities, sources, spans, saver, then);
+        copy.bringNext();
         return copy;
     }
 
@@ -75,14 +98,45 @@ final class SpanCopy {
                 .anyMatch(index -> slices.get(index).overlaps(slices.get(index - 1)));
     }
 
+    private void bringNext() {
+        int first = begun;
+        Set<Term> terms = new HashSet<>();
+        while (begun < spans.size()
+                && (terms.size() < TERMS_AT_ONCE
+                        || terms.contains(spans.get(begun).term()))) {
+            terms.add(spans.get(begun++).term());
+        }
+        awaited = begun - first;
+        IntStream.range(first, begun).forEach(index -> bring(index, spans.get(index)));
+    }
+
+    private void onAllArrived() {
+        if (!account.isOpen()) {
+            return;
+        }
+        if (begun == spans.size()) {
+            complete = true;
+            then.accept(List.copyOf(arrived.values()));
+        } else if (account.bytes() <= 2 * facilities.settings().snapshotJournalBytes()) {
+            bringNext();
+        } else {
+            saver.save(List.copyOf(arrived.values()), () -> {
+                if (account.isOpen()) {
+                    release();
+                    account = facilities.spans().open();
+                    bringNext();
+                }
+            });
+        }
+    }
+
     private void bring(int index, Span span) {
         Consumer<List<byte[]>> arrive = sections -> {
             facilities.tally().movedBytes +=
                     sections.stream().mapToLong(section -> section.length).sum();
             arrived.put(index, new Upkeep.Inherited(span.slice(), sections));
-            if (arrived.size() == count) {
-                complete = true;
-                then.accept(List.copyOf(arrived.values()));
+            if (--awaited == 0) {
+                onAllArrived();
             }
         };
         sources.usable()

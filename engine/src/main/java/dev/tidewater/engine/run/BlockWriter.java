@@ -3,6 +3,7 @@ package dev.tidewater.engine.run;
 import dev.tidewater.engine.cell.CellNames;
 import dev.tidewater.engine.cell.CellReader;
 import dev.tidewater.engine.cell.Groups;
+import dev.tidewater.engine.cell.RangeDeletions;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.Disk;
 import dev.tidewater.engine.wire.ByteWriter;
@@ -38,6 +39,8 @@ final class BlockWriter {
     private Key key = new Key(0, new byte[0]);
     private long keyMark;
     private boolean keyHasCells;
+    private long cellCount;
+    private long deletionCount;
 
     /** The state of this key that this segment's filter got last; empty if it has not got the key. */
     private final ByteWriter markedState = new ByteWriter(32);
@@ -88,7 +91,7 @@ final class BlockWriter {
         names.writeTo(block.write(indexLengths.toArray()));
         int rootSize = emit(false);
         flush();
-        return Optional.of(new Run(name, writtenBytes, rootSize, slice, family));
+        return Optional.of(new Run(name, writtenBytes, rootSize, slice, family, cellCount, deletionCount));
     }
 
     private void markStates(CellReader cells) {
@@ -98,6 +101,10 @@ final class BlockWriter {
         lastName.truncate(0);
         boolean inDeletions = false;
         while (cells.next()) {
+            cellCount++;
+            if (cells.isDeletion() || RangeDeletions.isOne(cells)) {
+                deletionCount++;
+            }
             int length = markedState.size();
             boolean sameState =
                     length > 0 && cells.sharedLength() >= length && markedState.array()[length - 1] == 0;

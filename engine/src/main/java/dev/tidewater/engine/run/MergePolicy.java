@@ -28,6 +28,9 @@ public final class MergePolicy {
     /** Each input takes a read buffer. */
     private static final int MOST_INPUTS = 32;
 
+    private static final int LEAST_BYTES_TO_RECLAIM = 1 << 20;
+    private static final int GUESSED_CELL_BYTES = 32;
+
     private MergePolicy() {}
 
     /** Which neighbouring local layers to merge next, if any. */
@@ -57,6 +60,33 @@ public final class MergePolicy {
             }
         }
         return best;
+    }
+
+    /**
+     * The oldest layers, if their deletions make it worth merging them all. Deletions are small, so {@link #choose} would leave what
+     * they hide for as long as nothing else is written. Each deletion pays for the rewriting of about two other cells.
+     *
+     * @param overdue whether any deletion is enough, since one may hide a whole collection or a large value
+     */
+    public static Optional<Choice> chooseForDeletions(
+            List<Layer> newestFirst, Predicate<Layer> isLocal, Predicate<Layer> mayJoinNewer, boolean overdue) {
+        int until = newestFirst.size();
+        int from = until;
+        double cells = 0;
+        double deletions = 0;
+        long bytes = 0;
+        while (from > Math.max(0, until - MOST_INPUTS)
+                && isLocal.test(newestFirst.get(from - 1))
+                && (from == until || mayJoinNewer.test(newestFirst.get(from)))) {
+            Layer layer = newestFirst.get(--from);
+            Run run = layer.run();
+            double share = (double) layer.bytes() / run.size();
+            cells += share * (run.cells() > 0 ? run.cells() : (double) run.size() / GUESSED_CELL_BYTES);
+            deletions += share * run.deletions();
+            bytes += layer.bytes();
+        }
+        boolean pays = bytes >= LEAST_BYTES_TO_RECLAIM && 2 * deletions >= cells - deletions;
+        return deletions > 0 && (overdue || pays) ? Optional.of(new Choice(from, until)) : Optional.empty();
     }
 
     /** The most layers that any hash has. Such a hash starts a slice. */

@@ -10,13 +10,22 @@ import dev.tidewater.engine.wire.Field;
  * @param size the file's length
  * @param rootSize the length of the index's root, which ends the file
  * @param slice the hashes that the file may hold
+ * @param cells how many it has, deletions included; zero if an older build wrote it
+ * @param deletions of one cell or of a stretch of them
  */
 public record Run(
         @Field(1) String name,
         @Field(2) long size,
         @Field(3) int rootSize,
         @Field(4) Slice slice,
-        @Field(5) Family family) {
+        @Field(5) Family family,
+        @Field(value = 53, optional = true) long cells,
+        @Field(value = 54, optional = true) long deletions) {
+    /** Whose cells have not been counted. */
+    public Run(String name, long size, int rootSize, Slice slice, Family family) {
+        this(name, size, rootSize, slice, family, 0, 0);
+    }
+
     public Run {
         if (rootSize <= 0 || rootSize > size) {
             throw new IllegalArgumentException("run " + name + " of " + size + " bytes has no root of " + rootSize);

@@ -193,7 +193,7 @@ public final class Catalog {
         return store.size(noteOfCopy(id, target)).isPresent();
     }
 
-    private static String noteOfCopy(SavepointId id, TopicId target) {
+    public static String noteOfCopy(SavepointId id, TopicId target) {
         return "%s%016x%016x%s".formatted(id.prefix(), target.high(), target.low(), COPYING);
     }
 

@@ -87,4 +87,20 @@ class MergePolicyTest {
     private static Layer layer(long size, Slice slice) {
         return new Layer(new Run("run", size, 1, slice, Family.ENTRIES), slice);
     }
+
+    @Test
+    void aFewDeletionsAreMergedToTheBottomOnlyOnceTheyAreOverdue() {
+        Layer bottom = new Layer(new Run("bottom", 10_000_000, 1, Slice.ALL, Family.ENTRIES, 1000, 0), Slice.ALL);
+        Layer few = new Layer(new Run("few", 100, 1, Slice.ALL, Family.ENTRIES, 5, 5), Slice.ALL);
+        Layer many = new Layer(new Run("many", 10_000, 1, Slice.ALL, Family.ENTRIES, 500, 500), Slice.ALL);
+
+        assertThat(MergePolicy.chooseForDeletions(List.of(few, bottom), _ -> true, _ -> true, false))
+                .isEmpty();
+        assertThat(MergePolicy.chooseForDeletions(List.of(few, bottom), _ -> true, _ -> true, true))
+                .hasValue(new MergePolicy.Choice(0, 2));
+        assertThat(MergePolicy.chooseForDeletions(List.of(many, bottom), _ -> true, _ -> true, false))
+                .hasValue(new MergePolicy.Choice(0, 2));
+        assertThat(MergePolicy.chooseForDeletions(List.of(many, bottom), _ -> true, _ -> false, true))
+                .isEmpty();
+    }
 }

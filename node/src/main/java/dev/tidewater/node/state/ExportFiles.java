@@ -54,6 +54,9 @@ public final class ExportFiles implements Import.Source {
     private final Queue<Long> announcedCells = new ConcurrentLinkedQueue<>();
     private @Nullable ExportedRanges ranges;
 
+    /** Whether some cell has the offset that an export gives each. An import has no other use for it. */
+    private volatile boolean exported;
+
     public ExportFiles(List<Path> files) {
         this(files, Set.of());
     }
@@ -94,6 +97,12 @@ public final class ExportFiles implements Import.Source {
         if (unendedExports.get() < 0) {
             throw new ProblemException(
                     files.getFirst() + ": an export ends but has no \"savepoint\" line, so a file is missing");
+        }
+        if (exported && announcedCells.isEmpty()) {
+            throw new ProblemException(
+                    files.getFirst()
+                            + ": these lines are an export's, but its \"savepoint\" and \"end\" lines are not among them, so files are missing."
+                            + " To import only some cells on purpose, keep those two lines and correct \"cells\", or remove \"offset\" from every cell");
         }
         long announced = announcedCells.stream().mapToLong(Long::longValue).sum();
         if (!announcedCells.isEmpty() && announced != cells.sum()) {
@@ -183,6 +192,9 @@ public final class ExportFiles implements Import.Source {
             }
             case "value", "entry", "timer" -> {
                 cells.increment();
+                if (!exported && line.fields().containsKey("offset")) {
+                    exported = true;
+                }
                 StageLayout stage = into.stage(line.text("stage"));
                 byte[] key = bytesOf(line, "key", stage.stage().keyCodec());
                 int partition = stage.partitionOf(key);

@@ -314,6 +314,16 @@ class ImportTest {
     }
 
     @Test
+    void theMiddleOfAnExportAloneIsRefused() throws IOException {
+        Path middle = file("b", export(generate("made", ImportTest::everyKind)).subList(100, 5000));
+
+        assertThatThrownBy(() -> write("middle", new ExportFiles(List.of(middle)), OFFSETS))
+                .isInstanceOf(ProblemException.class)
+                .hasMessageContaining("files are missing");
+        assertThat(store.list("savepoint.middle")).isEmpty();
+    }
+
+    @Test
     void aLateRequestOfADeletionDoesNotHarmTheNextImport() throws IOException {
         StoredSavepoints stored = new StoredSavepoints(store);
         SavepointId id = generate("twice", ImportTest::everyKind).id();

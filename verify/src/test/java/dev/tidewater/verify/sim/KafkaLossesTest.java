@@ -129,6 +129,16 @@ class KafkaLossesTest extends StagedCounts {
         loseEveryTopicAndCountOneOn("");
 
         assertThat(counts()).isEmpty();
+        List<Result<JobStatus>> answers = new ArrayList<>();
+        cluster.connect(new SimLoop(world, "asker")).status(answers::add);
+        pass(30);
+        String instance = cluster.store().names().iterator().next().split("\\.", 2)[0];
+        assertThat(answers.toString()).contains("under this name on this Kafka", "--abandon-job " + instance);
+
+        cluster.abandon(instance);
+        restart(cluster.machines());
+        rescaleToOne();
+        assertThat(counts()).containsExactly(1L);
     }
 
     @Test

@@ -203,6 +203,11 @@ class StopAtSavepointTest extends StagedTallies {
 
         catalog.beginCopy(id, cluster.kafka().idOf(Tallies.INPUT));
         assertThat(startFrom(fresh).orElse("it started")).contains("has failed, or still runs");
+        refusals.clear();
+        Origin lenient = new Origin(id, fresh.schema(), true, false, true, false, refusals::add);
+        assertThat(startFrom(lenient).orElse("it started"))
+                .as("with --skip-lost-input")
+                .contains("has failed, or still runs");
 
         catalog.finishCopy(id, cluster.kafka().idOf(Tallies.INPUT));
         assertThat(startFrom(fresh)).isEmpty();

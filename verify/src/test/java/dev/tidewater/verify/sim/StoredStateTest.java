@@ -2,7 +2,6 @@ package dev.tidewater.verify.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.control.savepoints.Origin;
 import dev.tidewater.engine.port.Disk;
 import dev.tidewater.engine.port.Store;
@@ -228,8 +227,7 @@ class StoredStateTest extends StagedCounts {
         assertThat(orphans).hasSize(1);
         assertThat(counts()).containsExactly(3L);
 
-        KnownBug.expectFailure(
-                "K49", "but found", () -> assertThat(cluster.store().names()).doesNotContainAnyElementsOf(orphans));
+        assertThat(cluster.store().names()).doesNotContainAnyElementsOf(orphans);
     }
 
     @Test
@@ -250,7 +248,7 @@ class StoredStateTest extends StagedCounts {
                 .mapToLong(run -> cluster.store().bytesOf(run).orElseThrow().length)
                 .sum();
 
-        KnownBug.expectFailure("K20", "to be less than", () -> assertThat(bytes).isLessThan(BLOBS * BLOB_BYTES / 2));
+        assertThat(bytes).isLessThan(BLOBS * BLOB_BYTES / 2);
     }
 
     private void damage(String name) {

@@ -22,7 +22,11 @@ import dev.tidewater.verify.sim.world.World;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
@@ -31,6 +35,7 @@ class UnsavedSpansTest {
     private static final ValueSpec<byte[]> VALUE = new ValueSpec<>("value", Codecs.BYTES);
     private static final int VALUE_BYTES = 5_000;
     private static final int SNAPSHOT_BYTES = 2_000_000;
+    private static final String CHECK = "check";
     private static final int EVENTS = 10_000;
 
     private final World world = World.create(new Dice(1).fork());
@@ -58,17 +63,54 @@ class UnsavedSpansTest {
         fleet.assertCatchesUpOnceTheStoreHasRoom();
     }
 
+    @Test
+    void aRangeThatIsJoinedFromThoseOfManyWorkersBringsOnlySomeOfTheirSpansAtATime() {
+        Fleet fleet = new Fleet(12, true);
+        long before = fleet.broughtBytes();
+        fleet.operator.client().command(new Command.Merge(Optional.of(0L)), _ -> {});
+        runSeconds(30);
+
+        assertThat(fleet.broughtBytes() - before).isBetween(1L, 10L * SNAPSHOT_BYTES);
+        fleet.assertCatchesUpOnceTheStoreHasRoom();
+        fleet.assertEveryKeyHasItsValue();
+    }
+
+    @Test
+    void aJoinedRangeThatMovesOnBeforeItHasSavedItsSpansLosesNothing() {
+        Fleet fleet = new Fleet(12, true);
+        fleet.operator.client().command(new Command.Merge(Optional.of(0L)), _ -> {});
+        runSeconds(15);
+        fleet.operator.client().command(new Command.Split(Optional.of("p0")), _ -> {});
+        runSeconds(15);
+
+        fleet.assertCatchesUpOnceTheStoreHasRoom();
+        fleet.assertEveryKeyHasItsValue();
+    }
+
     /** Its workers have stopped in a backlog, each with as many unsaved changes as it may have. */
     private final class Fleet {
         private final Cluster cluster;
         private final Operator operator;
+        private final List<byte[]> keys = new ArrayList<>();
+        private final Map<String, Integer> found = new HashMap<>();
 
         Fleet(int workers) {
+            this(workers, false);
+        }
+
+        /** @param split whether all events are in the first partition, of which every worker has a part */
+        Fleet(int workers, boolean split) {
             Trace.silence();
             Scenario scenario = Scenario.ofFleet(workers, Sizes.settings(50_000, 8_000_000, SNAPSHOT_BYTES));
             Job job = Job.reading("in", Codecs.STRING, Codecs.STRING)
                     .keeping(VALUE)
-                    .process((_, _, context) -> context.state(VALUE).set(new byte[VALUE_BYTES]));
+                    .process((key, value, context) -> {
+                        if (value.equals(CHECK)) {
+                            found.put(key, context.state(VALUE).orElse(new byte[0]).length);
+                        } else {
+                            context.state(VALUE).set(new byte[VALUE_BYTES]);
+                        }
+                    });
             cluster = new Cluster(world, scenario, _ -> job);
             operator = new Operator(world, scenario, cluster, Optional::empty);
             cluster.tap((machine, ports) -> machine.workerId() == null ? ports : withStoreThatFills(ports));
@@ -77,9 +119,24 @@ class UnsavedSpansTest {
             runSeconds(5);
             operator.client().command(new Command.Rescale(workers), _ -> {});
             runSeconds(10);
+            for (int parts = 1; split && parts < workers; parts++) {
+                String widest = workers().stream()
+                        .flatMap(worker -> worker.ranges().stream())
+                        .map(RangeStatus::range)
+                        .filter(range -> range.partition() == 0)
+                        .max(Comparator.comparingLong(range -> range.slice().width()))
+                        .orElseThrow()
+                        .toString();
+                operator.client().command(new Command.Split(Optional.of(widest)), _ -> {});
+                runSeconds(5);
+            }
             storeIsFull = true;
-            for (int i = 0; i < EVENTS; i++) {
+            for (int i = 0; i < (split ? workers : 1) * EVENTS; i++) {
+                if (split && scenario.partitionOf("k" + i) != 0) {
+                    continue;
+                }
                 byte[] key = Codecs.STRING.encode("k" + i);
+                keys.add(key);
                 cluster.kafka()
                         .partitions("in")
                         .get(scenario.partitionOf("k" + i))
@@ -97,6 +154,22 @@ class UnsavedSpansTest {
             cluster.workers().stream().skip(1).forEach(Machine::retire);
             cluster.boot(cluster.workers().getFirst());
             runSeconds(15);
+        }
+
+        /** Only for a fleet whose keys are all in the first partition. */
+        void assertEveryKeyHasItsValue() {
+            for (byte[] key : keys) {
+                cluster.kafka()
+                        .partitions("in")
+                        .getFirst()
+                        .produce(
+                                List.of(new Entry(key, Codecs.STRING.encode(CHECK), List.of())),
+                                world.timeline().wallMillis(),
+                                0);
+            }
+            runSeconds(30);
+            assertThat(found).hasSameSizeAs(keys);
+            assertThat(found.values()).containsOnly(VALUE_BYTES);
         }
 
         long broughtBytes() {

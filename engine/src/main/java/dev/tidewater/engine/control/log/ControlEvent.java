@@ -137,6 +137,10 @@ public sealed interface ControlEvent {
     @Case(70)
     record StopChanged(@Field(1) Stop stop) implements ControlEvent {}
 
+    /** The job does not exist yet, but runs are about to be uploaded for it. Whoever creates it takes this instance, and so collects them. */
+    @Case(53)
+    record InstanceChosen(@Field(1) String instance) implements ControlEvent {}
+
     /** Everything, so that the log before it can be trimmed. */
     @Case(16)
     record Restated(
@@ -155,7 +159,8 @@ public sealed interface ControlEvent {
             @Field(15) Optional<StoreMarker> storeMarker,
             @Field(16) TopicId journalId,
             @Field(17) List<HungCall> hungCalls,
-            @Field(70) Optional<Stop> stop)
+            @Field(70) Optional<Stop> stop,
+            @Field(53) Optional<String> chosenInstance)
             implements ControlEvent {}
 
     /**

@@ -54,6 +54,7 @@ public final class ControlState {
     private ControlEvent.Plan plan = new ControlEvent.Plan(0, "no plan yet", 0, 0, 0, 0);
     private Optional<StoreMarker> storeMarker = Optional.empty();
     private Optional<Stop> stop = Optional.empty();
+    private Optional<String> chosenInstance = Optional.empty();
     private TopicId journalId = TopicId.UNKNOWN;
     private long nextTerm = 1;
     private long nextEpoch = 1;
@@ -68,6 +69,7 @@ public final class ControlState {
                 restored.starts().forEach(this::startFrom);
             }
             case ControlEvent.OutputAdded(Layout.Topic topic) -> layout = Optional.of(layout().with(topic));
+            case ControlEvent.InstanceChosen(String instance) -> chosenInstance = Optional.of(instance);
             case ControlEvent.StoreMarked(StoreMarker marker) -> storeMarker = Optional.of(marker);
             case ControlEvent.JournalChosen(TopicId topic) -> {
                 journalId = topic;
@@ -138,12 +140,17 @@ public final class ControlState {
                 storeMarker,
                 journalId,
                 List.copyOf(hungCalls),
-                stop);
+                stop,
+                chosenInstance);
     }
 
     /** Counts events, across all leaders. */
     public long version() {
         return version;
+    }
+
+    public Optional<String> chosenInstance() {
+        return chosenInstance;
     }
 
     public boolean isCreated() {
@@ -391,6 +398,7 @@ public final class ControlState {
         setProvenance(restated.provenance());
         remedies = restated.remedies();
         stop = restated.stop();
+        chosenInstance = restated.chosenInstance();
         savings.clear();
         savings.addAll(restated.savings());
         hungCalls.clear();

@@ -73,6 +73,7 @@ public final class Assignments {
                     ControlEvent.OutputAdded _,
                     ControlEvent.OfSavepoint _,
                     ControlEvent.StoreMarked _,
+                    ControlEvent.InstanceChosen _,
                     ControlEvent.JournalChosen _,
                     ControlEvent.Adopted _,
                     ControlEvent.Advanced _,

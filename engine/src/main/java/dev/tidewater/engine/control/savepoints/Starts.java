@@ -3,6 +3,7 @@ package dev.tidewater.engine.control.savepoints;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.checkpoint.RunName;
+import dev.tidewater.engine.control.log.ControlEvent;
 import dev.tidewater.engine.control.log.LeaderContext;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Backoff;
@@ -132,7 +133,7 @@ final class Starts {
 
     /** The topic that 'savepoint copy-unread' fills lacks records until that has succeeded. */
     private void checkCopy(StageStart stage, Runnable next) {
-        if (stage.mode() != StageStart.Mode.OTHER_TOPIC || origin.skipLostInput()) {
+        if (stage.mode() != StageStart.Mode.OTHER_TOPIC) {
             next.run();
             return;
         }
@@ -147,11 +148,12 @@ final class Starts {
                                         context.obstacle().watching("read the savepoint to start from", answer)),
                         unfinished -> {
                             if (unfinished) {
-                                refuse.accept(
-                                        "the copy of its unread records to topic "
-                                                + stage.stage().input()
-                                                + " has failed, or still runs. Start on a topic for which 'tidewater savepoint copy-unread' has succeeded,"
-                                                + " or give --skip-lost-input to go on without the records that were not copied");
+                                refuse.accept("the copy of its unread records to topic "
+                                        + stage.stage().input()
+                                        + " has failed, or still runs. Start on a topic for which 'tidewater savepoint copy-unread' has succeeded."
+                                        + " If those records can no longer be had, delete the object "
+                                        + Catalog.noteOfCopy(origin.savepoint(), topic)
+                                        + " from the store to go on without them");
                             } else {
                                 next.run();
                             }
@@ -171,7 +173,14 @@ final class Starts {
                     stage.stage().name(),
                     stage.saved().partitions(),
                     stage.partitions());
-            repartition(index, new Backoff(context.ports().loop()), MAX_REWRITE_ATTEMPTS);
+            if (context.state().chosenInstance().isEmpty()) {
+                context.decisions().decide(new ControlEvent.InstanceChosen(layout.instance()));
+            }
+            // A deposed controller may still be uploading under the same instance.
+            lastRun.compareAndSet(0, context.ports().random().nextLong(1L << 59));
+            context.decisions()
+                    .whenDurable(
+                            () -> repartition(index, new Backoff(context.ports().loop()), MAX_REWRITE_ATTEMPTS));
         } else {
             parts.addAll(stages.get(index).keptParts());
             place(index + 1);

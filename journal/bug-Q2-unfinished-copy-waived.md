@@ -1,0 +1,15 @@
+# Q2. `--skip-lost-input` also let a job start on an unfinished copy
+
+**Fixed.** Rank 2, lost data.
+
+## How it showed
+It was found by reading, and the simulator confirmed it. An operator who had accepted a few lost records with `--skip-lost-input` could start a job on a topic whose copy had failed halfway. Nothing was said, and all the records that had not been copied were skipped.
+
+## Cause
+`Starts.checkCopy` took the option for consent to both.
+
+## Fix
+The option no longer has any bearing on that refusal. Whoever cannot copy again, because the old input is gone, can delete the copy's note from the store, which the refusal names.
+
+## Test
+`StopAtSavepointTest.aFreshInputWhoseCopyHasNotFinishedIsRefused` now tries it with the option too, and the job started without the fix.
