@@ -1,15 +1,16 @@
-# K61. `lost-objects` tests only workers that have just restarted
+# K61. `lost-objects` tested only workers that had just restarted
 
-**Open.** Rank check, weak check. `tidewater chaos` deletes the store's runs only after every worker has fetched fresh copies, so no real process is ever asked to mend the store from an old disk. The simulator's `LostRunsTest` and its fault `LOSE_OBJECTS` cover that case.
+**Fixed.** Rank check, weak check.
 
 ## How it showed
-It was found by reading `Drills.lostObjects`.
+It was found by reading `Drills.lostObjects`. No real process was ever asked to mend the store from a disk that it had been using.
 
 ## Cause
 Since `d8e2156` the drill begins by restarting every worker with an empty disk. In the run that it was changed for, a storm had damaged a worker's copy of a run, nobody had noticed, and the drill then deleted the only other one.
 
 ## Fix
-Nothing has been tried yet. Workers would have to find and replace a damaged copy without being asked for it. Then the restart can go. Until then, a second drill before the first storm could use workers that have run for a while.
+`LossesIT` now has that case on real processes: it deletes the runs under a worker that has never been restarted, damages them before a restart, and at last takes the worker's disk.
+The drill itself is as it was. Workers now find a damaged local copy unasked ([K5](bug-K5-damage-in-the-store-goes-unseen.md)), but only within minutes, which a chaos run does not wait for.
 
 ## Test
-There is none. A case that a drill leaves out makes no assertion fail.
+`LossesIT.aWorkerThatWasNeverRestartedMendsLostRunsAndThenARestartedOneMendsDamagedOnes`.

@@ -7,10 +7,16 @@ import dev.tidewater.engine.checkpoint.RunName;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.node.document.Status;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.junit.jupiter.api.AfterAll;
@@ -55,6 +61,67 @@ class LossesIT {
     }
 
     @Test
+    @Order(0)
+    void aWorkerThatWasNeverRestartedMendsLostRunsAndThenARestartedOneMendsDamagedOnes() throws Exception {
+        Path store = cluster.directory().resolve("store");
+        Path log = cluster.directory().resolve("logs/w1.log");
+        for (String run : runs()) {
+            Files.deleteIfExists(store.resolve(run));
+        }
+        await().atMost(Run.PATIENCE).until(() -> Files.readString(log).contains("which the store had lost"));
+        awaitStoreHas(runsOnTheDisk());
+
+        cluster.kill("w1");
+        for (String run : runs()) {
+            try (FileChannel file = FileChannel.open(store.resolve(run), StandardOpenOption.WRITE)) {
+                file.write(ByteBuffer.wrap(new byte[] {1, 2, 3, 4, 5, 6, 7, 8}), 8);
+            } catch (NoSuchFileException _) {
+                // It was garbage.
+            }
+        }
+        Map<String, byte[]> good = runsOnTheDisk();
+        cluster.upCold().succeeds();
+        awaitStoreHas(good);
+
+        cluster.kill("w1");
+        cluster.wipe("workers/w1");
+        load.during(() -> cluster.upCold().succeeds());
+    }
+
+    private static Map<String, byte[]> runsOnTheDisk() {
+        return await().atMost(Run.PATIENCE)
+                .ignoreExceptions()
+                .until(
+                        () -> {
+                            Map<String, byte[]> runs = new HashMap<>();
+                            try (Stream<Path> files =
+                                    Files.walk(cluster.directory().resolve("workers/w1"))) {
+                                for (Path file : files.filter(
+                                                it -> it.toString().endsWith(".run"))
+                                        .toList()) {
+                                    runs.put(file.getFileName().toString(), Files.readAllBytes(file));
+                                }
+                            }
+                            return runs;
+                        },
+                        runs -> !runs.isEmpty());
+    }
+
+    /** Those of them that the worker still needs. */
+    private static void awaitStoreHas(Map<String, byte[]> good) {
+        await().atMost(Run.PATIENCE).ignoreException(NoSuchFileException.class).untilAsserted(() -> {
+            Set<String> needed = runsOnTheDisk().keySet();
+            for (Map.Entry<String, byte[]> run : good.entrySet()) {
+                if (needed.contains(run.getKey())) {
+                    assertThat(Files.readAllBytes(
+                                    cluster.directory().resolve("store").resolve(run.getKey())))
+                            .isEqualTo(run.getValue());
+                }
+            }
+        });
+    }
+
+    @Test
     @Order(1)
     void aWorkerWithAnotherStoreIsRefused() throws IOException {
         try (Run odd = Run.tidewater(
@@ -79,6 +146,8 @@ class LossesIT {
         cluster.kill("c1");
         cluster.kill("w1");
         cluster.wipe("store");
+        Path log = cluster.directory().resolve("logs/w1.log");
+        int logged = Files.readString(log).length();
         try (Run up = restart()) {
             awaitProblem("tidewater accept-store");
             assertThat(cluster.run("accept-store", "--yes").succeeds()).contains("Done.");
@@ -86,8 +155,7 @@ class LossesIT {
         }
 
         await().atMost(Run.PATIENCE)
-                .until(() -> Files.readString(cluster.directory().resolve("logs/w1.log"))
-                        .contains("which the store had lost"));
+                .until(() -> Files.readString(log).substring(logged).contains("which the store had lost"));
         load.during(() -> cluster.awaitStatus(status -> status.health().healthy()));
     }
 
