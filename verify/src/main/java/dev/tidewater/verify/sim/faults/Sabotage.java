@@ -249,7 +249,7 @@ final class Sabotage {
             markers.forEach(marker -> other.remove(marker.name()));
             other.put(new StoreMarker(markers.getFirst().prefix(), 0, 0).name(), new byte[0]);
         }
-        endLater("the wrong store of " + victim, cluster.store().mount(victim.host(), other));
+        endLater("the wrong store of " + victim, cluster.store().mountReplica(victim.host(), other));
     }
 
     private void scribbleIn(String topic) {
