@@ -6,12 +6,15 @@ import dev.tidewater.engine.control.log.LeaderContext;
 import dev.tidewater.engine.control.log.Member;
 import dev.tidewater.engine.control.log.Tenure;
 import dev.tidewater.engine.control.membership.Roster;
+import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Store;
 import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.Report;
+import dev.tidewater.engine.protocol.ScrubStatus;
 import dev.tidewater.engine.protocol.StoreCheck;
 import dev.tidewater.engine.protocol.StoreMarker;
 import dev.tidewater.engine.run.Layer;
@@ -59,6 +62,11 @@ public final class StoreAudit {
 
     private Optional<String> listingFailure = Optional.empty();
 
+    /** How often a worker has reported a wrong store, and how often it had when the last audit began that counted. */
+    private long wrongReports;
+
+    private long wrongReportsAudited;
+
     /** @param onSavepointLoss is told of a lost run that a savepoint has yet to copy, and that no range has any more */
     public StoreAudit(
             LeaderContext context, Roster roster, StoreGuard guard, Markers markers, Consumer<Run> onSavepointLoss) {
@@ -76,6 +84,7 @@ public final class StoreAudit {
      * @param then is given the names of the job's objects, if the listing is clean
      */
     public void run(List<Checkpoint> roots, List<Checkpoint> parts, Consumer<Optional<Set<String>>> then) {
+        long wrongReportsBefore = wrongReports;
         List<Member> audience = List.copyOf(state.members());
         String prefix = state.layout().instance() + ".";
         Optional<StoreMarker> marker = state.storeMarker();
@@ -112,14 +121,23 @@ public final class StoreAudit {
                                 new Message.DetachSavepoint(member.admission().nonce())));
             }
             borrowed.ifPresent(id -> renewClaim(id, marker.orElseThrow().generation(), objects.keySet()));
+            boolean shared = guard.isShared();
             // A deposed leader's roots are old. It would miss real losses, and take what its successor has collected
             // for lost.
             context.decisions().whenConfirmed(() -> {
                 note(found);
-                audience.forEach(member -> tell(member, found));
+                wrongReportsAudited = wrongReportsBefore;
+                if (shared || !found.isEmpty()) {
+                    ScrubStatus scrub = scrubStatus();
+                    audience.forEach(member -> tell(member, found, scrub));
+                }
                 reportSavepointLosses(ofParts);
             });
             if (!found.isEmpty()) {
+                then.accept(Optional.empty());
+                return;
+            }
+            if (!shared) {
                 then.accept(Optional.empty());
                 return;
             }
@@ -127,6 +145,12 @@ public final class StoreAudit {
             markers.advance(own);
             then.accept(Optional.of(own));
         });
+    }
+
+    public void onCheck(StoreCheck ofWorker) {
+        if (ofWorker.wrong()) {
+            wrongReports++;
+        }
     }
 
     public List<String> problems() {
@@ -146,6 +170,8 @@ public final class StoreAudit {
                             .map(why -> "the store " + location + " takes no writes: " + why))
                     .ifPresent(why -> problems.add("on the leading controller, " + why));
             describeLosses().ifPresent(problems::add);
+            describeDispute().ifPresent(problems::add);
+            describeDamage().ifPresent(problems::add);
         }
         Map<String, List<String>> workersByProblem = new TreeMap<>();
         for (Member member : state.members()) {
@@ -159,7 +185,56 @@ public final class StoreAudit {
         workersByProblem.forEach((why, ids) -> problems.add("on " + ids.getFirst()
                 + (ids.size() == 1 ? "" : " and " + (ids.size() - 1) + " more") + ", " + why
                 + ". A worker that cannot save snapshots stops when it has journaled twice snapshot-journal-bytes"));
+        if (problems.isEmpty() && wrongReports > wrongReportsAudited) {
+            problems.add("a worker has had the wrong store, and " + location
+                    + " has yet to be checked for files that went astray. Keep the workers' disks until it has been");
+        }
         return problems;
+    }
+
+    /** Nobody reads the runs of a range that is between owners, and its last owner may just have been restarted. */
+    private ScrubStatus scrubStatus() {
+        List<Report> reports = state.members().stream()
+                .filter(member -> roster.isAlive(member.term()))
+                .flatMap(member -> roster.reportOf(member.term()).stream())
+                .toList();
+        Set<Epoch> watched = reports.stream()
+                .filter(report -> !report.scrub().orElse(ScrubStatus.CLEAN).unread())
+                .flatMap(report -> report.restatement().checkpoints().stream())
+                .map(Checkpoint::epoch)
+                .collect(Collectors.toSet());
+        return new ScrubStatus(
+                reports.stream()
+                        .flatMap(report -> report.scrub().orElse(ScrubStatus.CLEAN).damage().stream())
+                        .limit(MAX_RUNS_PER_NOTICE)
+                        .toList(),
+                state.tenures().stream().anyMatch(tenure -> tenure.isCurrent() && !watched.contains(tenure.epoch())));
+    }
+
+    private Optional<String> describeDamage() {
+        return state.members().stream()
+                .flatMap(member -> roster.reportOf(member.term()).flatMap(Report::scrub).stream())
+                .flatMap(scrub -> scrub.damage().stream())
+                .findFirst()
+                .map(first -> "the store " + context.ports().store().location() + " has damaged "
+                        + first.run().name()
+                        + " at byte " + first.position()
+                        + ". A worker that has a good copy uploads it again, so keep the workers' disks. If this lasts, no good copy is left:"
+                        + " restore the object from a backup, or start a new job from a savepoint");
+    }
+
+    private Optional<String> describeDispute() {
+        return state.members().stream()
+                .filter(member -> !guard.isShared() && roster.isAlive(member.term()))
+                .filter(member -> roster.reportOf(member.term())
+                        .filter(report -> report.store().disputes())
+                        .isPresent())
+                .findFirst()
+                .map(member ->
+                        "the leading controller collects no garbage and completes no savepoint, because its store "
+                                + context.ports().store().location() + " is not the one that " + member.id()
+                                + " has been using, and may be a copy of it. Correct the controller's --store."
+                                + " To move a store, stop all the job's nodes before you copy it");
     }
 
     /** After a failure the next audit tries again. A claim that comes too late is withdrawn by the collector. */
@@ -226,7 +301,7 @@ public final class StoreAudit {
     }
 
     /** The runs of a worker's own ranges come first. The others differ from one notice to the next, so all get their turn. */
-    private void tell(Member member, List<Loss> found) {
+    private void tell(Member member, List<Loss> found, ScrubStatus scrub) {
         List<Loss> order = new ArrayList<>(found);
         Collections.shuffle(order, context.ports().random());
         List<Range> own = found.isEmpty()
@@ -239,6 +314,6 @@ public final class StoreAudit {
                 .limit(MAX_RUNS_PER_NOTICE)
                 .toList();
         context.exchange()
-                .send(member.address(), new Message.LostRuns(member.admission().nonce(), runs));
+                .send(member.address(), new Message.LostRuns(member.admission().nonce(), runs, Optional.of(scrub)));
     }
 }
