@@ -19,3 +19,5 @@ It costs nothing until a skip. The skipped window's first pane stays in state, a
 
 ## Attacked
 By reading only. The timer that a skip sets is always later than the skipped one, so no window fires twice, and after a key's last window it finds no pane and sets no other.
+
+Later, in the simulator, two windows were skipped whose size is no multiple of their slide, with the worker killed just after each order. Every other window came once with its right count, also behind `inTimeOrder()` and beside a time to live.

@@ -21,3 +21,6 @@ An earlier build let such a state be declared again, and its savepoints must sti
 
 ## Test
 The four tests of `AbandonedStateTest` fail without the fix. Run again on real processes, the first job published nothing, and the second was refused its last upgrade and went on from `cancelled`.
+
+## Attacked
+The timers still fired if a state or another operator had the name of the one that was removed, which is [Z4](bug-Z4-timers-of-a-namesake.md).

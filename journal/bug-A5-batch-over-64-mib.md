@@ -34,3 +34,5 @@ A sender of batches that unpack to gigabytes still delays its partition for as l
 - More than four partitions with very large batches took quadratic time, which is [M1](bug-M1-fifth-large-batch.md).
 - A byte of a batch was changed on the broker's disk. The batch before it had its results, `status` named the offsets, and after `reset-input` so had the batch behind it.
 - The inputs of the two unit tests were given to the old decoder. It refused the gigabyte, and handed on the record of 20 MiB whole, so both tests would fail.
+
+With the limit on a record taken out, and one of 64 MiB on a batch put back, both unit tests fail.

@@ -20,3 +20,7 @@ blocks the range, as any bad record after a window does.
 
 ## Test
 `JsonCodecTest.writesNoMapWhoseKeyEndsInHalfAnEmoji` and `writesNothingThatItsParserWouldRefuse` fail without the fix. `FieldChangesTest.anOperatorCanAcceptCellsThatCannotBeRead` holds the option. Run again on real processes, the one event became a dead letter, the others were counted, and the upgrade was accepted.
+
+## Attacked
+Twenty awkward values were written and read back, such as infinities, huge exponents, halves of surrogate pairs and NUL in names. None was written and then found unreadable.
+But sound records were refused for names that hash alike, and a very deep value blocked its range, which is [Z5](bug-Z5-json-names-that-hash-alike.md).

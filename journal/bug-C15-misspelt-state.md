@@ -14,3 +14,6 @@ or abandoned state now needs that option. A stage that declares nothing still ta
 
 ## Test
 `ImportTest.aBadLineIsRefusedByItsNumberAndLeavesNothing` has the case, which fails without the fix. The first reproduction now refuses both lines.
+
+## Attacked
+A map's entry, another stage's state, a name in another case, the stored name of a time to live, and bytes in `value_bytes` were all refused.

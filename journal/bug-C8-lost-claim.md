@@ -14,3 +14,6 @@ A store that has been put back knows nothing of the job until `accept-store` has
 
 ## Test
 `StopAtSavepointTest.aClaimThatTheStoreHasLostIsMadeAgain` fails without the fix. In the first reproduction the deletion is now refused.
+
+## Attacked
+On real processes the claim alone was deleted twice, the second time with a restart of the controller. The deletion of the savepoint was refused afterwards, and every result was right.

@@ -13,3 +13,6 @@ A leader claims the savepoint only if one of the job's starting checkpoints has 
 
 ## Test
 `StopAtSavepointTest.aJobOnMorePartitionsNeedsItsSavepointNoLongerEvenBeforeItsFirstPlan` fails without the fix. The first reproduction, given `--stop` and its `rescale`, now ends with every result right.
+
+## Attacked
+On real processes a job went from four partitions to six, its savepoint was deleted, and its controller was restarted twice without `--from-savepoint` before the first plan. Every result was right.

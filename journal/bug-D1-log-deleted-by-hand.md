@@ -17,3 +17,6 @@ A disk is no longer proven if it lacks the quorum's log, or one that Kafka's lis
 
 ## Test
 `StaleDiskIT.aLastLeaderWhoseLogWasDeletedByHandCopiesItBeforeItLeads` loses the records without the fix. Three cases of `ContinuityTest` fail without it too.
+
+## Attacked
+A log that was deleted after a clean stop, while its partition had another leader, could still be elected. That is [Z2](bug-Z2-log-deleted-after-a-clean-stop.md).

@@ -18,3 +18,6 @@ It reads every segment from Kafka's recovery point on, as Kafka will, and stops 
 
 ## Test
 `LogEndTest.nothingCountsAfterATornSegmentThatKafkaWillCheck` fails without the fix.
+
+## Attacked
+On real brokers, all three were killed, and each of six partitions had an early segment torn or partly zeroed on two of them. The last leaders copied what they lacked, and all 180,000 records were there.

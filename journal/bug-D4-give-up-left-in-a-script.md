@@ -19,3 +19,6 @@ Once a broker sees the one that it gave up serving again, it notes that in `DIR/
 ## Test
 `StaleDiskIT.anOptionLeftInAScriptDoesNotGiveUpABrokerThatHasComeBack`. Without the fix it loses records.
 In one of two such runs, the broker with the old disk and the option did not start to serve within two minutes, and its log was not kept. Seven more starts of that kind all succeeded, so the cause is unknown.
+
+## Attacked
+That start was made 28 more times on real brokers, with the second broker paused for up to five seconds, and half of them after an earlier `--give-up`. Each served within 23 s, so the cause is still unknown.

@@ -15,3 +15,6 @@ It cannot help if the store is new too.
 
 ## Test
 `KafkaLossesTest.aJobDoesNotStartEmptyBesideItsFilesOnAKafkaThatWasMadeAgain` failed before the fix, and now takes the way out too. In the first reproduction the start is refused, and nothing is published.
+
+## Attacked
+On real processes, with a new Kafka, the job did not start beside its files, and a `--from-savepoint` that had been left in its command was refused for its topic id.

@@ -25,3 +25,6 @@ A job is also blocked where the cleaner has removed only aborted records or mark
 `KafkaLossesTest.eventsThatAreCompactedAwayUnreadAreNotPassedInSilence` found a healthy job with 3 counts of 5 without the fix. `CompactedInputTest` has the backlog, the way out and a savepoint.
 `OperatedLogContract` shows that real brokers list the same offsets as the simulated one. `ForeignInputsIT` now says that its compacted stage accepts compaction, and its stage with transactions does not.
 The first reproduction, run again, stopped at 200 results with no wrong count, and the job was not healthy.
+
+## Attacked
+In the simulator the block held through restarts of every node, through a second compaction, and when records were removed between the creation of the job and its first plan. A `reset-input` that stopped short of the end of a gap left the range blocked on the rest.

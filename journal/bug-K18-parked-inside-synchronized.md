@@ -17,3 +17,6 @@ The first version of the fix looked every time, which made a start from a cold c
 
 ## Test
 `EventLoopTest.noCoroutineIsSuspendedWithAMonitorHoweverManyOthersAre` fails without the fix, and `norWithAMonitorThatALibraryHoldsForCodeThatHasNone` covers a monitor of the JDK's. Run again on real processes with the first version, all 40,002 results came with no restart.
+
+## Attacked
+Monitors were held by a synchronized map, a `Hashtable`, a `Vector`, `ConcurrentHashMap.merge`, a method called by reflection, and 300 frames down, each among thousands of plain waits. None was suspended.

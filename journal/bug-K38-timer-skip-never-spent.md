@@ -18,3 +18,6 @@ A savepoint still carries no orders to skip, on purpose. A job that starts from 
 
 ## Test
 `SkippedTimerTest` kills the workers at the skip's dead letter. Without the fix, the next timer is lost.
+
+## Attacked
+In the simulator the controllers were killed at the skip as well, the worker died then or 100 s later, and the next owner was killed again at its start. In all six runs the next timer fired.

@@ -20,3 +20,5 @@ An export still has such cells, each with its end, as it must hold the state exa
 
 ## Attacked
 By reading only, which found no fault. In event time a read goes by the watermark and a call by its own timestamp, so within the lateness a read can still show what a newer event has found expired.
+
+Later a view of a value, a list and a map was read in the simulator, in both kinds of time, as they expired and after a failover. It showed nothing that had ended.

@@ -16,3 +16,6 @@ It costs speed for a job that does not ask: the API's operators, and the engine'
 
 ## Test
 `WarmUpTest.aJobThatHasNotAllowedItIsNeitherSampledNorRun` and `JobsTest.aJobFromJarsIsNotWarmedUpUnasked`. Before the fix, a test whose function wrote a file saw the warm-up write it.
+
+## Attacked
+With the two checks of `allowsWarmUp()` taken out, both tests fail.

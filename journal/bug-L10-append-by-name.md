@@ -19,3 +19,6 @@ The stray record stays in the new journal, where readers pass over it as another
 ## Test
 `KafkaLogIT.anAppendOfAClientThatSleptWhileItsTopicWasReplacedIsNotAcknowledged`, which `KafkaLogOn39IT` runs on Kafka 3.9. Without the fix it fails there, and passes on 4.4.
 When the first reproduction was run again on Kafka 3.9, with the offsets made to match, all 80,000 results came once.
+
+## Attacked
+The first reproduction was run once more on Kafka 3.9, and all 80,000 results came once. No other trigger was tried.

@@ -19,3 +19,5 @@ Both first reproductions were run again, and the worker outlived them.
 ## Attacked
 A response like the test's was given to the old decoder, which returned an array of 1,048,576 bytes where the test allows 2,200. So the test would fail without the fix.
 Copying altered no record in the comparisons under [L2](bug-L2-input-budget.md#attacked).
+
+With `Columns` changed to point into the response again, the test fails.

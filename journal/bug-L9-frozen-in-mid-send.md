@@ -18,3 +18,5 @@ When the first reproduction was run again, it had 40,000 results for 40,000 even
 
 ## Attacked
 See [B3](bug-B3-held-back-batch.md#attacked). A reading of the path from the evidence to the socket found no place where a batch gets a new stamp without a new commit or search.
+
+Later a worker was frozen for 45 s inside the Kafka client, with its connections closed as idle. All 40,000 results came once.

@@ -17,3 +17,8 @@ What it cost: such a partition stands still until it has a place, and `status` s
 ## Test
 `FetchedRecordsTest.aFifthPartitionWaitsForAPlaceAndDoesNotUnpackAVeryLargeBatchAgainForEachRead`, which fails without the fix, and `rangesThatStandStillInVeryLargeBatchesLoseTheirPlaces`.
 In the first reproduction, run again, all 144,000 results came within 70 s, and were right. The machine was crowded in both runs.
+
+## Attacked
+A fifth partition could starve, which is [Z6](bug-Z6-fifth-partition-starves.md).
+
+The decompressors' windows are in no budget, which is [Z10](bug-Z10-zstd-windows-outside-the-heap.md).

@@ -20,3 +20,5 @@ Run again on real processes, the view of 35 MB got a 400, that of 20 MB was answ
 
 ## Attacked
 A view of 15 MB was served on real processes, and the size check was read against every path to a reply. Nothing broke there. A key can still end workers through its codec, which is W1.
+
+Later a view of 32,004,801 bytes, just under the limit, was served four times by a worker of 512 MiB. With half a megabyte more it got a 400, and no node ended.

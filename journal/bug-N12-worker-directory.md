@@ -14,3 +14,6 @@ This costs nothing. It does not protect a user's files that are put there after 
 
 ## Test
 Three tests in `WorkerDirectoryTest`. The two that take a directory fail without the fix, and the third is of the new check. In the first reproduction the savepoint and the file now stay.
+
+## Attacked
+A store behind a link, a `runs` that was a link to the store, a path with `..` in it, and another store one level down were all refused.

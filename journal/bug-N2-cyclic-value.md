@@ -20,3 +20,5 @@ Run again on real processes, the order was shown and exported, and both controll
 
 ## Attacked
 The limits were only read, and no way around them was found. A value's `toString()` that never returns keeps one of the two places for decoding, so two such reads would stop that node's reads by name until it restarts. That was not run.
+
+A value that was nested as deeply as `JsonCodec` allows could not be shown inside an answer, which is part of [Z5](bug-Z5-json-names-that-hash-alike.md).

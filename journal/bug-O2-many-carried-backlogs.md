@@ -18,3 +18,6 @@ A failover whose outputs fit in its share never waits. The limit does not count 
 
 ## Test
 `FinisherTest.manyTermsThatEachCarriedABacklogTakeTurnsAtTheMemory`, which fails without the fix. It was not run with so many real workers.
+
+## Attacked
+Sixty finishers with backlogs of uneven sizes were started while their output came and went. They held less than their share and one commit, all ended, and each record came once.

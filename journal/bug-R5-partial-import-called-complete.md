@@ -17,3 +17,7 @@ Files that have neither a header nor an end, as hand-written ones do, say nothin
 
 ## Test
 `ImportTest.shardsThatWereGivenDifferentKeysAreNotJoined` and `anExportThatLacksItsFirstFileIsRefused` failed before the fix, and `anExportThatLacksAFileInTheMiddleIsRefused` is new. The first reproduction now has all its partial imports refused.
+
+## Attacked
+A file that was given twice in place of another, a missing range, and a shard with one line fewer were refused. Shards with different lines about the same keys were not, which is [Z7](bug-Z7-shards-with-other-lines.md).
+An export that lacks both its first and its last file is still taken for hand-written lines.

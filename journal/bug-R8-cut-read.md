@@ -13,3 +13,6 @@ The SDK takes an exception from the reader of a body for an error of unmarshalli
 
 ## Test
 `S3StoreTest.aReadThatIsCutShortIsMadeAgain` fails without the fix. The export of the first reproduction now ends well.
+
+## Attacked
+Answers were cut in their headers, before and inside their body, and between chunks, by a close and by a reset. Each read was made again. A body with no length that ends early fails its read, and is not tried again.

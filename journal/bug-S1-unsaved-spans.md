@@ -29,3 +29,5 @@ In the first reproduction, run again with twelve restarts, no worker ran out of 
 ## Attacked
 The fix was only read, and nothing was found to be wrong. Two cases were not run. A joined range that inherits many large spans is one range, so the budget does not bound it.
 And if the range that began first cannot read its journal while the budget is full, the others wait until it can.
+
+Later the reproduction was run with eight ranges on the worker, and eight restarts. Nothing ran out of memory, and all 70,000 results came once the store had room.

@@ -19,3 +19,6 @@ The size of a region is the launcher's. With another, the count is off as it was
 ## Test
 `RangeCacheTest.aValueOfJustOverAMebibyteCountsAsTheWholeHeapRegionThatItTakes`, which fails without the fix.
 In the first reproduction, run again three times, the worker lived. So it did with 200 values of 2,200,000 bytes.
+
+## Attacked
+Values of 1,048,550 bytes in eight ranges held. Values of 4,200,000 bytes did not, which is [Z8](bug-Z8-idle-buffers-of-large-values.md).

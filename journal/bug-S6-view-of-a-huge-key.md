@@ -18,3 +18,5 @@ Run again on real processes, the read was refused with its reason, and the cache
 
 ## Attacked
 The accounting of pins was read for each way that a read ends, and no leak was found. Nothing new was run.
+
+Later, 48 views of eight keys of 60 MB were asked for in the middle of a failover. All got a 503, and the worker lived.

@@ -21,3 +21,6 @@ A call that holds a copy through a wait of over ten seconds, as for a slow servi
 ## Test
 `WholeMapsTest` has six maps of 500 values. Without the fix 2,247 values are held at once, and the test allows 1,000. `ParkedCopiesTest` has the order of turns.
 In the first reproduction, run again, all results came and the worker lived. With both limits set to zero, so that every copy takes turns, 330 simulated runs gave right answers.
+
+## Attacked
+Eight keys of 60 MB each got two such events just as their worker was killed, while their views were being read. The spare of 512 MiB lived, and all results were right.

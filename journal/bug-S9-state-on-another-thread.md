@@ -16,3 +16,6 @@ It costs one comparison for each use. A job that handed its context to another t
 
 ## Test
 `OtherThreadsTest` tries eight uses, and each fails without the fix. Run again on real processes, no sum was wrong: the few calls that stayed on one thread were right, and the others gave no result.
+
+## Attacked
+Eighteen more uses were tried, with and without a time to live, among them lists and scans that had begun on the right thread. All threw, except those that touch no state: reading a time, getting a handle, and taking an entry that `hasNext` had already read.

@@ -15,3 +15,7 @@ They now have all three, and `RecordFormat` compares them. An enum may still gai
 ## Test
 In `DescribedFieldsTest`, `storedProtobufFieldsCannotBePutIntoOneOneof`, `aProtobufEnumMayGainAndLoseConstantsButNotRenumberThem`, `aJsonListCannotBecomeASetWhichWouldDropItsRepeats` and
 `aFieldOfAJsonSetsElementsTellsThemApart` fail without the fix.
+
+## Attacked
+Arrays, collections and nested lists were refused as sets, and so was a map whose keys became numbers. A repeated Protobuf field could become a map, which is [Z9](bug-Z9-protobuf-list-becomes-a-map.md).
+A JSON `Set` of decimals can still become a `TreeSet`, which takes 1.0 and 1.00 for one element.

@@ -13,3 +13,6 @@ It now also refuses a field at any other path where a writer had it, if that fie
 
 ## Test
 `FieldChangesTest.aFieldThatWasGivenUpCannotComeBackWhereItsTypeWasUsedASecondTime` fails without the fix.
+
+## Attacked
+The field was also refused when it came back inside a list, inside a map, and together with a parent that had been given up later. Code that had given it up in the first place only was still accepted beside itself.

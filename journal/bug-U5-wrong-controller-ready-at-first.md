@@ -13,3 +13,6 @@ It is not ready until it has been found fit. The cost is that a controller which
 
 ## Test
 `OtherCodeIT.aControllerWithOtherCodeIsNeverReady` asks real processes from their start. It saw a 200 without the fix.
+
+## Attacked
+A controller whose Kafka was frozen from its start answered 503 until Kafka thawed.

@@ -21,3 +21,6 @@ An object's real size cannot be told, so a job that holds objects of megabytes w
 ## Test
 Three cases of `OpenRequestsTest`, and `ParkedCallTest.aParkedCallThatAsksAgainForEverKeepsOnlyItsFirstFailures`. All fail without the fix.
 Run again on real processes, all 4,001 results came and no worker died. The function that asks again stayed at 25 MB for 150 s.
+
+## Attacked
+On real processes, 1,500 answers of 1 MB waited behind 40 slow requests in eight ranges. Every result came, and no worker died.

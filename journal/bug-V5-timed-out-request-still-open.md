@@ -17,3 +17,6 @@ It costs availability. A handler that never returns stalls its key's range at th
 ## Test
 `OpenRequestsTest.aRequestThatHasTimedOutKeepsItsPlaceUntilItEnds` and `aKeysNextRequestWaitsForOneThatHasTimedOut` fail without the fix. `TaskPoolsTest` covers real threads.
 Run again on real processes, 10 requests were open at most, one for each key, and `status` said why the job waited.
+
+## Attacked
+On real processes, handlers that ignored their timeout of 200 ms for 1.5 s were mixed with quick ones in eight ranges. At most 10 requests were open, and one for each key, and the job was healthy afterwards.

@@ -24,3 +24,6 @@ Both codecs check what they have written, and throw `BadRecordException`. That c
 ## Test
 Three tests in `ServicesTest`, `AvroCodecTest.writesEqualMapsAsEqualBytes`, and `writesNothingThatIsTooDeepToRead` for both codecs fail without the fix.
 `FieldChangesTest.aKeyThatGetsOtherBytesIsRefusedAlthoughItsFormatAsAValueIsTheSame` holds the refusal. Run again on real processes, the function made one request about the first element, and gave its result.
+
+## Attacked
+The fix made a handler that consumes its request give a wrong answer, which is [Z3](bug-Z3-handler-consumes-its-request.md). The changes to Avro and Protobuf were only read.

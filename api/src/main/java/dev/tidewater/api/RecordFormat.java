@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  *
  * <p>Other codecs {@linkplain Codec#describeFields describe their fields} in the same notation. An {@code object} knows its
  * fields by their names, and a {@code message} by their numbers, as in {@code message(1=id:long)}. A field in a oneof has that
- * one's name after its own, as in {@code 1=card=payment:long}. The {@code constants} of an enum that is stored by number may come and
+ * one's name after its own, as in {@code 1=card=payment:long}. A repeated message may have {@code %list} or {@code %map} there. The {@code constants} of an enum that is stored by number may come and
  * go, but keep their numbers. The type {@code any} is not checked.
  */
 public final class RecordFormat {
@@ -32,6 +32,9 @@ public final class RecordFormat {
     private static final String ANY = "any";
     private static final String CONSTANTS = "constants";
     private static final Pattern ALL_CONSTANTS = Pattern.compile("(?<=[\\[;]" + CONSTANTS + "\\()[^)]*");
+    private static final String LIST_MARK = "%list";
+    private static final String MAP_MARK = "%map";
+    private static final Pattern ALL_MARKS = Pattern.compile("=(" + LIST_MARK + "|" + MAP_MARK + ")(?=:)");
     private static final Set<String> WITH_FIELDS = Set.of("record", "object", "message");
 
     /** In each list, a type reads those before it. All but the first are of JSON and Protobuf. */
@@ -54,12 +57,14 @@ public final class RecordFormat {
 
     /**
      * @param numbers for a message, the number of each field by its name; its members are known by their numbers
-     * @param oneofs the name of the oneof that a field is in, by its number
+     * @param oneofs the name of the oneof that a field is in, or its mark, by its number
      */
     private record Definition(
             String label, Map<String, String> members, Map<String, String> numbers, Map<String, String> oneofs) {
         boolean holdsOnlyOneOf(String number, String other) {
-            return oneofs.containsKey(number) && oneofs.get(number).equals(oneofs.get(other));
+            return oneofs.containsKey(number)
+                    && !oneofs.get(number).startsWith("%")
+                    && oneofs.get(number).equals(oneofs.get(other));
         }
     }
 
@@ -101,11 +106,14 @@ public final class RecordFormat {
 
     /** Whether two lists are those of one key. An enum that is stored by number may gain and lose constants even there. */
     public static boolean describeOneKey(String one, String other) {
-        return ALL_CONSTANTS
-                        .matcher(one)
-                        .replaceAll("")
-                        .equals(ALL_CONSTANTS.matcher(other).replaceAll(""))
-                && obstacle(one, other).isEmpty();
+        return bare(one).equals(bare(other)) && obstacle(one, other).isEmpty();
+    }
+
+    /** Earlier codecs wrote no marks. */
+    private static String bare(String description) {
+        return ALL_MARKS
+                .matcher(ALL_CONSTANTS.matcher(description).replaceAll(""))
+                .replaceAll("");
     }
 
     /** Whether a format has a field at a path, such as that of a {@link LostField}. */
@@ -179,6 +187,12 @@ public final class RecordFormat {
         then.members().forEach((name, storedType) -> {
             if (now.label().equals("record")) {
                 confusion(name, now, then, where).ifPresent(obstacles::add);
+            }
+            if (LIST_MARK.equals(then.oneofs().get(name))
+                    && MAP_MARK.equals(now.oneofs().get(name))) {
+                obstacles.add(
+                        "%s.%s is declared as a map, which would drop repeats of a key, but stored as a list; put the map in a field of a new number"
+                                .formatted(where, name));
             }
             String type = now.members().get(name);
             boolean tellsApart = types.tellsApart()

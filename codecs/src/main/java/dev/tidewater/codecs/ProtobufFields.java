@@ -85,12 +85,16 @@ final class ProtobufFields {
                 .message().getFields().stream()
                         .sorted(Comparator.comparingInt(FieldDescriptor::getNumber))
                         .forEach(field -> members.put(
-                                field.getNumber() + "=" + field.getName() + oneofOf(field),
+                                field.getNumber() + "=" + field.getName() + oneofOrMarkOf(field),
                                 field.isRepeated() ? new Repeated(elementOf(field)) : elementOf(field)));
         return new Shape<>("message", members);
     }
 
-    private static String oneofOf(FieldDescriptor field) {
+    /** A map is written as a list of messages, but does not read like one. */
+    private static String oneofOrMarkOf(FieldDescriptor field) {
+        if (field.isRepeated() && field.getJavaType() == FieldDescriptor.JavaType.MESSAGE) {
+            return field.isMapField() ? "=%map" : "=%list";
+        }
         OneofDescriptor oneof = field.getRealContainingOneof();
         return oneof == null ? "" : "=" + oneof.getName();
     }

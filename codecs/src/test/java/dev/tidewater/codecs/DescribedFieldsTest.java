@@ -82,9 +82,9 @@ class DescribedFieldsTest {
                                 + "enum(DAY:any,NIGHT:any);list(element:0);map(key:text,value:decimal);sealed(Cash:7,card:8);list(element:number);list(element:int);"
                                 + "object(cents:int);object(cents:long)]");
         assertThat(ProtobufCodec.of(Struct.parser()).describeFields())
-                .isEqualTo("record/1[message(1=fields:1);list(element:2);message(1=key:string,2=value:3);"
+                .isEqualTo("record/1[message(1=fields=%map:1);list(element:2);message(1=key:string,2=value:3);"
                         + "message(1=null_value=kind:4,2=number_value=kind:double,3=string_value=kind:string,4=bool_value=kind:bool,5=struct_value=kind:0,6=list_value=kind:5);"
-                        + "constants(0=NULL_VALUE:any);message(1=values:6);list(element:3)]");
+                        + "constants(0=NULL_VALUE:any);message(1=values=%list:6);list(element:3)]");
         assertThat(priced(2).describeFields()).isEqualTo("record/1[object(amount:avro-decimal-of-scale-2,note:any)]");
     }
 
@@ -175,6 +175,25 @@ class DescribedFieldsTest {
     }
 
     @Test
+    void aProtobufListCannotBecomeAMapWhichWouldDropItsRepeats() throws Descriptors.DescriptorValidationException {
+        assertThat(obstacle(charges(true), charges(false))).contains("value.1 is declared as a map");
+        assertThat(obstacle(charges(false), charges(true))).isEmpty();
+    }
+
+    @Test
+    void aListOrMapThatEarlierCodecsDidNotMarkIsStillItselfEvenInAKey()
+            throws Descriptors.DescriptorValidationException {
+        String earlier = "record/1[message(1=charges:1);list(element:2);message(1=key:long,2=value:long)]";
+
+        assertThat(List.of(charges(true).describeFields(), charges(false).describeFields()))
+                .allMatch(
+                        now -> RecordFormat.describeOneKey(now, earlier) && RecordFormat.describeOneKey(earlier, now));
+        assertThat(RecordFormat.obstacle(
+                        "record/1[message(1=a=%list:long,2=b=%list:long)]", "record/1[message(1=a:long,2=b:long)]"))
+                .isEmpty();
+    }
+
+    @Test
     void aJsonListCannotBecomeASetWhichWouldDropItsRepeats() {
         record Stored(List<Long> charges) {}
         record Reader(Set<Long> charges) {}
@@ -255,6 +274,18 @@ class DescribedFieldsTest {
             type.addValueBuilder().setName(constants[i]).setNumber(i);
         }
         message.getFieldBuilder(0).setType(FieldDescriptorProto.Type.TYPE_ENUM).setTypeName("Tariff");
+        return codecOf(message);
+    }
+
+    /** A message with one field, of pairs of numbers. */
+    private static Codec<?> charges(boolean isMap) throws Descriptors.DescriptorValidationException {
+        DescriptorProto.Builder entry = sums("key", "value").setName("ChargesEntry");
+        entry.getOptionsBuilder().setMapEntry(isMap);
+        DescriptorProto.Builder message = sums("charges").addNestedType(entry);
+        message.getFieldBuilder(0)
+                .setLabel(FieldDescriptorProto.Label.LABEL_REPEATED)
+                .setType(FieldDescriptorProto.Type.TYPE_MESSAGE)
+                .setTypeName("ChargesEntry");
         return codecOf(message);
     }
 

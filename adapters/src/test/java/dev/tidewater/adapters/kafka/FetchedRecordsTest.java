@@ -1,5 +1,12 @@
 package dev.tidewater.adapters.kafka;
 
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import dev.tidewater.engine.KnownBug;
+import java.util.zip.CRC32C;
+import java.nio.file.Path;
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
@@ -183,6 +190,41 @@ class FetchedRecordsTest {
 
             assertThat(records(readDeep(4, 90, share, open)).offsets()).containsExactly(90);
         }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void openBatchesTakeLittleMemoryOutsideTheHeap() throws IOException {
+        SimpleRecord[] records = new SimpleRecord[140];
+        Arrays.fill(records, new SimpleRecord(1, new byte[1 << 20]));
+        PartitionData share = shareOf(withLargestWindow(batchOf(Compression.zstd().build(), records)));
+        long whileOpen;
+        try (OpenBatches open = new OpenBatches(() -> 0)) {
+            for (int partition = 0; partition < 4; partition++) {
+                readDeep(partition, 135, share, open);
+            }
+            whileOpen = residentMebibytes();
+        }
+        long held = whileOpen - residentMebibytes();
+
+        // The C library need not give freed memory back, and then this run shows nothing.
+        KnownBug.allowFailure("Z10", "to be less than", () -> assertThat(held).isLessThan(256));
+    }
+
+    /** As level 22 would, which takes half a minute. The window's size follows the frame's magic number and flags. */
+    private static ByteBuffer withLargestWindow(ByteBuffer batch) {
+        batch.put(DefaultRecordBatch.RECORD_BATCH_OVERHEAD + 5, (byte) ((27 - 10) << 3));
+        CRC32C checksum = new CRC32C();
+        checksum.update(batch.duplicate().position(DefaultRecordBatch.CRC_OFFSET + Integer.BYTES));
+        return batch.putInt(DefaultRecordBatch.CRC_OFFSET, (int) checksum.getValue());
+    }
+
+    private static long residentMebibytes() throws IOException {
+        return Files.readAllLines(Path.of("/proc/self/status")).stream()
+                        .filter(line -> line.startsWith("VmRSS:"))
+                        .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
+                        .sum()
+                >> 10;
     }
 
     private static Result<Records> readDeep(int partition, long offset, PartitionData share, OpenBatches open) {

@@ -45,6 +45,7 @@ public final class StateAccess implements KeyState {
     private static final int MAX_PREFETCHED_CELL_BYTES = 128;
     private static final int MAX_PREFETCHES = 8;
 
+    private static final byte[] NO_CELLS = {};
     private static final CachedKey NO_KEY = new CachedKey(CellNames.FIRST, 0);
 
     /** Where a call goes when it reads what memory lacks. */
@@ -114,6 +115,7 @@ public final class StateAccess implements KeyState {
 
     /** Lets go of pages that the cache may not have, when the call has ended. */
     public void dropLoaded() {
+        reader.reset(NO_CELLS);
         if (loaded != LoadedPages.NONE) {
             loaded = LoadedPages.NONE;
         }

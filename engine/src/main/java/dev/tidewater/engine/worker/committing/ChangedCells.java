@@ -16,14 +16,17 @@ import java.util.List;
  * write is a value that came unencoded, the key just holds it until the commit is sealed.
  */
 public final class ChangedCells {
+    /** Buffers that one call's writes have grown past this are not kept, since each range has its own and no budget counts them. */
+    private static final int MOST_KEPT_BYTES = 512 << 10;
+
     private final RangeCache cache;
     private final CommitDraft draft;
-    private final ByteWriter groups = new ByteWriter(256);
-    private final CellWriter cells = new CellWriter();
     private final List<CachedKey> holders = new ArrayList<>();
     private final Groups oldGroup = new Groups();
     private final CellReader oldCell = new CellReader();
     private final CellReader newCell = new CellReader();
+    private ByteWriter groups = new ByteWriter(256);
+    private CellWriter cells = new CellWriter();
 
     public ChangedCells(RangeCache cache, CommitDraft draft) {
         this.cache = cache;
@@ -54,7 +57,18 @@ public final class ChangedCells {
         holders.clear();
         byte[] bytes = groups.toArray();
         groups.clear();
+        if (cells.array().length > MOST_KEPT_BYTES) {
+            groups = new ByteWriter(256);
+            cells = new CellWriter();
+            oldGroup.reset(groups.array(), 0, 0);
+            oldCell.reset(groups.array(), 0, 0);
+            newCell.reset(groups.array(), 0, 0);
+        }
         return bytes;
+    }
+
+    long bufferBytes() {
+        return (long) groups.array().length + cells.array().length;
     }
 
     private int write(CachedKey key, WriteSet writes) {
