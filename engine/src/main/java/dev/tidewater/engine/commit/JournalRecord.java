@@ -3,6 +3,7 @@ package dev.tidewater.engine.commit;
 import dev.tidewater.engine.checkpoint.FutureRecord;
 import dev.tidewater.engine.checkpoint.ReadEnd;
 import dev.tidewater.engine.checkpoint.Restatement;
+import dev.tidewater.engine.checkpoint.StateNote;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Partition;
@@ -51,7 +52,8 @@ public sealed interface JournalRecord {
             @Field(4) byte[] groups,
             @Field(5) List<ReadEnd> readEnds,
             @Field(30) List<Long> skippedTimers,
-            @Field(31) Optional<FutureRecord> futureRecord) {}
+            @Field(31) Optional<FutureRecord> futureRecord,
+            @Field(60) List<StateNote> notes) {}
 
     /**
      * Output records for one partition. Sequences here never wrap; Kafka gets their low 31 bits.

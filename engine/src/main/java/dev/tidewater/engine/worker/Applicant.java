@@ -5,6 +5,7 @@ import dev.tidewater.engine.port.Lifetime;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Exchange;
+import dev.tidewater.engine.protocol.LastCall;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.StoreChallenge;
@@ -31,7 +32,9 @@ final class Applicant implements Exchange.Handler {
     private final Settings settings;
     private final Exchange exchange;
     private final List<Address> controllers;
+    private final Optional<LastCall> lastCall;
     private final Trial trial;
+    private final Trial.Progress tried = new Trial.Progress();
     private final Outcome outcome;
     private Message.Join join;
     private long nextTrialNanos;
@@ -44,6 +47,7 @@ final class Applicant implements Exchange.Handler {
             Exchange exchange,
             List<Address> controllers,
             Message.Join join,
+            Optional<LastCall> lastCall,
             Trial trial,
             Outcome outcome) {
         this.life = life;
@@ -54,6 +58,7 @@ final class Applicant implements Exchange.Handler {
         this.exchange = exchange;
         this.controllers = controllers;
         this.join = join;
+        this.lastCall = lastCall;
         this.trial = trial;
         this.outcome = outcome;
         this.nextTrialNanos = loop.nanos();
@@ -69,6 +74,8 @@ final class Applicant implements Exchange.Handler {
 
     private void ask() {
         if (!over) {
+            lastCall.map(call -> new Message.Died(join.nonce(), call, exchange.job()))
+                    .ifPresent(died -> controllers.forEach(controller -> exchange.send(controller, died)));
             controllers.forEach(controller ->
                     exchange.send(controller, join.with(guard.check()).from(exchange.job())));
         }
@@ -91,7 +98,7 @@ final class Applicant implements Exchange.Handler {
             }
             case Message.Trial(long nonce, List<Message.Sample> samples)
             when nonce == join.nonce() && loop.nanos() >= nextTrialNanos ->
-                trial.run(samples, this::putOffNextTrial, this::onTried);
+                trial.run(samples, tried, this::putOffNextTrial, this::onTried);
             case Message.ExpectMarker(long nonce, StoreMarker marker)
             when nonce == join.nonce() -> guard.expect(marker);
             case Message.Challenge(long nonce, StoreChallenge challenge)

@@ -4,6 +4,7 @@ import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.checkpoint.FutureRecord;
 import dev.tidewater.engine.checkpoint.Lead;
 import dev.tidewater.engine.checkpoint.ReadEnd;
+import dev.tidewater.engine.checkpoint.StateNote;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Range;
@@ -59,7 +60,8 @@ final class ExportedRanges implements StartPositions {
         parts.computeIfAbsent(range.partition(), _ -> new ArrayList<>())
                 .add(new Checkpoint(new Epoch(0), range, whole.offset(), whole.watermark(), leads, List.of(), List.of())
                         .withReadEnds(readEndsOf(line))
-                        .stoppingBefore(futureRecordsOf(line)));
+                        .stoppingBefore(futureRecordsOf(line))
+                        .noting(notesOf(line)));
     }
 
     @Override
@@ -107,6 +109,14 @@ final class ExportedRanges implements StartPositions {
         return records.stream()
                 .map(ExportLine::of)
                 .map(record -> new FutureRecord(record.number("offset"), record.number("millis")));
+    }
+
+    private static List<StateNote> notesOf(ExportLine line) {
+        List<?> notes = line.fields().get("undeclared") instanceof List<?> listed ? listed : List.of();
+        return notes.stream()
+                .map(ExportLine::of)
+                .map(note -> new StateNote(note.text("state"), note.text("layout"), note.text("build")))
+                .toList();
     }
 
     private static Lead leadOf(ExportLine line) {
