@@ -19,3 +19,6 @@ Each worker makes two small requests for each such stage's input every ten secon
 
 ## Test
 `LoneCopyIT.growthIsNotRuledOutWithoutTheOnlyBrokerThatMayHaveANewPartitionsRecords` fails without the fix. Its brokers now have long sessions, so that it does not depend on when the frozen one is fenced.
+
+## Attacked
+With its leader frozen, growth was not ruled out for a topic of one replica with `min.insync.replicas=2`, for one of three replicas with 1, or for one whose setting had been lowered 13 s before. A sound topic still got its answer.

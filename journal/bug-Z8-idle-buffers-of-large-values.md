@@ -15,4 +15,4 @@ A range lets go of its buffers at a commit if one call has grown them past 512 K
 Flushes, merges and loads that are under way still hold a few such values each, outside the budgets. So the margin of a small heap with such values is thin, and was not measured.
 
 ## Test
-Both tests of `LargeValuesTest` fail without the fix. In the first reproduction, run again twice, the worker lived and all results came.
+Both tests of `LargeValuesTest` fail without the fix. In the first reproduction, run again twice, the worker lived and all results came. So it did with 60 values of 7,000,000 bytes.

@@ -1,22 +1,18 @@
 package dev.tidewater.adapters.kafka;
 
-import org.apache.kafka.common.record.internal.DefaultRecordBatch;
-import org.junit.jupiter.api.condition.EnabledOnOs;
-import org.junit.jupiter.api.condition.OS;
-import dev.tidewater.engine.KnownBug;
-import java.util.zip.CRC32C;
-import java.nio.file.Path;
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.tidewater.adapters.kafka.FetchedRecords.Wanted;
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,6 +20,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.zip.CRC32C;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
@@ -32,12 +29,15 @@ import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.EndTransactionMarker;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.xerial.snappy.Snappy;
@@ -197,7 +197,8 @@ class FetchedRecordsTest {
     void openBatchesTakeLittleMemoryOutsideTheHeap() throws IOException {
         SimpleRecord[] records = new SimpleRecord[140];
         Arrays.fill(records, new SimpleRecord(1, new byte[1 << 20]));
-        PartitionData share = shareOf(withLargestWindow(batchOf(Compression.zstd().build(), records)));
+        PartitionData share =
+                shareOf(withLargestWindow(batchOf(Compression.zstd().build(), records)));
         long whileOpen;
         try (OpenBatches open = new OpenBatches(() -> 0)) {
             for (int partition = 0; partition < 4; partition++) {
