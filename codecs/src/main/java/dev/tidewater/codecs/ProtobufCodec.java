@@ -9,8 +9,8 @@ import dev.tidewater.api.Codec;
 import java.io.IOException;
 
 /**
- * A Protobuf message, with nothing around it. Needs {@code protobuf-java} or {@code protobuf-javalite}. Only the first knows a
- * message's fields, so only with it are they compared at an upgrade, and is a field of the wrong type a bad record.
+ * A Protobuf message, with nothing around it. Needs {@code protobuf-java} or {@code protobuf-javalite}. Only the first has
+ * descriptors, so only with it is a field of the wrong type a bad record.
  */
 public final class ProtobufCodec<T extends MessageLite> implements Codec<T> {
     private static final boolean HAS_DESCRIPTORS = hasDescriptors();
@@ -38,7 +38,9 @@ public final class ProtobufCodec<T extends MessageLite> implements Codec<T> {
     @Override
     public String describeFields() {
         try {
-            return HAS_DESCRIPTORS ? ProtobufFields.describe(parser.parsePartialFrom(new byte[0])) : "";
+            T empty = parser.parsePartialFrom(new byte[0]);
+            String described = HAS_DESCRIPTORS ? ProtobufFields.describe(empty) : "";
+            return described.isEmpty() ? LiteFields.describe(empty) : described;
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException("the parser refuses an empty message", e);
         }

@@ -141,7 +141,7 @@ public final class CellTrial {
 
     private static boolean isOpaque(Codec<?> codec) {
         if (!codec.parts().isEmpty()) {
-            return codec.parts().stream().allMatch(CellTrial::isOpaque);
+            return codec.olderFormats().isEmpty() && codec.parts().stream().allMatch(CellTrial::isOpaque);
         }
         return codec.olderFormats().isEmpty()
                 && codec.describeFields().isEmpty()

@@ -1,0 +1,44 @@
+package dev.tidewater.codecs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.Api;
+import com.google.protobuf.Duration;
+import com.google.protobuf.FieldMask;
+import com.google.protobuf.Int64Value;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.StringValue;
+import com.google.protobuf.Struct;
+import com.google.protobuf.Type;
+import dev.tidewater.api.RecordFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Both runtimes' generated classes have the same constants and getters, so the full one's stand in for the lite one's. */
+class LiteFieldsTest {
+    @Test
+    void aGeneratedClassShowsWhatItsDescriptorDoes() {
+        List<MessageLite> messages = List.of(
+                Duration.getDefaultInstance(),
+                FieldMask.getDefaultInstance(),
+                Type.getDefaultInstance(),
+                Api.getDefaultInstance());
+
+        for (MessageLite message : messages) {
+            assertThat(LiteFields.describe(message)).isEqualTo(ProtobufFields.describe(message));
+        }
+    }
+
+    @Test
+    void mapsAndMessagesThatHoldThemselvesAreDescribed() {
+        assertThat(LiteFields.describe(Struct.getDefaultInstance())).contains("1=key:string", "2=number_value:double");
+    }
+
+    @Test
+    void aRetypedFieldIsAnObstacle() {
+        assertThat(RecordFormat.obstacle(
+                        LiteFields.describe(StringValue.getDefaultInstance()),
+                        LiteFields.describe(Int64Value.getDefaultInstance())))
+                .isPresent();
+    }
+}
