@@ -62,6 +62,9 @@ final class Cluster {
 
     private static final long MOST_TIMER_CALLS = 1_000_000;
 
+    /** The job is quiet while the controller finds out that a table is loaded. After so long, the status reports a stall. */
+    private static final int MOST_ROUNDS_FOR_TABLES = 100;
+
     /** Fills the store and the log before the job is created, and names the savepoint that it starts from, if any. */
     interface Past {
         Past NONE = (_, _) -> Optional.empty();
@@ -140,10 +143,20 @@ final class Cluster {
 
     /** Runs until the job has nothing left to do, and throws if that is because it is stuck. */
     void settle() {
-        List<String> problems = runUntilAnswered().problems();
+        JobStatus status = runUntilAnswered();
+        for (int round = 0; round < MOST_ROUNDS_FOR_TABLES && awaitsTables(status); round++) {
+            status = runUntilAnswered();
+        }
+        List<String> problems = status.problems();
         if (!problems.isEmpty()) {
             throw new AssertionError("the job is stuck: " + String.join("; ", problems));
         }
+    }
+
+    private static boolean awaitsTables(JobStatus status) {
+        return status.workers().stream()
+                .flatMap(member -> member.ranges().stream())
+                .anyMatch(range -> range.waitsFor().equals(Optional.of(Wait.TABLE)));
     }
 
     <T> T ask(BiConsumer<Client, Consumer<Result<T>>> question) {

@@ -349,6 +349,16 @@ class ImportTest {
     }
 
     @Test
+    void theMiddleOfAnExportAloneIsRefused() throws IOException {
+        Path middle = file("b", export(generate("made", ImportTest::everyKind)).subList(100, 5000));
+
+        assertThatThrownBy(() -> write("middle", new ExportFiles(List.of(middle)), OFFSETS))
+                .isInstanceOf(ProblemException.class)
+                .hasMessageContaining("files are missing");
+        assertThat(store.list("savepoint.middle")).isEmpty();
+    }
+
+    @Test
     void aLateRequestOfADeletionDoesNotHarmTheNextImport() throws IOException {
         StoredSavepoints stored = new StoredSavepoints(store);
         SavepointId id = generate("twice", ImportTest::everyKind).id();
@@ -459,6 +469,15 @@ class ImportTest {
         ExportFiles files = new ExportFiles(List.of(file("a", List.of(line))), Set.of("old"));
 
         assertThat(export(write("raw", files, OFFSETS))).anyMatch(it -> it.contains("\"state\":\"old\""));
+    }
+
+    @Test
+    void aTimerKeepsItsHold() throws IOException {
+        String timer = "'domain':'processing_time','at':9,'tag':'','held_from':20,'held_until':25}".replace('\'', '"');
+        String line = "{'type':'timer','stage':'users','key':'u',".replace('\'', '"') + timer;
+        ExportFiles files = new ExportFiles(List.of(file("a", List.of(line))));
+
+        assertThat(export(write("held", files, OFFSETS))).anyMatch(it -> it.endsWith(timer));
     }
 
     @Test

@@ -40,6 +40,10 @@ public sealed interface ControlEvent {
     @Case(3)
     record OutputAdded(@Field(1) Layout.Topic topic) implements ControlEvent {}
 
+    /** An output has been found to have more partitions, or an operator has adopted them. */
+    @Case(40)
+    record OutputChanged(@Field(1) Layout.Topic topic) implements ControlEvent {}
+
     /** What is known about the topic that the stage with this number reads has changed. */
     @Case(30)
     record InputChanged(@Field(1) int stage, @Field(2) InputState state) implements ControlEvent {}
@@ -140,6 +144,10 @@ public sealed interface ControlEvent {
     @Case(70)
     record StopChanged(@Field(1) Stop stop) implements ControlEvent {}
 
+    /** The job does not exist yet, but runs are about to be uploaded for it. Whoever creates it takes this instance, and so collects them. */
+    @Case(53)
+    record InstanceChosen(@Field(1) String instance) implements ControlEvent {}
+
     /** Everything, so that the log before it can be trimmed. */
     @Case(16)
     record Restated(
@@ -158,7 +166,8 @@ public sealed interface ControlEvent {
             @Field(15) Optional<StoreMarker> storeMarker,
             @Field(16) TopicId journalId,
             @Field(17) List<HungCall> hungCalls,
-            @Field(70) Optional<Stop> stop)
+            @Field(70) Optional<Stop> stop,
+            @Field(53) Optional<String> chosenInstance)
             implements ControlEvent {}
 
     /**

@@ -360,6 +360,11 @@ public final class JobCall<K, V> implements Context {
             } else if (!callFunction(Objects.requireNonNull(records))) {
                 outcome = new Outcome.Late();
             }
+            Optional<String> objection = timers.objection();
+            if (objection.isPresent() && !parking.isAbandoned()) {
+                // No fault of the record, so never a dead letter.
+                return new Outcome.Failed(new IllegalStateException(objection.get()));
+            }
             if (parking.isAbandoned() || !isTooLarge(ofKey)) {
                 return outcome;
             }
@@ -415,7 +420,9 @@ public final class JobCall<K, V> implements Context {
         if (length < 0 && !stage.takesTombstones()) {
             throw new BadRecordException("no value");
         }
-        V value = length < 0 ? null : stage.valueCodec().decode(records.data(), records.valueStarts()[index], length);
+        V value = length < 0
+                ? null
+                : stage.valueCodec().decodeInput(records.data(), records.valueStarts()[index], length);
         long recordMillis = records.timestamps()[index];
         EventTime<V> time = stage.eventTime();
         timestampMillis = time == null || length < 0 ? recordMillis : time.millisOf(value, recordMillis);
