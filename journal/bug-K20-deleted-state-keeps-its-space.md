@@ -18,3 +18,4 @@ What it does not cover: the day begins again when a range changes its owner. Del
 
 ## Test
 `StoredStateTest.deletedStateGivesItsSpaceBack` was expected to fail, and passes. `MergePolicyTest` has both rules.
+The first reproduction, run again, had 1 MB in the store and on the disk two minutes after the deletions.

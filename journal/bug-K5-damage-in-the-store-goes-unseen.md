@@ -22,3 +22,4 @@ only reported, and only while its job runs. Reads that fail, as of an archived o
 
 ## Test
 In `StoredStateTest`, `aWorkerThatRestartsKeepsItsGoodCopyOfARunThatIsDamagedInTheStore` and `aDamagedSavepointIsNotCalledComplete` were expected to fail, and pass. Four more tests there have damage with no restart, just before one, under a failover, and on a disk.
+The first reproduction, run again, kept its good copy and gave all 400 results. A second one damages a savepoint and lists it at once, before any round has read it. That still says "complete", and the job that starts from it gets no further.
