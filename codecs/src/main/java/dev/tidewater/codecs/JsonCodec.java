@@ -1,9 +1,12 @@
 package dev.tidewater.codecs;
 
 import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -12,6 +15,7 @@ import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.exc.InvalidDefinitionException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.util.TokenBuffer;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Codec;
 import java.io.IOException;
@@ -24,24 +28,32 @@ public final class JsonCodec<T> implements Codec<T> {
     private final ObjectReader reader;
     private final ObjectWriter writer;
     private final ObjectMapper mapper;
+    private final boolean sortsSets;
 
-    private JsonCodec(Class<T> type, ObjectMapper mapper) {
+    private JsonCodec(Class<T> type, ObjectMapper mapper, boolean sortsSets) {
         this.type = type;
         this.mapper = mapper;
-        this.reader = mapper.readerFor(type);
-        this.writer = mapper.writerFor(type);
+        this.reader = mapper.readerFor(type).with(withAnyNames(mapper));
+        this.sortsSets = sortsSets;
+        this.writer = (sortsSets ? JsonSets.sortedIn(mapper) : mapper).writerFor(type);
     }
 
     /**
      * Unknown fields are ignored, and a missing field is null. A record is bad if a primitive field is missing, a field
      * is repeated, a number is quoted, would be rounded or is too large for its type, text follows the value, or the type's constructor throws.
+     * A {@code Set} is written in the order of its elements' JSON, unless its declared type has an order of its own.
      */
     public static <T> JsonCodec<T> of(Class<T> type) {
         return of(type, STRICT);
     }
 
     public static <T> JsonCodec<T> of(Class<T> type, ObjectMapper mapper) {
-        return new JsonCodec<>(type, mapper);
+        return new JsonCodec<>(type, mapper, JsonFields.hasUnorderedSet(type, mapper));
+    }
+
+    /** Writes sets as they iterate, as release 0.1 did, for keys that it has stored. Equal sets can then be different keys. */
+    public JsonCodec<T> withUnsortedSets() {
+        return new JsonCodec<>(type, mapper, false);
     }
 
     /** The settings of {@link #of(Class)}, to add to: a module for {@code java.time}, say. */
@@ -65,6 +77,11 @@ public final class JsonCodec<T> implements Codec<T> {
     }
 
     @Override
+    public String keyFormat() {
+        return sortsSets ? format() + "/sorted-sets" : format();
+    }
+
+    @Override
     public String describeFields() {
         return JsonFields.describe(type, mapper);
     }
@@ -75,6 +92,9 @@ public final class JsonCodec<T> implements Codec<T> {
         try {
             bytes = writer.writeValueAsBytes(value);
         } catch (IOException e) {
+            if (e instanceof StreamConstraintsException || e.getCause() instanceof StreamConstraintsException) {
+                throw bad("it is nested too deeply");
+            }
             throw new IllegalArgumentException("cannot write a " + type.getName() + " as JSON", e);
         }
         // Jackson writes what it does not read: very long numbers and names, and names with half a surrogate pair.
@@ -89,9 +109,23 @@ public final class JsonCodec<T> implements Codec<T> {
 
     @Override
     public T decode(byte[] bytes, int offset, int length) {
+        return decode(bytes, offset, length, false);
+    }
+
+    /** Refuses a quoted {@code "NaN"} or {@code "Infinity"} for a number, unless the mapper has {@code ALLOW_NON_NUMERIC_NUMBERS}. */
+    @Override
+    public T decodeInput(byte[] bytes, int offset, int length) {
+        return decode(
+                bytes, offset, length, !mapper.isEnabled(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS.mappedFeature()));
+    }
+
+    private T decode(byte[] bytes, int offset, int length, boolean onlyFinite) {
         T value;
         try (FittingNumbers parser = new FittingNumbers(reader.createParser(bytes, offset, length))) {
             value = reader.readValue(parser);
+            if (onlyFinite && parser.sawNotFinite() && holdsNotFinite(value)) {
+                throw bad("a number is NaN or infinite");
+            }
         } catch (InvalidDefinitionException e) {
             // The fault is the job's, and would send every record to the dead letters.
             throw new IllegalStateException("Jackson cannot build a " + type.getName(), e);
@@ -104,6 +138,35 @@ public final class JsonCodec<T> implements Codec<T> {
             throw bad("it is null");
         }
         return value;
+    }
+
+    /** The text that was seen may have been meant as text. */
+    private boolean holdsNotFinite(T value) {
+        try (TokenBuffer tokens = new TokenBuffer(mapper, false)) {
+            writer.writeValue(tokens, value);
+            JsonParser parser = tokens.asParser();
+            while (parser.nextToken() != null) {
+                if (parser.isNaN()) {
+                    return true;
+                }
+            }
+            return false;
+        } catch (IOException e) {
+            // A type that is only read need not be writable.
+            return false;
+        }
+    }
+
+    /**
+     * Jackson keeps the names that it has read in a table, and by default refuses a record when too many of them hash alike. That
+     * depends on other records and on a random seed. The table's size is bounded without that.
+     */
+    private static JsonFactory withAnyNames(ObjectMapper mapper) {
+        JsonFactory factory = mapper.getFactory()
+                .rebuild()
+                .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
+                .build();
+        return factory.setCodec(mapper);
     }
 
     /** It builds no value, since a type that is only published need not be readable. */

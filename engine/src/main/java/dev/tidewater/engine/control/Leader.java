@@ -76,6 +76,7 @@ final class Leader implements Exchange.Handler {
     private final DurableReplies replies;
     private final SavepointTaker savepoints;
     private final Remedies remedies;
+    private final TableWaits tableWaits;
 
     private Leader(LeaderContext unguarded, JobId id, Scaling scaling, long generation) {
         this.id = id;
@@ -88,7 +89,7 @@ final class Leader implements Exchange.Handler {
         this.challenges = new Challenges(context, roster, guard, generation);
         this.savepoints = new SavepointTaker(context, roster, guard);
         this.audit = new StoreAudit(context, roster, guard, markers, savepoints::failIfItNeeds);
-        this.collector = new Collector(context, roster, audit);
+        this.collector = new Collector(context, roster, audit, savepoints);
         this.admissions = new Admissions(context, challenges, collector::jobRoots);
         this.assignments = new Assignments(context, roster);
         this.detector = new FailureDetector(context, roster, admissions, this::fence);
@@ -107,6 +108,7 @@ final class Leader implements Exchange.Handler {
                 hungCalls,
                 new StoreAcceptor(guard, markers),
                 journalReplacer);
+        this.tableWaits = new TableWaits(context, roster);
         this.overview = new Overview(context, roster, admissions, closingTerms, stuck, planning);
         this.replies = new DurableReplies(context, overview);
         overview.alsoReport(savepoints::problems);
@@ -160,6 +162,7 @@ final class Leader implements Exchange.Handler {
             case Message.Heartbeat heartbeat -> onHeartbeat(heartbeat);
             case Message.Stuck report -> stuck.onReport(report);
             case Message.Busy(Term term, long nonce) -> memberOf(term, nonce).ifPresent(roster::onBusy);
+            case Message.Died report -> hungCalls.onDied(report);
             case Message.TimedOut report -> onTimedOut(report);
             case Message.Assignment _,
                     Message.Unchanged _,
@@ -307,6 +310,7 @@ final class Leader implements Exchange.Handler {
         replies.tick();
         closingTerms.tick();
         remedies.tick();
+        tableWaits.tick();
         reconcile();
         context.ports().loop().schedule(context.settings().tickInterval(), this::tick);
     }

@@ -13,6 +13,7 @@ import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.checkpoint.FutureRecord;
 import dev.tidewater.engine.checkpoint.Lead;
 import dev.tidewater.engine.checkpoint.ReadEnd;
+import dev.tidewater.engine.checkpoint.StateNote;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.Store;
 import dev.tidewater.engine.port.TopicId;
@@ -21,6 +22,7 @@ import dev.tidewater.engine.savepoint.Savepoint;
 import dev.tidewater.engine.schema.Compatibility;
 import dev.tidewater.engine.schema.JobSchema;
 import dev.tidewater.engine.time.KeyedTimer;
+import dev.tidewater.engine.time.TimerHold;
 import dev.tidewater.engine.time.WatermarkRule;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -144,6 +146,17 @@ final class Export {
             }
             out.writeEndArray();
         }
+        if (!part.notes().isEmpty()) {
+            out.writeArrayFieldStart("undeclared");
+            for (StateNote note : part.notes()) {
+                out.writeStartObject();
+                out.writeStringField("state", note.state());
+                out.writeStringField("layout", note.layout());
+                out.writeStringField("build", note.build());
+                out.writeEndObject();
+            }
+            out.writeEndArray();
+        }
         end();
     }
 
@@ -181,6 +194,11 @@ final class Export {
             out.writeStringField("domain", timer.get().timer().domain().name().toLowerCase(Locale.ROOT));
             out.writeNumberField("at", timer.get().timer().atMillis());
             out.writeStringField("tag", timer.get().timer().tag());
+            Optional<TimerHold> hold = TimerHold.read(cell.array(), cell.valueStart(), cell.valueLength());
+            if (hold.isPresent()) {
+                out.writeNumberField("held_from", hold.get().fromMillis());
+                out.writeNumberField("held_until", hold.get().untilMillis());
+            }
         } else {
             out.writeStringField("state", state.name());
             if (isEntry) {

@@ -228,6 +228,21 @@ class ImportTest {
     }
 
     @Test
+    void theNotesOnUndeclaredStateComeBack() throws IOException {
+        String notes = "\"undeclared\":[{\"state\":\"n\",\"layout\":\"#1\",\"build\":\"b\"}]";
+        List<String> lines = export(generate("made", ImportTest::everyKind)).stream()
+                .map(line -> line.replace("\"ahead\":[]", "\"ahead\":[]," + notes))
+                .toList();
+
+        ExportFiles files = new ExportFiles(List.of(file("a", lines)));
+
+        assertThat(export(write("again", files, files.positions())))
+                .filteredOn(line -> line.contains("\"range\""))
+                .isNotEmpty()
+                .allMatch(line -> line.contains(notes));
+    }
+
+    @Test
     void editsCountAndAListClosesItsGaps() throws IOException {
         List<String> edited = export(generate("made", ImportTest::everyKind)).stream()
                 .map(line -> line.replace("PLAIN", "GOLD"))
@@ -291,6 +306,26 @@ class ImportTest {
         assertThatThrownBy(() -> new StoredSavepoints(store).finishImport(id))
                 .isInstanceOf(ProblemException.class)
                 .hasMessageContaining("were given different keys");
+    }
+
+    @Test
+    void shardsThatWereGivenDifferentLinesOfTheSameKeysAreNotJoined() throws IOException {
+        SavepointId id = new SavepointId("days");
+        String line = "{'type':'entry','stage':'users','key':'u%d','state':'prices','at':'%s','value':1.0}"
+                .replace('\'', '"');
+        List<String> days = List.of("monday", "friday");
+        for (String day : days) {
+            Path file = file(
+                    day,
+                    IntStream.range(0, 20)
+                            .mapToObj(key -> line.formatted(key, day))
+                            .toList());
+            writeShard(id, days.indexOf(day), 2, new ExportFiles(List.of(file)), OFFSETS);
+        }
+
+        assertThatThrownBy(() -> new StoredSavepoints(store).finishImport(id))
+                .isInstanceOf(ProblemException.class)
+                .hasMessageContaining("give every shard all the input");
     }
 
     @Test
@@ -434,6 +469,15 @@ class ImportTest {
         ExportFiles files = new ExportFiles(List.of(file("a", List.of(line))), Set.of("old"));
 
         assertThat(export(write("raw", files, OFFSETS))).anyMatch(it -> it.contains("\"state\":\"old\""));
+    }
+
+    @Test
+    void aTimerKeepsItsHold() throws IOException {
+        String timer = "'domain':'processing_time','at':9,'tag':'','held_from':20,'held_until':25}".replace('\'', '"');
+        String line = "{'type':'timer','stage':'users','key':'u',".replace('\'', '"') + timer;
+        ExportFiles files = new ExportFiles(List.of(file("a", List.of(line))));
+
+        assertThat(export(write("held", files, OFFSETS))).anyMatch(it -> it.endsWith(timer));
     }
 
     @Test

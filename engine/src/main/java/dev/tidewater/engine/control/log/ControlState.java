@@ -69,6 +69,7 @@ public final class ControlState {
                 restored.starts().forEach(this::startFrom);
             }
             case ControlEvent.OutputAdded(Layout.Topic topic) -> layout = Optional.of(layout().with(topic));
+            case ControlEvent.OutputChanged(Layout.Topic topic) -> layout = Optional.of(layout().withChanged(topic));
             case ControlEvent.InstanceChosen(String instance) -> chosenInstance = Optional.of(instance);
             case ControlEvent.StoreMarked(StoreMarker marker) -> storeMarker = Optional.of(marker);
             case ControlEvent.JournalChosen(TopicId topic) -> {

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 
 /** Tells each worker all that it is to hold, whenever that changes and until it has heard. */
 public final class Assignments {
@@ -29,10 +30,14 @@ public final class Assignments {
     private final Set<Term> toSend = new TreeSet<>();
     private final List<Address> upToDate = new ArrayList<>();
 
+    /** When a term that held ranges last ended. A new leader takes that to be now, since it is not logged. */
+    private Optional<Long> fencedNanos;
+
     public Assignments(LeaderContext context, Roster roster) {
         this.context = context;
         this.state = context.state();
         this.roster = roster;
+        this.fencedNanos = Optional.of(context.nanos()).filter(_ -> state.plan().number() > 0);
     }
 
     /** Notes whom an event concerns, before it is applied. */
@@ -53,7 +58,10 @@ public final class Assignments {
             case ControlEvent.Retired(Epoch epoch) ->
                 changed(state.tenure(epoch).range());
             case ControlEvent.TermEnded ended ->
-                state.tenuresOf(ended.term()).forEach(tenure -> changed(tenure.range()));
+                state.tenuresOf(ended.term()).forEach(tenure -> {
+                    fencedNanos = Optional.of(context.nanos());
+                    changed(tenure.range());
+                });
             case ControlEvent.OutputResumed resumed -> {
                 if (roster.isAlive(resumed.term())) {
                     changed(resumed.term());
@@ -63,8 +71,12 @@ public final class Assignments {
                     ControlEvent.RemedySpent _,
                     ControlEvent.CallHung _,
                     ControlEvent.StopChanged _,
+                    ControlEvent.OutputChanged _,
                     ControlEvent.HangCleared _ -> changedForAll();
             case ControlEvent.SaveEnded _ when state.stop().isPresent() -> changedForAll();
+            case ControlEvent.InputChanged(int stage, InputState input)
+            when !input.awaits()
+                    .equals(state.layout().inputs().get(stage).state().awaits()) -> changedForAll();
             case ControlEvent.InputChanged(int stage, InputState input) ->
                 input.truncated()
                         .forEach(partition -> changed(Range.whole(state.layout().firstPartitionOf(stage) + partition)));
@@ -138,7 +150,8 @@ public final class Assignments {
                         state.remedies().standing(),
                         member.resumptions(),
                         hungCallsFor(member, grants),
-                        state.stop());
+                        state.stop(),
+                        fencedNanos.map(nanos -> TimeUnit.NANOSECONDS.toMillis(context.nanos() - nanos)));
                 Roster.Presence presence = roster.of(term);
                 context.decisions().whenDurable(() -> {
                     presence.untold = false;
