@@ -17,3 +17,6 @@ Nothing can end such a handler but a restart, which is left to the operator. A r
 ## Test
 `HungHandlersTest` holds every carrier, and both its checks fail without the fix. So does `OpenRequestsTest.aHandlerThatNeverEndsIsAProblemOfTheJob`.
 Run again on real processes, no sound event gave the fallback, metrics and reads answered, and the job was not called healthy.
+
+## Attacked
+With 45 handlers that block in native code, more than there are carriers, no sound event got the fallback. Metrics and reads answered, and `status` named the service.
