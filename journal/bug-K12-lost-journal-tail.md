@@ -1,18 +1,27 @@
-# K12. The lost tail of a dead worker's journal doubles results
+# K12. The lost tail of a dead worker's journal doubled results
 
-**Open.** Rank 2, wrong answer. If Kafka loses the last commits of a worker that has died, their results are published again, and the job is healthy. Keep three replicas and unclean elections off, do not let all brokers lose power together, and do not use `--unflushed`.
+**Fixed.** Rank 2, wrong answer.
 
 ## How it showed
-On real processes, the journal's segment lost its last commits while all was down. After the restart, 200 of 600 results had come twice.
+On real processes, the journal's segment lost its last commits while all was down. After the restart, 200 of 600 results had come twice, and the job was healthy.
 
 ## Cause
-`TermCloser` takes the journal as it finds it, and asks an output for its producer state only if it has something left to publish there.
+`TermCloser` took the journal as it found it, and asked an output for its producer state only if it had something left to publish there.
 
 ## Fix
-Nothing has been tried yet. When a term is closed, ask each output for that term's producer. A sequence past the journal's last proves the loss, so block and offer a remedy.
+A restating commit now has the term's next sequence for each output partition. `TailCheck` asks every partition for the fenced term's producer, while the finisher works. A sequence past the journal's is logged as a loss,
+and the term does not end until an operator runs `accept-loss`. The results are then repeated, since a successor need not produce the same records in the same order, and so cannot skip them.
+A gap in the commits' numbers used to kill the controller, and a lost recovery point blocked the failover for good. Both are now the same loss, and the closer goes back to the last commit that is left.
 
-That needs three things. A restatement must hold each partition's last sequence, since a closer reads the journal only from the recovery point. The question must not hold up a failover
-for an output that is offline and has nothing waiting, or it must be accepted that it does. And `resume-output` cannot be the remedy, since it is the successor that would repeat the records.
+It costs a failover one search of each output partition, all at once: five round trips to Kafka. If a partition is offline, the failover waits two failure timeouts for it, or 40 if the journal's leader changed after the last commit.
+A restatement grows by about 35 bytes for each output partition. The journal and the control log have new fields and events.
+
+It does not cover these cases:
+- An output that stays offline for longer is asked later. The loss is then reported, but its results have been repeated.
+- A term that an earlier build began has no sequences in its journal.
+- If the loss reaches back past the last checkpoint of a range, or to one whose files were collected, only a savepoint helps.
+- A worker that lives on stays blocked on its commit, as before, until it is fenced or restarted.
 
 ## Test
-`KafkaLossesTest.aJournalThatLosesItsTailDoublesNoResult`, in the simulator, is expected to fail. A healthy job has published the count 3 twice.
+`LostTailsTest.aJournalThatLosesItsTailDoublesNoResult`, in the simulator, published the count 3 twice without the fix. Its neighbours cover a forgotten producer, a lost recovery point, a live worker and offline outputs.
+SCRIPT12

@@ -1,17 +1,25 @@
-# K27. An output that loses its tail loses results
+# K27. An output that lost its tail lost results in silence
 
-**Open.** Rank 2, lost data. Results that an output loses in an unclean election are gone with no warning, if their worker's term ends before it next writes there. Keep three replicas and unclean elections off for outputs.
+**Fixed.** Rank 2, lost data.
 
 ## How it showed
 On real processes, the broker came back without the last 200 results while the worker was idle. The job was healthy, also after that worker had restarted, and the output had 400 of 600 results.
 
 ## Cause
-Only a publisher's next batch under the same producer id can show the loss.
+Only a publisher's next batch under the same producer id could show the loss.
 
 ## Fix
-Nothing has been tried yet. The records cannot be brought back, but the loss can always be seen. Keep the offset and leader epoch of the last acknowledgement in commits, and ask `OffsetsForLeaderEpoch` at each change of leader and at a term's end.
+The records cannot be brought back, but the loss is now seen. A publisher keeps a `Receipt` for each partition and leader epoch, and `ReceiptWatch` holds the partition to it whenever the epoch changes or the log gets shorter.
+Commits carry the receipts, and the end of a term moves them to the control log, where the leader watches them. A loss is logged, and `status` names it until an operator runs `accept-loss`.
 
-The position must outlive the term, so the control log needs it too, and an operator needs a way to acknowledge the loss. A check in the live worker alone was weighed, but its report would end with the term, which is the case at hand.
+The answer to a write has no leader epoch, and the client's may be out of date. So an epoch that ends early is not enough, and the header of the batch at that offset decides.
+
+Each commit grows by about 65 bytes for each partition that has acknowledged a batch since the last, and a restatement by as much for each that the term has written. The control log keeps one receipt for each output partition,
+and one for each loss. Every worker and the leader ask for the outputs' ends every few seconds.
+
+It does not cover a topic that was deleted and created again, or a loss whose place retention or compaction has removed before anybody looked. On a lone Kafka 3.9 broker it sees a loss only while the log is shorter ([K51](bug-K51-kafka-3-9-and-lost-disks.md)).
 
 ## Test
-`KafkaLossesTest.anOutputThatLosesItsTailIsReported`, in the simulator, is expected to fail. The output of a healthy job has the counts 1 and 3.
+`LostTailsTest.anOutputThatLosesItsTailIsReported`, in the simulator, found a healthy job with the counts 1 and 3 without the fix. Its neighbours cover power cuts, ended terms, and clean elections with retention and compaction.
+`TruncationIT.aReceiptShowsALostTailButNoCleanRestart` asks a real broker.
+SCRIPT27

@@ -208,6 +208,20 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Remedy"}
         "409": {$ref: "#/components/responses/Refused"}
+  /v1/accept-loss:
+    post:
+      operationId: acceptLoss
+      summary: Goes on after an output or a journal has lost its newest records.
+      description: It covers the losses that the status names just then, and is refused if there is none.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/AcceptLoss"}
+            example: {confirm: true}
+      responses:
+        "200": {$ref: "#/components/responses/Remedy"}
+        "409": {$ref: "#/components/responses/Refused"}
   /v1/accept-store:
     post:
       operationId: acceptStore

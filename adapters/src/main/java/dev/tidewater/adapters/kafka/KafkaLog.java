@@ -6,6 +6,7 @@ import dev.tidewater.engine.port.Moment;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.port.ProducerTrace;
+import dev.tidewater.engine.port.Receipt;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.TopicUse;
@@ -212,6 +213,13 @@ public final class KafkaLog implements Log, AutoCloseable {
                 leader -> new ProducerSearch(connections, offsets, guards, timers, leader, producerId, answer)
                         .start(floor, clock::earliestMillis);
         io.submit(() -> routes.find(partition, Answers.onOk(answer, search)));
+    }
+
+    @Override
+    public void hasLost(Receipt receipt, Consumer<Result<Boolean>> then) {
+        Consumer<Result<Boolean>> answer = routes.watching(io.onLoop(then));
+        Consumer<Leader> check = leader -> new ReceiptCheck(connections, offsets, leader, receipt, answer).start();
+        io.submit(() -> routes.find(receipt.partition(), Answers.onOk(answer, check)));
     }
 
     @Override

@@ -16,10 +16,6 @@ import org.apache.kafka.common.message.DescribeProducersRequestData;
 import org.apache.kafka.common.message.DescribeProducersResponseData.PartitionResponse;
 import org.apache.kafka.common.message.DescribeProducersResponseData.ProducerState;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
-import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
-import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
-import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopicCollection;
-import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.AbstractRequest;
@@ -27,8 +23,6 @@ import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.DescribeProducersRequest;
 import org.apache.kafka.common.requests.DescribeProducersResponse;
 import org.apache.kafka.common.requests.FetchResponse;
-import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
-import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
 
 /**
  * One search for a producer's last sequence: in the broker's producer state, or failing that in the batch headers from a
@@ -125,20 +119,7 @@ final class ProducerSearch {
     }
 
     private void findEndOfEpoch(int epoch, LongConsumer next) {
-        OffsetForLeaderTopicCollection topics = new OffsetForLeaderTopicCollection();
-        topics.add(new OffsetForLeaderTopic()
-                .setTopic(partition.topic())
-                .setPartitions(List.of(new OffsetForLeaderPartition()
-                        .setPartition(partition.index())
-                        .setCurrentLeaderEpoch(leader.epoch())
-                        .setLeaderEpoch(epoch))));
-        ask(OffsetsForLeaderEpochRequest.Builder.forConsumer(topics), OffsetsForLeaderEpochResponse.class, response -> {
-            EpochEndOffset found =
-                    response.data().topics().iterator().next().partitions().getFirst();
-            if (isOk(found.errorCode(), "find the end of")) {
-                next.accept(found.endOffset());
-            }
-        });
+        EpochEnds.find(connections, leader, epoch, Answers.onOk(then, next::accept));
     }
 
     private void awaitReplication(long replicated, long written, long deadlineMillis, ProducerTrace trace) {

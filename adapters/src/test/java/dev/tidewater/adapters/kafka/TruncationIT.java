@@ -5,9 +5,14 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.tidewater.engine.checkpoint.ReadEnd;
+import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Position;
+import dev.tidewater.engine.port.Receipt;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.wire.ByteWriter;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -16,6 +21,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -77,6 +83,61 @@ class TruncationIT {
             assertThat(later.nextOffset()).isEqualTo(8);
             assertThat(later.leaderEpoch()).isGreaterThan(lostEpoch);
         }
+    }
+
+    @Test
+    void aReceiptShowsALostTailButNoCleanRestart(@TempDir Path directory) throws IOException {
+        assumeFalse(BrokerProcess.isKafka39(), "a lone Kafka 3.9 broker keeps its leader epoch through a restart");
+        try (KafkaFixture kafka = new KafkaFixture(directory, 1)) {
+            Partition partition = new Partition(kafka.createTopic(1), 0);
+            long producer = eventually(() -> kafka.<Long>call(kafka.log::newProducerId));
+            Receipt kept = publish(kafka, partition, producer, 0);
+            Path segment = segmentOf(partition, directory);
+            long keptBytes = Files.size(segment);
+            Receipt lost = publish(kafka, partition, producer, 1);
+
+            kafka.brokers.getFirst().kill();
+            try (FileChannel file = FileChannel.open(segment, StandardOpenOption.WRITE)) {
+                file.truncate(keptBytes);
+            }
+            kafka.brokers.getFirst().restart();
+            assertThat(hasLost(kafka, lost)).as("in a shorter log").isTrue();
+            append(kafka, partition, 3);
+            Receipt later = publish(kafka, partition, producer, 1);
+            Position underAnOldEpoch = new Position(
+                    later.end().topicId(), later.end().offset(), kept.end().leaderEpoch());
+
+            assertThat(hasLost(kafka, lost)).as("in a log that has grown again").isTrue();
+            assertThat(hasLost(kafka, new Receipt(partition, lost.end(), Optional.empty())))
+                    .isTrue();
+            assertThat(hasLost(kafka, kept)).isFalse();
+            assertThat(hasLost(kafka, new Receipt(partition, underAnOldEpoch, later.batch())))
+                    .as("for a writer that had not heard of the new leader")
+                    .isFalse();
+        }
+    }
+
+    private static Receipt publish(KafkaFixture kafka, Partition partition, long producer, int sequence) {
+        ByteWriter record = new ByteWriter(16);
+        OutputRecords.write(record, new byte[1], new byte[1]);
+        Position end = eventually(() -> kafka.<Position>call(then -> kafka.log.publish(
+                partition,
+                producer,
+                sequence,
+                1,
+                record.toArray(),
+                Log.Compression.QUICK,
+                kafka.log.nowMillis(),
+                then)));
+        return new Receipt(partition, end, Optional.of(new Receipt.Batch(producer, sequence)));
+    }
+
+    private static boolean hasLost(KafkaFixture kafka, Receipt receipt) {
+        return eventually(() -> kafka.<Boolean>call(then -> kafka.log.hasLost(receipt, then)));
+    }
+
+    private static <T> T eventually(Callable<Result<T>> call) {
+        return ((Result.Ok<T>) await().atMost(Duration.ofMinutes(1)).until(call, Result.Ok.class::isInstance)).value();
     }
 
     private static void append(KafkaFixture kafka, Partition partition, int records) {

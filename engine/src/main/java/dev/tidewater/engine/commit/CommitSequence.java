@@ -18,6 +18,11 @@ public final class CommitSequence {
         this.witness = witness;
     }
 
+    /** Whether it is a commit of the term that follows one which the journal lacks. */
+    public boolean isBeyondAGap(JournalRecord record) {
+        return record instanceof Commit commit && commit.term().equals(term) && commit.number() > next;
+    }
+
     public Optional<Commit> accept(JournalRecord record) {
         if (!(record instanceof Commit commit)) {
             return Optional.empty();

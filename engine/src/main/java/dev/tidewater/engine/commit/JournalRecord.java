@@ -6,6 +6,7 @@ import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Position;
+import dev.tidewater.engine.port.Receipt;
 import dev.tidewater.engine.wire.Case;
 import dev.tidewater.engine.wire.Field;
 import dev.tidewater.engine.wire.WireFormat;
@@ -22,6 +23,8 @@ public sealed interface JournalRecord {
      * @param publishedThrough the outputs of all commits up to this one are in their topics, or are carried again in {@code outputs}
      * @param restatement includes this commit's own sections
      * @param silentOutputs blocked partitions to which the term has no batch on its way, and sends none before another commit
+     * @param outputEnds with a restatement, and including this commit's own outputs. Earlier releases wrote none
+     * @param receipts all of the term's with a restatement, and otherwise the new ones
      */
     @Case(1)
     record Commit(
@@ -31,8 +34,28 @@ public sealed interface JournalRecord {
             @Field(5) Optional<Restatement> restatement,
             @Field(6) List<Section> sections,
             @Field(7) List<OutputBatch> outputs,
-            @Field(8) List<Partition> silentOutputs)
-            implements JournalRecord {}
+            @Field(8) List<Partition> silentOutputs,
+            @Field(33) List<OutputEnds> outputEnds,
+            @Field(34) List<Receipt> receipts)
+            implements JournalRecord {
+        /** One that tells nothing of earlier outputs. */
+        public Commit(
+                Term term,
+                long number,
+                long publishedThrough,
+                Optional<Restatement> restatement,
+                List<Section> sections,
+                List<OutputBatch> outputs,
+                List<Partition> silentOutputs) {
+            this(term, number, publishedThrough, restatement, sections, outputs, silentOutputs, List.of(), List.of());
+        }
+    }
+
+    /** For each partition of a topic, the next sequence that the term will use, and a floor for it. */
+    record OutputEnds(
+            @Field(1) String topic,
+            @Field(2) List<Long> sequences,
+            @Field(3) List<Position> floors) {}
 
     /** Voids all later records of a term. */
     @Case(2)
@@ -62,7 +85,7 @@ public sealed interface JournalRecord {
             @Field(3) int count,
             @Field(4) byte[] records,
             @Field(5) Position floor) {
-        long endSequence() {
+        public long endSequence() {
             return firstSequence + count;
         }
     }

@@ -22,6 +22,9 @@ public final class LogScan<T> {
             return true;
         }
 
+        /** The records that are visited next were written under this leader epoch. */
+        default void onLeaderEpoch(int epoch) {}
+
         /** A read failed and will be tried again. */
         default void onTrouble(String detail) {}
 
@@ -72,6 +75,7 @@ public final class LogScan<T> {
 
     private void visit(Records records) {
         backoff.succeeded();
+        visitor.onLeaderEpoch(records.leaderEpoch());
         for (int i = 0; i < records.count(); i++) {
             Optional<T> record =
                     format.decodeIfOurs(records.data(), records.valueStarts()[i], records.valueLengths()[i]);

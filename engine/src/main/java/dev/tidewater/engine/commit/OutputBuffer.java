@@ -23,6 +23,11 @@ public final class OutputBuffer {
         return count == 0;
     }
 
+    /** That of the first record which no sealed commit has. */
+    public long nextSequence() {
+        return nextSequence;
+    }
+
     public int size() {
         return records.size();
     }

@@ -8,6 +8,7 @@ import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.port.ProducerTrace;
 import dev.tidewater.engine.port.Rare;
+import dev.tidewater.engine.port.Receipt;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.OutputDoubt;
 import dev.tidewater.engine.protocol.OutputDoubt.Kind;
@@ -274,6 +275,8 @@ final class OutputQueue {
         floor = end;
         topic.setFloor(partition.index(), end);
         backlog.advanceBy(request.batch().count());
+        Receipt.Batch last = new Receipt.Batch(producerId, (nextKafkaSequence() - 1) & Integer.MAX_VALUE);
+        watch.receipts().add(new Receipt(partition, end, Optional.of(last)));
         proceedOnLatestCommit();
     }
 
@@ -335,6 +338,7 @@ final class OutputQueue {
             boolean wrapped = trace.lastSequence().getAsInt() < nextKafkaSequence();
             ports.witness().saw(wrapped ? Rare.OUTPUT_FOUND_ACROSS_THE_WRAP : Rare.OUTPUT_FOUND_PUBLISHED);
             backlog.advanceBy(ahead);
+            watch.receipts().add(new Receipt(partition, trace.end(), Optional.empty()));
             doubt = Optional.empty();
         }
         if (!resumptions.isEmpty()) {

@@ -58,7 +58,7 @@ public final class OutputTopic {
     }
 
     /** A position that lies before everything that is appended to the partition from now on. */
-    Position floorOf(int partition) {
+    public Position floorOf(int partition) {
         return floors.getOrDefault(partition, Position.BEGINNING);
     }
 

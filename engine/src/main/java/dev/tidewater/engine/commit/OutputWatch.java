@@ -34,9 +34,12 @@ public final class OutputWatch {
     private final Map<String, String> unguarded = new LinkedHashMap<>();
     private final Set<String> askingForLimit = new HashSet<>();
 
+    private final OwnReceipts receipts;
+
     /** One that surveys nothing, and learns a topic's limit only when a batch is refused. */
     public OutputWatch(Ports ports) {
         this.ports = ports;
+        this.receipts = new OwnReceipts(ports);
     }
 
     public static OutputWatch start(
@@ -47,6 +50,10 @@ public final class OutputWatch {
             watch.learnAbout(topic, interval, onLearnt);
         }
         return watch;
+    }
+
+    public OwnReceipts receipts() {
+        return receipts;
     }
 
     public boolean isReady() {

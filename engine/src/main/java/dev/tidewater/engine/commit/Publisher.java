@@ -141,6 +141,10 @@ public final class Publisher {
         }
     }
 
+    public OwnReceipts receipts() {
+        return watch.receipts();
+    }
+
     public long publishedThrough() {
         return publishedThrough;
     }

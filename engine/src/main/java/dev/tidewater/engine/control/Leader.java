@@ -18,6 +18,7 @@ import dev.tidewater.engine.control.membership.StuckWorkers;
 import dev.tidewater.engine.control.planning.Planning;
 import dev.tidewater.engine.control.remedies.HungCalls;
 import dev.tidewater.engine.control.remedies.JournalReplacer;
+import dev.tidewater.engine.control.remedies.LostTails;
 import dev.tidewater.engine.control.remedies.Remedies;
 import dev.tidewater.engine.control.remedies.StoreAcceptor;
 import dev.tidewater.engine.control.savepoints.SavepointTaker;
@@ -71,6 +72,7 @@ final class Leader implements Exchange.Handler {
     private final JournalWatch journal;
     private final JournalReplacer journalReplacer;
 
+    private final LostTails lostTails;
     private final Overview overview;
     private final DurableReplies replies;
     private final SavepointTaker savepoints;
@@ -97,6 +99,7 @@ final class Leader implements Exchange.Handler {
         this.planning = new Planning(context, roster, admissions, scaling, this::fence);
         this.journal = new JournalWatch(context, roster);
         this.journalReplacer = new JournalReplacer(context, journal, savepoints, this::endWithoutFence);
+        this.lostTails = new LostTails(context);
         this.remedies = new Remedies(
                 context,
                 roster,
@@ -105,11 +108,13 @@ final class Leader implements Exchange.Handler {
                 stuck,
                 hungCalls,
                 new StoreAcceptor(guard, markers),
+                lostTails,
                 journalReplacer);
         this.overview = new Overview(context, roster, admissions, closingTerms, stuck, planning);
         this.replies = new DurableReplies(context, overview);
         overview.alsoReport(savepoints::problems);
         overview.alsoReport(journalReplacer::problems);
+        overview.alsoReport(lostTails::problems);
         overview.alsoReport(audit::problems);
         overview.alsoReport(hungCalls::problems);
     }
@@ -124,6 +129,7 @@ final class Leader implements Exchange.Handler {
         leader.markers.start(site);
         leader.challenges.start();
         leader.journal.start();
+        leader.lostTails.start();
         leader.collector.start();
         leader.savepoints.start();
         leader.overview.start();
@@ -217,6 +223,7 @@ final class Leader implements Exchange.Handler {
                     decisions.decide(new ControlEvent.Adopted(checkpoint.epoch()));
                 }
             }
+            lostTails.onReport(report);
             report.released().forEach(this::close);
             report.vitals().ifPresent(vitals -> overview.onVitals(term, vitals));
             assignments.acknowledge(member.get(), heartbeat.version());

@@ -254,6 +254,11 @@ public final class Lifetime {
         }
 
         @Override
+        public void hasLost(Receipt receipt, Consumer<Result<Boolean>> then) {
+            outer.log().hasLost(receipt, whileAlive(then));
+        }
+
+        @Override
         public void estimateEnds(String topic, int partitions, Consumer<Result<List<Position>>> then) {
             outer.log().estimateEnds(topic, partitions, whileAlive(then));
         }

@@ -186,6 +186,14 @@ public interface Log {
      */
     void traceProducer(Partition partition, long producerId, Position floor, Consumer<Result<ProducerTrace>> then);
 
+    /**
+     * Whether a partition is seen to have lost records that it had replicated. Retention, compaction, a clean change of leader and
+     * another topic of the same name are no such loss. Like {@link #extent}, it needs a confirmed leader.
+     */
+    default void hasLost(Receipt receipt, Consumer<Result<Boolean>> then) {
+        then.accept(Result.ok(false));
+    }
+
     /** The ends of a topic's first so many partitions, with one request to each leader. Any of them may be out of date. */
     void estimateEnds(String topic, int partitions, Consumer<Result<List<Position>>> then);
 

@@ -15,6 +15,9 @@ public record Position(
     /** The first offset of whichever topic has the name. */
     public static final Position BEGINNING = new Position(TopicId.UNKNOWN, 0, 0);
 
+    /** As the floor of a search, it has no record read, so that only the broker's producer state counts. */
+    public static final Position END = new Position(TopicId.UNKNOWN, Long.MAX_VALUE, 0);
+
     public Position plus(long records) {
         return new Position(topicId, offset + records, leaderEpoch);
     }

@@ -32,7 +32,9 @@ public record ProducerTrace(Position end, OptionalInt lastSequence, boolean reme
          */
         public Scan(Position floor, Position end, long logStart, long floorEpochEnd) {
             this.end = end;
-            if (floor.topicId().contradicts(end.topicId())) {
+            if (floor.equals(Position.END)) {
+                this.nextOffset = end.offset();
+            } else if (floor.topicId().contradicts(end.topicId())) {
                 this.nextOffset = 0;
             } else if (floor.leaderEpoch() == end.leaderEpoch()) {
                 this.nextOffset = floor.offset();

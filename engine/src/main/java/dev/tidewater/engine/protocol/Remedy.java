@@ -31,6 +31,10 @@ public sealed interface Remedy {
     @Case(10)
     record AcceptStore() implements Remedy {}
 
+    /** Goes on although outputs or journals have lost their tails. It covers the losses that are known just now. */
+    @Case(33)
+    record AcceptLoss() implements Remedy {}
+
     /** Goes on with a journal topic that was created again, and with the state that the running workers have. */
     @Case(11)
     record ReplaceJournal() implements Remedy {}

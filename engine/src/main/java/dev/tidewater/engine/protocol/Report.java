@@ -4,6 +4,7 @@ import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.checkpoint.RecoveryPoint;
 import dev.tidewater.engine.checkpoint.Restatement;
 import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Receipt;
 import dev.tidewater.engine.wire.Field;
 import java.util.List;
 import java.util.Optional;
@@ -20,6 +21,7 @@ import java.util.Optional;
  * @param commitTimeoutMillis long enough to make a commit and publish its outputs, going by the last few
  * @param stuckOutputs some partitions that have taken nothing from it for a while, though its commits count
  * @param outputRefused whether Kafka answers for such a partition, and would hold up any other publisher too
+ * @param lostOutputs what outputs had acknowledged to this term and no longer have
  */
 public record Report(
         @Field(1) Stance stance,
@@ -37,4 +39,5 @@ public record Report(
         @Field(21) long commitTimeoutMillis,
         @Field(12) List<OutputDoubt> outputDoubts,
         @Field(22) List<Partition> stuckOutputs,
-        @Field(value = 23, optional = true) boolean outputRefused) {}
+        @Field(value = 23, optional = true) boolean outputRefused,
+        @Field(33) List<Receipt> lostOutputs) {}

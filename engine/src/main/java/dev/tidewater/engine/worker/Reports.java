@@ -89,7 +89,8 @@ final class Reports {
                 committer.timeoutMillis(),
                 committer.doubts(),
                 committer.stuckOutputs(),
-                committer.isAnyOutputRefused());
+                committer.isAnyOutputRefused(),
+                committer.lostOutputs());
     }
 
     /** What keeps a range from its turn in the term's step says more than what it would do next. */

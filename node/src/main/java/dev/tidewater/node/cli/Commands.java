@@ -50,6 +50,7 @@ public final class Commands {
             "repartition",
             "skip-record",
             "retry-record",
+            "accept-loss",
             "accept-store",
             "replace-journal",
             "resume-output",
@@ -133,6 +134,7 @@ public final class Commands {
             case "repartition" -> new RepartitionCommand();
             case "skip-record" -> new SkipRecordCommand();
             case "retry-record" -> new RetryRecordCommand();
+            case "accept-loss" -> new AcceptLossCommand();
             case "accept-store" -> new AcceptStoreCommand();
             case "replace-journal" -> new ReplaceJournalCommand();
             case "resume-output" -> new ResumeOutputCommand();

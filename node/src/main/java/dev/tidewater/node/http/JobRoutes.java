@@ -14,6 +14,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.protocol.Verdict;
+import dev.tidewater.node.document.AcceptLoss;
 import dev.tidewater.node.document.AcceptStore;
 import dev.tidewater.node.document.Capacity;
 import dev.tidewater.node.document.KeyPath;
@@ -52,6 +53,7 @@ final class JobRoutes {
                 Route.get("/v1/ready", OPEN, _ -> readiness()),
                 Route.post(SkipRecord.PATH, OPERATE, request -> remedy(request.bodyAs(SkipRecord.class))),
                 Route.post(RetryRecord.PATH, OPERATE, request -> remedy(request.bodyAs(RetryRecord.class))),
+                Route.post(AcceptLoss.PATH, OPERATE, request -> remedy(request.bodyAs(AcceptLoss.class))),
                 Route.post(AcceptStore.PATH, OPERATE, request -> remedy(request.bodyAs(AcceptStore.class))),
                 Route.post(ReplaceJournal.PATH, OPERATE, request -> remedy(request.bodyAs(ReplaceJournal.class))),
                 Route.post(ResumeOutput.PATH, OPERATE, request -> remedy(request.bodyAs(ResumeOutput.class))),

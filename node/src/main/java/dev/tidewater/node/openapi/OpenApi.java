@@ -2,6 +2,7 @@ package dev.tidewater.node.openapi;
 
 import com.fasterxml.jackson.jr.ob.JSON;
 import dev.tidewater.node.console.Scene;
+import dev.tidewater.node.document.AcceptLoss;
 import dev.tidewater.node.document.AcceptStore;
 import dev.tidewater.node.document.Capacity;
 import dev.tidewater.node.document.Failure;
@@ -33,6 +34,7 @@ import org.snakeyaml.engine.v2.api.LoadSettings;
 /** Serves the description. A route that the file lacks shows with no summary, and one that only the file has with no security. */
 public final class OpenApi {
     private static final List<Class<? extends Record>> DOCUMENTS = List.of(
+            AcceptLoss.class,
             AcceptStore.class,
             Capacity.class,
             Failure.class,

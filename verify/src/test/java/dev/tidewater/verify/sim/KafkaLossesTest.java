@@ -46,37 +46,6 @@ class KafkaLossesTest extends StagedCounts {
     }
 
     @Test
-    void anOutputThatLosesItsTailIsReported() {
-        assertThat(only(COUNTS.topic()).electUncleanly(1, (_, _) -> {})).isOne();
-        pass(20);
-        restart(cluster.workers());
-        count(1);
-        pass(60);
-
-        KnownBug.expectFailure("K27", "but was: \"[1, 3]\"", () -> assertRightOrUnhealthy(3));
-    }
-
-    @Test
-    void aJournalThatLosesItsTailDoublesNoResult() {
-        cluster.controllers().forEach(Machine::losePower);
-        pass(2);
-        List<SimPartition> journals = cluster.kafka().partitions(Cluster.TOPICS.journal());
-        List<Long> kept = journals.stream().map(SimPartition::writtenEnd).toList();
-        count(1);
-        assertRight(3);
-        cluster.workers().forEach(Machine::losePower);
-        pass(2);
-
-        for (int i = 0; i < journals.size(); i++) {
-            journals.get(i).truncate(kept.get(i));
-        }
-        cluster.machines().forEach(cluster::boot);
-        pass(60);
-
-        KnownBug.expectFailure("K12", "but was: \"[1, 2, 3, 3]\"", () -> assertRightOrUnhealthy(3));
-    }
-
-    @Test
     void aPurgedControlLogCostsNoStateWhileWorkersJournalAndStoreAreWhole() {
         cluster.controllers().forEach(Machine::kill);
         SimPartition control = only(Cluster.TOPICS.control());

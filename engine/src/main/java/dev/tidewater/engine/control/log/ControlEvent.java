@@ -5,6 +5,7 @@ import dev.tidewater.engine.checkpoint.RecoveryPoint;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.Receipt;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.protocol.Admission;
 import dev.tidewater.engine.protocol.AppliedRemedy;
@@ -131,6 +132,31 @@ public sealed interface ControlEvent {
     @Case(70)
     record StopChanged(@Field(1) Stop stop) implements ControlEvent {}
 
+    /** A step in holding Kafka to what it has acknowledged; see {@link LoggedTails}. */
+    sealed interface OfTails extends ControlEvent {}
+
+    /** A term ends, and leaves these to be watched. */
+    @Case(33)
+    record TailsLeft(
+            @Field(1) List<Receipt> receipts, @Field(2) List<LoggedTails.Unchecked> unchecked) implements OfTails {}
+
+    @Case(34)
+    record ReceiptSuperseded(
+            @Field(1) Receipt receipt, @Field(2) Optional<Receipt> renewed) implements OfTails {}
+
+    @Case(35)
+    record OutputLost(@Field(1) Receipt receipt) implements OfTails {}
+
+    @Case(36)
+    record CommitsLost(@Field(1) LoggedTails.LostCommits loss) implements OfTails {}
+
+    @Case(37)
+    record EndChecked(@Field(1) LoggedTails.Unchecked end) implements OfTails {}
+
+    /** An operator has accepted every loss that is logged. */
+    @Case(38)
+    record LossesAccepted() implements OfTails {}
+
     /** Everything, so that the log before it can be trimmed. */
     @Case(16)
     record Restated(
@@ -149,6 +175,7 @@ public sealed interface ControlEvent {
             @Field(15) Optional<StoreMarker> storeMarker,
             @Field(16) TopicId journalId,
             @Field(17) List<HungCall> hungCalls,
+            @Field(33) Optional<LoggedTails.Restated> tails,
             @Field(70) Optional<Stop> stop)
             implements ControlEvent {}
 

@@ -49,6 +49,7 @@ public final class ControlState {
     private final List<HungCall> hungCalls = new ArrayList<>();
     private Provenance provenance = Provenance.NONE;
     private LoggedRemedies remedies = LoggedRemedies.NONE;
+    private LoggedTails tails = new LoggedTails();
     private long version;
     private Optional<Layout> layout = Optional.empty();
     private ControlEvent.Plan plan = new ControlEvent.Plan(0, "no plan yet", 0, 0, 0, 0);
@@ -79,6 +80,7 @@ public final class ControlState {
                 LoggedSavepoint.apply(step, savings);
                 stop = stop.filter(it -> !savings.getLast().undoes(it));
             }
+            case ControlEvent.OfTails step -> tails.apply(step);
             case ControlEvent.StopChanged(Stop next) -> stop = Optional.of(next);
             case ControlEvent.Admitted(Admission admission, Code code) -> {
                 add(new Member(admission, code, Role.SPARE, new RecoveryPoint(1, admission.startOffset())));
@@ -102,6 +104,7 @@ public final class ControlState {
             case ControlEvent.TermEnded(Term term, long fenceOffset) -> {
                 journalEnds.set(member(term).admission().journal(), fenceOffset);
                 remove(member(term));
+                tails.onTermEnded(term);
             }
             case ControlEvent.Retired(Epoch epoch) -> remove(tenure(epoch));
             case ControlEvent.Advanced(Term term, RecoveryPoint point) ->
@@ -138,6 +141,7 @@ public final class ControlState {
                 storeMarker,
                 journalId,
                 List.copyOf(hungCalls),
+                Optional.of(tails.restate()),
                 stop);
     }
 
@@ -180,6 +184,10 @@ public final class ControlState {
     /** Oldest first. */
     public List<HungCall> hungCalls() {
         return hungCalls;
+    }
+
+    public LoggedTails tails() {
+        return tails;
     }
 
     public Provenance provenance() {
@@ -391,6 +399,7 @@ public final class ControlState {
         setProvenance(restated.provenance());
         remedies = restated.remedies();
         stop = restated.stop();
+        tails = restated.tails().map(LoggedTails::of).orElseGet(LoggedTails::new);
         savings.clear();
         savings.addAll(restated.savings());
         hungCalls.clear();

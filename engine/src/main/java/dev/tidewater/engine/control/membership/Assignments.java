@@ -59,6 +59,7 @@ public final class Assignments {
                     changed(resumed.term());
                 }
             }
+            case ControlEvent.OfTails _ -> {}
             case ControlEvent.RemedyApplied _,
                     ControlEvent.RemedySpent _,
                     ControlEvent.CallHung _,

@@ -61,6 +61,7 @@ public final class ClosingTerms {
 
     /** Passes on what operators have decided, and logs each problem when it begins or changes. */
     public void tick() {
+        List.copyOf(closers.values()).forEach(TermCloser::endIfReady);
         closers.forEach((term, closer) -> {
             List<Resumption> resumptions = context.state().member(term).resumptions();
             if (!closer.hasTaken(resumptions)) {

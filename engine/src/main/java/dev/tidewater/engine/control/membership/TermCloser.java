@@ -9,9 +9,12 @@ import dev.tidewater.engine.commit.JournalRecord;
 import dev.tidewater.engine.commit.JournalRecord.Commit;
 import dev.tidewater.engine.commit.LogScan;
 import dev.tidewater.engine.commit.Publisher;
+import dev.tidewater.engine.control.log.ControlState;
 import dev.tidewater.engine.control.log.LeaderContext;
+import dev.tidewater.engine.control.log.Tenure;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.port.Backoff;
+import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Rare;
@@ -23,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 
 /** Ends a term: fence first, then read what counted, then publish what it had not. */
@@ -32,23 +36,40 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
         void onClosed(Collection<Checkpoint> closings, long fenceOffset);
     }
 
+    private final ControlState state;
     private final Ports ports;
     private final Partition journal;
     private final Admission admission;
     private final JournalRecord.Fence fence;
     private final Sequel sequel;
-    private final CommitSequence commits;
+    private final Finisher.Budget budget;
+    private final TailCheck tail;
     private final Publisher publisher;
-    private final Finisher finisher;
     private final Backoff fencing;
     private final Map<Epoch, Checkpoint> checkpoints = new TreeMap<>();
+    private RecoveryPoint from;
+    private CommitSequence commits;
+    private Finisher finisher;
     private long ownFenceOffset;
+    private int leaderEpoch;
+    private OptionalInt lastCommitsLeaderEpoch = OptionalInt.empty();
+
+    /** That of the first commit after some that the journal has lost. It is void, and so are all later ones. */
+    private Optional<Long> gapOffset = Optional.empty();
+
+    /** The first fence's, from when the outputs are published until the term has ended. */
+    private Optional<Long> endOffset = Optional.empty();
+
     private int resumptionsTaken;
     private Optional<String> readProblem = Optional.empty();
 
     private TermCloser(
             LeaderContext context, Admission admission, RecoveryPoint from, Finisher.Budget budget, Sequel sequel) {
+        this.state = context.state();
         this.ports = context.ports();
+        this.from = from;
+        this.budget = budget;
+        this.tail = new TailCheck(context, admission, this::endIfReady);
         this.journal = context.journal(admission.journal());
         this.admission = admission;
         this.fence = new JournalRecord.Fence(admission.term());
@@ -63,7 +84,7 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
     static TermCloser close(
             LeaderContext context, Admission admission, RecoveryPoint from, Finisher.Budget budget, Sequel sequel) {
         TermCloser closer = new TermCloser(context, admission, from, budget, sequel);
-        closer.appendFence(from);
+        closer.appendFence();
         return closer;
     }
 
@@ -73,7 +94,11 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
                 .map(why -> "cannot write a fence to " + journal + ": " + why)
                 .or(() -> readProblem)
                 .or(publisher::problem)
-                .or(finisher::problem);
+                .or(finisher::problem)
+                .or(() -> endOffset
+                        .flatMap(_ -> findLostRange())
+                        .map(tenure -> "finds no checkpoint of range " + tenure.range() + " in " + journal
+                                + ", which has lost its tail. Start a new job from a savepoint"));
     }
 
     long heldBytes() {
@@ -95,12 +120,74 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
         return publisher.doubts();
     }
 
-    private void appendFence(RecoveryPoint from) {
+    private void appendFence() {
         byte[] record = JournalRecord.FORMAT.encode(new JournalRecord.Fence(admission.term()));
         fencing.<Long>persist(then -> ports.log().append(journal, record, then), offset -> {
             ownFenceOffset = offset;
-            LogScan.start(ports, journal, JournalRecord.FORMAT, from.seekOffset(), this);
+            if (offset < from.seekOffset()) {
+                goBack();
+            } else {
+                LogScan.start(ports, journal, JournalRecord.FORMAT, from.seekOffset(), this);
+            }
         });
+    }
+
+    /** The journal has lost even the recovery point, so the term's first restatement that is left must do. */
+    private void goBack() {
+        tail.onCommitsMissing();
+        fencing.<Log.Extent>persist(
+                then -> ports.log().extent(journal, then),
+                extent -> LogScan.start(ports, journal, JournalRecord.FORMAT, extent.start(), new LogScan.Visitor<>() {
+                    @Override
+                    public boolean onRecord(long offset, JournalRecord record) {
+                        if (record instanceof Commit commit
+                                && commit.term().equals(admission.term())
+                                && commit.restatement().isPresent()) {
+                            readFrom(new RecoveryPoint(commit.number(), offset));
+                            return false;
+                        }
+                        if (record.equals(fence)) {
+                            readFrom(new RecoveryPoint(1, offset));
+                            return false;
+                        }
+                        return true;
+                    }
+
+                    @Override
+                    public void onTrimmed() {
+                        goBack();
+                    }
+                }));
+    }
+
+    private void readFrom(RecoveryPoint point) {
+        from = point;
+        gapOffset = Optional.empty();
+        commits = new CommitSequence(admission.term(), point.commit(), ports.witness());
+        finisher = new Finisher(ports, journal, admission.term(), point, publisher, budget);
+        LogScan.start(ports, journal, JournalRecord.FORMAT, point.seekOffset(), this);
+    }
+
+    /** Is also called now and then, since an operator may have accepted a loss. */
+    void endIfReady() {
+        if (endOffset.isPresent() && tail.letsTheTermEnd() && findLostRange().isEmpty()) {
+            long offset = endOffset.get();
+            endOffset = Optional.empty();
+            tail.handOver(publisher.receipts().all());
+            sequel.onClosed(checkpoints.values(), offset);
+        }
+    }
+
+    /** An epoch that is known to have begun, of which the journal has lost every checkpoint. */
+    private Optional<Tenure> findLostRange() {
+        return state.tenuresOf(admission.term())
+                .filter(tenure -> tenure.adopted() && !tenure.isClosed() && !checkpoints.containsKey(tenure.epoch()))
+                .findFirst();
+    }
+
+    @Override
+    public void onLeaderEpoch(int epoch) {
+        leaderEpoch = epoch;
     }
 
     /** The term ends at its first fence, which need not be this closer's: a commit between two fences is void. */
@@ -108,13 +195,27 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
     public boolean onRecord(long offset, JournalRecord record) {
         readProblem = Optional.empty();
         if (!record.equals(fence)) {
-            commits.accept(record).ifPresent(commit -> replay(commit, offset));
+            if (commits.isBeyondAGap(record) && gapOffset.isEmpty()) {
+                gapOffset = Optional.of(offset);
+                tail.onCommitsMissing();
+            }
+            if (gapOffset.isEmpty()) {
+                commits.accept(record).ifPresent(commit -> replay(commit, offset));
+            }
             return true;
+        }
+        if (from.commit() > 1 && lastCommitsLeaderEpoch.isEmpty()) {
+            goBack();
+            return false;
         }
         if (offset < ownFenceOffset) {
             ports.witness().saw(Rare.SECOND_FENCE);
         }
-        finisher.finish(offset, offset == ownFenceOffset, () -> sequel.onClosed(checkpoints.values(), offset));
+        tail.start(!lastCommitsLeaderEpoch.equals(OptionalInt.of(leaderEpoch)));
+        finisher.finish(gapOffset.orElse(offset), offset == ownFenceOffset && gapOffset.isEmpty(), () -> {
+            endOffset = Optional.of(offset);
+            endIfReady();
+        });
         if (publisher.backlogBytes() > 0) {
             ports.witness().saw(Rare.OUTPUTS_FINISHED_FOR_DEAD_TERM);
         }
@@ -135,6 +236,8 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
 
     private void replay(Commit commit, long offset) {
         finisher.onCommit(commit);
+        tail.onCommit(commit);
+        lastCommitsLeaderEpoch = OptionalInt.of(leaderEpoch);
         if (commit.restatement().isPresent()) {
             commit.restatement()
                     .get()

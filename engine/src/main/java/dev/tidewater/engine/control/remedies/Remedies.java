@@ -31,6 +31,7 @@ public final class Remedies {
     private final InputResetter resetter;
     private final InputWatch inputWatch;
     private final StoreAcceptor storeAcceptor;
+    private final LostTails lostTails;
     private final JournalReplacer journalReplacer;
 
     public Remedies(
@@ -41,9 +42,11 @@ public final class Remedies {
             StuckWorkers stuck,
             HungCalls hungCalls,
             StoreAcceptor storeAcceptor,
+            LostTails lostTails,
             JournalReplacer journalReplacer) {
         this.journalReplacer = journalReplacer;
         this.storeAcceptor = storeAcceptor;
+        this.lostTails = lostTails;
         this.hungCalls = hungCalls;
         this.context = context;
         this.state = context.state();
@@ -85,6 +88,7 @@ public final class Remedies {
         switch (request.remedy()) {
             case Remedy.SkipRecord skip -> then.accept(skipper.assess(skip));
             case Remedy.RetryRecord retry -> then.accept(hungCalls.assess(retry));
+            case Remedy.AcceptLoss _ -> then.accept(lostTails.assess());
             case Remedy.AcceptStore _ -> storeAcceptor.assess(request.confirmed(), then);
             case Remedy.ReplaceJournal _ -> then.accept(journalReplacer.assess());
             case Remedy.ResumeOutput resume -> resumer.assess(resume, then);
@@ -97,6 +101,7 @@ public final class Remedies {
         return switch (applied.remedy()) {
             case Remedy.SkipRecord skip -> skipper.isSpent(applied.nonce(), skip);
             case Remedy.RetryRecord _ -> true;
+            case Remedy.AcceptLoss _ -> true;
             case Remedy.AcceptStore _ -> true;
             case Remedy.ReplaceJournal _ -> journalReplacer.completeIfReady();
             case Remedy.ResumeOutput _ -> true;

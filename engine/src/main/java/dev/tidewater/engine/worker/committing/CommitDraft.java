@@ -4,6 +4,7 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
+import dev.tidewater.engine.commit.JournalRecord;
 import dev.tidewater.engine.commit.JournalRecord.OutputBatch;
 import dev.tidewater.engine.commit.OutputBuffer;
 import dev.tidewater.engine.commit.OutputTopic;
@@ -21,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -171,6 +173,20 @@ public final class CommitDraft {
         number++;
         bytes = 0;
         return batches;
+    }
+
+    /** Where the outputs of all sealed commits end. */
+    List<JournalRecord.OutputEnds> outputEnds() {
+        return written.stream()
+                .map(known -> new JournalRecord.OutputEnds(
+                        known.name(),
+                        Arrays.stream(topic(known.name()).buffers())
+                                .map(buffer -> buffer == null ? 0 : buffer.nextSequence())
+                                .toList(),
+                        IntStream.range(0, known.partitions())
+                                .mapToObj(known::floorOf)
+                                .toList()))
+                .toList();
     }
 
     /** Whether no upsert in the output's topic can pass a record of the same key, this one included. */

@@ -16,6 +16,7 @@ import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Patience;
 import dev.tidewater.engine.port.Rare;
+import dev.tidewater.engine.port.Receipt;
 import dev.tidewater.engine.protocol.Admission;
 import dev.tidewater.engine.protocol.OutputDoubt;
 import dev.tidewater.engine.protocol.Resumption;
@@ -38,6 +39,7 @@ public final class Committer {
     private static final int MOST_UNPUBLISHED_COMMITS = 4;
 
     private static final int TIMEOUTS_PER_OUTPUT_SURVEY = 10;
+    private static final int TIMEOUTS_PER_RECEIPT_SURVEY = 5;
     private static final int PART_OVERHEAD_BYTES = 64;
     private static final long MAX_TIMEOUT_MILLIS = 120_000;
 
@@ -111,6 +113,7 @@ public final class Committer {
                 wake);
         this.publisher = Publisher.ofOwnTerm(
                 facilities.ports(), partition, admission.producerId(), outputs, this::checkFence, this::onProgress);
+        publisher.receipts().watch(settings.failureTimeout().multipliedBy(TIMEOUTS_PER_RECEIPT_SURVEY));
         this.recoveryPoints = new RecoveryPoints(loop, settings, new RecoveryPoint(1, admission.startOffset()));
         this.cadence = new Cadence(settings.commitInterval(), loop.nanos());
         this.restatedNanos = loop.nanos();
@@ -290,6 +293,10 @@ public final class Committer {
         return publisher.doubts();
     }
 
+    public List<Receipt> lostOutputs() {
+        return publisher.receipts().lost();
+    }
+
     private void seal(long now) {
         RecoveryPoint here = new RecoveryPoint(draft.number(), journal.expectedOffset());
         List<JournalRecord.Section> sections = new ArrayList<>();
@@ -300,14 +307,18 @@ public final class Committer {
                 released.add(range);
             }
         }
+        Optional<Restatement> restated = restateIfDue(now);
+        List<JournalRecord.OutputBatch> batches = draft.seal();
         Commit commit = new Commit(
                 facilities.admission().term(),
                 here.commit(),
                 publisher.publishedThrough(),
-                restateIfDue(now),
+                restated,
                 sections,
-                draft.seal(),
-                publisher.silentOutputs());
+                batches,
+                publisher.silentOutputs(),
+                restated.isPresent() ? draft.outputEnds() : List.of(),
+                publisher.receipts().takeForCommit(restated.isPresent()));
         pulse.sampler().onSealed();
         List<Runnable> waiting = waiters;
         waiters = new ArrayList<>();
@@ -353,7 +364,9 @@ public final class Committer {
                 commit.restatement(),
                 commit.sections(),
                 all,
-                commit.silentOutputs());
+                commit.silentOutputs(),
+                commit.outputEnds(),
+                commit.receipts());
         // A backlog that never fits has stopped processing, so the journal hardly grows.
         return Optional.of(carrying).filter(it -> payloadBytes(it) <= MOST_PAYLOAD_BYTES);
     }

@@ -16,6 +16,7 @@ import org.slf4j.LoggerFactory;
 public final class OutputOperator {
     private static final Logger LOG = LoggerFactory.getLogger(OutputOperator.class);
     private static final Pattern ADVICE = Pattern.compile("'tidewater resume-output --topic (\\S+)' with --(\\w+)");
+    private static final String LOST_TAIL = "results that Kafka had acknowledged are gone";
 
     private final World world;
     private final Dice dice;
@@ -34,6 +35,11 @@ public final class OutputOperator {
             operator.status().map(JobStatus::problems).orElse(List.of()).stream()
                     .flatMap(problem -> ADVICE.matcher(problem).results())
                     .forEach(advice -> follow(advice.group(1), advice.group(2).equals("skip")));
+            if (operator.status().stream()
+                    .flatMap(job -> job.problems().stream())
+                    .anyMatch(problem -> problem.startsWith(LOST_TAIL))) {
+                operator.client().remedy(new Remedy.AcceptLoss(), true, answer -> LOG.info("accepted: {}", answer));
+            }
             start();
         });
     }

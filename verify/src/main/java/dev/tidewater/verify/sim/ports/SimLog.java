@@ -9,6 +9,7 @@ import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.port.ProducerTrace;
+import dev.tidewater.engine.port.Receipt;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Result.Done;
@@ -244,6 +245,15 @@ public final class SimLog implements Log {
                 partition,
                 then,
                 (leader, answer) -> leader.trace(producerId, floor, kafka.idOf(partition.topic()), answer));
+    }
+
+    @Override
+    public void hasLost(Receipt receipt, Consumer<Result<Boolean>> then) {
+        Partition partition = receipt.partition();
+        callConfirmed(
+                partition,
+                then,
+                (leader, answer) -> answer.accept(Result.ok(leader.hasLost(receipt, kafka.idOf(partition.topic())))));
     }
 
     @Override

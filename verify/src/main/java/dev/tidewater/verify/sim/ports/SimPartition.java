@@ -7,6 +7,7 @@ import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.port.ProducerTrace;
+import dev.tidewater.engine.port.Receipt;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.TopicId;
@@ -444,5 +445,16 @@ public final class SimPartition {
             world.coverage().reached(Situation.FORGOTTEN_BATCH_FOUND);
         }
         then.accept(Result.ok(trace));
+    }
+
+    boolean hasLost(Receipt receipt, TopicId topicId) {
+        return receipt.isLost(end(topicId), start, endOfEpoch(receipt.end().leaderEpoch()))
+                .orElseGet(() -> {
+                    StoredBatch batch =
+                            batches.get(firstEndingAfter(batches, receipt.end().offset() - 1));
+                    return !cleaner.hasRemoved(batch)
+                            && !new Receipt.Batch(batch.producerId(), batch.lastSequence())
+                                    .equals(receipt.batch().orElseThrow());
+                });
     }
 }

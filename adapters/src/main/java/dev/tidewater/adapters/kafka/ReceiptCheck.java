@@ -1,0 +1,81 @@
+package dev.tidewater.adapters.kafka;
+
+import dev.tidewater.engine.port.Receipt;
+import dev.tidewater.engine.port.Result;
+import java.util.function.Consumer;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.FetchResponse;
+
+/** One look at whether a partition still has what it acknowledged. Every request names the epoch of one confirmed leader. */
+final class ReceiptCheck {
+    /** A broker sends the first batch whole, whatever the limit, and no more is needed. */
+    private static final int FETCH_BYTES = 1 << 10;
+
+    private final Connections connections;
+    private final Offsets offsets;
+    private final Leader leader;
+    private final Receipt receipt;
+    private final Consumer<Result<Boolean>> then;
+
+    ReceiptCheck(
+            Connections connections, Offsets offsets, Leader leader, Receipt receipt, Consumer<Result<Boolean>> then) {
+        this.connections = connections;
+        this.offsets = offsets;
+        this.leader = leader;
+        this.receipt = receipt;
+        this.then = then;
+    }
+
+    void start() {
+        offsets.end(
+                leader,
+                Answers.onOk(
+                        then,
+                        _ -> EpochEnds.find(
+                                connections, leader, receipt.end().leaderEpoch(), Answers.onOk(then, this::judge))));
+    }
+
+    private void judge(long epochEnd) {
+        offsets.extentAt(
+                leader,
+                Answers.onOk(
+                        then,
+                        extent -> receipt.isLost(leader.positionAt(extent.end()), extent.start(), epochEnd)
+                                .ifPresentOrElse(lost -> then.accept(Result.ok(lost)), this::fetchBatch)));
+    }
+
+    private void fetchBatch() {
+        Fetch fetch = new Fetch();
+        fetch.add(leader, receipt.end().offset() - 1, FETCH_BYTES);
+        fetch.send(
+                connections,
+                leader.broker(),
+                Lane.READ,
+                IsolationLevel.READ_UNCOMMITTED,
+                0,
+                Answers.onOk(then, response -> then.accept(compare(Fetch.share(leader, response)))));
+    }
+
+    private Result<Boolean> compare(PartitionData share) {
+        if (share.errorCode() != Errors.NONE.code()) {
+            return Answers.failure("read " + leader.partition(), Errors.forCode(share.errorCode()));
+        }
+        try {
+            for (RecordBatch batch : FetchResponse.recordsOrFail(share).batches()) {
+                // If it begins later, compaction has removed the batch that would tell.
+                if (batch.nextOffset() >= receipt.end().offset()) {
+                    Receipt.Batch found = new Receipt.Batch(batch.producerId(), batch.lastSequence());
+                    return Result.ok(batch.baseOffset() < receipt.end().offset()
+                            && !found.equals(receipt.batch().orElseThrow()));
+                }
+            }
+        } catch (KafkaException e) {
+            return Answers.refused(leader.partition() + " is damaged: " + e.getMessage());
+        }
+        return Answers.unavailable(leader.partition() + " gave no batch");
+    }
+}

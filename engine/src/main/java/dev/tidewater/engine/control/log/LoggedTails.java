@@ -1,0 +1,136 @@
+package dev.tidewater.engine.control.log;
+
+import dev.tidewater.engine.commit.Receipts;
+import dev.tidewater.engine.commit.SequenceEnd;
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.Receipt;
+import dev.tidewater.engine.wire.Field;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** What the control log says of the tails of outputs and journals: what Kafka must still have, and what it is known to have lost. */
+public final class LoggedTails {
+    /**
+     * A term's journal has lost its last commits. The term does not end until that is accepted, unless it was found too late.
+     *
+     * @param evidence as a clause
+     */
+    public record LostCommits(
+            @Field(1) Term term,
+            @Field(2) String worker,
+            @Field(3) String evidence) {}
+
+    /** An output that did not answer in time, when a term was closed. */
+    public record Unchecked(
+            @Field(1) Term term,
+            @Field(2) String worker,
+            @Field(3) SequenceEnd end) {}
+
+    /** All of it, for a restatement. */
+    public record Restated(
+            @Field(1) List<Receipt> receipts,
+            @Field(2) List<Receipt> lostOutputs,
+            @Field(3) List<Receipt> acceptedOutputs,
+            @Field(4) List<Unchecked> unchecked,
+            @Field(5) List<LostCommits> lostCommits,
+            @Field(6) List<Term> acceptedTerms) {}
+
+    private final Receipts receipts = new Receipts();
+    private final Receipts lostOutputs = new Receipts();
+
+    /** A worker reports a loss for as long as it lives. */
+    private final Receipts acceptedOutputs = new Receipts();
+
+    private final Set<Unchecked> unchecked = new LinkedHashSet<>();
+    private final List<LostCommits> lostCommits = new ArrayList<>();
+    private final Set<Term> acceptedTerms = new LinkedHashSet<>();
+
+    static LoggedTails of(Restated restated) {
+        LoggedTails tails = new LoggedTails();
+        restated.receipts().forEach(tails.receipts::add);
+        restated.lostOutputs().forEach(tails.lostOutputs::add);
+        restated.acceptedOutputs().forEach(tails.acceptedOutputs::add);
+        tails.unchecked.addAll(restated.unchecked());
+        tails.lostCommits.addAll(restated.lostCommits());
+        tails.acceptedTerms.addAll(restated.acceptedTerms());
+        return tails;
+    }
+
+    Restated restate() {
+        return new Restated(
+                receipts(),
+                lostOutputs(),
+                acceptedOutputs.all(),
+                unchecked(),
+                lostCommits(),
+                List.copyOf(acceptedTerms));
+    }
+
+    void apply(ControlEvent.OfTails event) {
+        switch (event) {
+            case ControlEvent.TailsLeft left -> {
+                left.receipts().forEach(receipts::add);
+                unchecked.addAll(left.unchecked());
+            }
+            case ControlEvent.ReceiptSuperseded superseded -> {
+                receipts.remove(superseded.receipt());
+                superseded.renewed().ifPresent(receipts::add);
+            }
+            case ControlEvent.OutputLost(Receipt receipt) -> {
+                receipts.remove(receipt);
+                if (!isKnownLost(receipt)) {
+                    lostOutputs.add(receipt);
+                }
+            }
+            case ControlEvent.CommitsLost(LostCommits loss) -> lostCommits.add(loss);
+            case ControlEvent.EndChecked(Unchecked end) -> unchecked.remove(end);
+            case ControlEvent.LossesAccepted _ -> {
+                lostOutputs().forEach(acceptedOutputs::add);
+                lostOutputs.clear();
+                lostCommits.forEach(loss -> acceptedTerms.add(loss.term()));
+                lostCommits.clear();
+            }
+        }
+    }
+
+    void onTermEnded(Term term) {
+        acceptedTerms.remove(term);
+    }
+
+    /** Those of terms that have ended. */
+    public List<Receipt> receipts() {
+        return receipts.all();
+    }
+
+    public boolean isWatched(Receipt receipt) {
+        return receipts.covers(receipt);
+    }
+
+    public boolean isKnownLost(Receipt receipt) {
+        return lostOutputs.covers(receipt) || acceptedOutputs.covers(receipt);
+    }
+
+    /** Those that have not been accepted. */
+    public List<Receipt> lostOutputs() {
+        return lostOutputs.all();
+    }
+
+    public List<Unchecked> unchecked() {
+        return List.copyOf(unchecked);
+    }
+
+    /** Those that have not been accepted. */
+    public List<LostCommits> lostCommits() {
+        return List.copyOf(lostCommits);
+    }
+
+    public boolean awaitsAcceptance(Term term) {
+        return lostCommits.stream().anyMatch(loss -> loss.term().equals(term));
+    }
+
+    public boolean isAccepted(Term term) {
+        return acceptedTerms.contains(term);
+    }
+}

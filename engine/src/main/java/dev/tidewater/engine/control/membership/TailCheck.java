@@ -1,0 +1,162 @@
+package dev.tidewater.engine.control.membership;
+
+import dev.tidewater.engine.commit.JournalRecord;
+import dev.tidewater.engine.commit.Receipts;
+import dev.tidewater.engine.commit.SequenceEnd;
+import dev.tidewater.engine.control.log.ControlEvent;
+import dev.tidewater.engine.control.log.ControlState;
+import dev.tidewater.engine.control.log.LeaderContext;
+import dev.tidewater.engine.control.log.LoggedTails;
+import dev.tidewater.engine.control.log.Tenure;
+import dev.tidewater.engine.port.Backoff;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Position;
+import dev.tidewater.engine.port.Receipt;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Admission;
+import dev.tidewater.engine.protocol.Layout;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * Looks for signs that a fenced term's journal has lost its last commits, whose results a successor would publish again. It asks
+ * every output how far the term's producer got. One that does not answer is left for later, so that it cannot stop the failover.
+ */
+final class TailCheck {
+    private static final int TIMEOUTS_OF_PATIENCE = 2;
+
+    /** A tail is lost only with a leader, and after a power cut the outputs may come back later than the journal. */
+    private static final int TIMEOUTS_AFTER_AN_ELECTION = 40;
+
+    private final LeaderContext context;
+    private final Admission admission;
+    private final Runnable onDone;
+    private final Map<Partition, SequenceEnd> unanswered = new LinkedHashMap<>();
+    private final Receipts receipts = new Receipts();
+    private final Map<String, Long> excess = new TreeMap<>();
+    private boolean commitsAreMissing;
+    private boolean done;
+
+    TailCheck(LeaderContext context, Admission admission, Runnable onDone) {
+        this.context = context;
+        this.admission = admission;
+        this.onDone = onDone;
+        for (Layout.Topic topic : context.state().layout().outputs()) {
+            for (int index = 0; index < topic.partitions(); index++) {
+                expect(new Partition(topic.name(), index), 0, Position.BEGINNING);
+            }
+        }
+    }
+
+    /** Takes each commit that counted, from one that restates on. */
+    void onCommit(JournalRecord.Commit commit) {
+        if (commit.restatement().isPresent()) {
+            unanswered.clear();
+            receipts.clear();
+        }
+        commit.receipts().forEach(receipts::add);
+        for (JournalRecord.OutputBatch batch : commit.outputs()) {
+            if (unanswered.containsKey(batch.partition())) {
+                expect(batch.partition(), batch.endSequence(), batch.floor());
+            }
+        }
+        for (JournalRecord.OutputEnds ends : commit.outputEnds()) {
+            for (int index = 0; index < ends.sequences().size(); index++) {
+                expect(
+                        new Partition(ends.topic(), index),
+                        ends.sequences().get(index),
+                        ends.floors().get(index));
+            }
+        }
+    }
+
+    /** The journal itself, or what the term had reported, shows the loss. */
+    void onCommitsMissing() {
+        commitsAreMissing = true;
+    }
+
+    /** @param afterAnElection whether the journal's leader has changed since the term's last commit */
+    void start(boolean afterAnElection) {
+        ControlState state = context.state();
+        if (state.tails().isAccepted(admission.term())
+                || state.tails().awaitsAcceptance(admission.term())
+                || state.tenuresOf(admission.term()).allMatch(Tenure::isClosed)) {
+            unanswered.clear();
+            commitsAreMissing = false;
+        }
+        if (unanswered.isEmpty()) {
+            conclude();
+            return;
+        }
+        int timeouts = afterAnElection ? TIMEOUTS_AFTER_AN_ELECTION : TIMEOUTS_OF_PATIENCE;
+        context.ports().loop().schedule(timeouts * context.failureTimeoutNanos(), this::conclude);
+        List.copyOf(unanswered.values())
+                .forEach(end ->
+                        ask(end, afterAnElection, new Backoff(context.ports().loop())));
+    }
+
+    boolean letsTheTermEnd() {
+        return done && !context.state().tails().awaitsAcceptance(admission.term());
+    }
+
+    /** Logs what is to be watched once the term has ended. */
+    void handOver(List<Receipt> finishers) {
+        finishers.forEach(receipts::add);
+        List<Receipt> unwatched = receipts.all().stream()
+                .filter(receipt -> !context.state().tails().isWatched(receipt))
+                .toList();
+        List<LoggedTails.Unchecked> unchecked = unanswered.values().stream()
+                .map(end -> new LoggedTails.Unchecked(
+                        admission.term(), admission.info().id(), end))
+                .toList();
+        if (!unwatched.isEmpty() || !unchecked.isEmpty()) {
+            context.decisions().decide(new ControlEvent.TailsLeft(unwatched, unchecked));
+        }
+    }
+
+    private void expect(Partition partition, long sequence, Position floor) {
+        unanswered.put(partition, new SequenceEnd(partition, admission.producerId(), sequence, floor));
+    }
+
+    private void ask(SequenceEnd end, boolean readsRecords, Backoff backoff) {
+        end.findExcess(context.ports().log(), readsRecords, result -> {
+            switch (result) {
+                case Result<Integer> _ when done -> {}
+                case Result.Ok<Integer>(Integer records) -> onAnswer(end.partition(), records);
+                case Result.Failed<Integer> failed ->
+                    backoff.retry(failed.detail(), () -> ask(end, readsRecords, backoff));
+            }
+        });
+    }
+
+    private void onAnswer(Partition partition, int records) {
+        unanswered.remove(partition);
+        if (records > 0) {
+            excess.merge(partition.topic(), (long) records, Long::sum);
+        }
+        if (unanswered.isEmpty()) {
+            conclude();
+        }
+    }
+
+    private void conclude() {
+        if (done) {
+            return;
+        }
+        done = true;
+        if (commitsAreMissing || !excess.isEmpty()) {
+            String evidence = excess.isEmpty()
+                    ? "it lacks commits that are known to have counted"
+                    : excess.entrySet().stream()
+                            .map(topic -> topic.getKey() + " has " + topic.getValue() + " of their records")
+                            .collect(Collectors.joining(" and "));
+            context.decisions()
+                    .decide(new ControlEvent.CommitsLost(new LoggedTails.LostCommits(
+                            admission.term(), admission.info().id(), evidence)));
+        }
+        onDone.run();
+    }
+}

@@ -1,0 +1,139 @@
+package dev.tidewater.engine.control.remedies;
+
+import dev.tidewater.engine.commit.ReceiptWatch;
+import dev.tidewater.engine.control.log.ControlEvent;
+import dev.tidewater.engine.control.log.LeaderContext;
+import dev.tidewater.engine.control.log.LoggedTails;
+import dev.tidewater.engine.port.Receipt;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Report;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Goes on watching what terms that have ended had published, reports the tails that outputs and journals have lost, and handles
+ * {@link Remedy.AcceptLoss}. Nothing can bring such a tail back, so a loss stays in the status until an operator has seen it.
+ */
+public final class LostTails implements ReceiptWatch.Holder {
+    private static final int TIMEOUTS_PER_SURVEY = 3;
+    private static final int MAX_LISTED = 10;
+    private static final String COMMAND = "'tidewater accept-loss'";
+
+    private final LeaderContext context;
+    private final Set<LoggedTails.Unchecked> checking = new HashSet<>();
+
+    public LostTails(LeaderContext context) {
+        this.context = context;
+    }
+
+    public void start() {
+        new ReceiptWatch(context.ports(), this).start(interval());
+        checkEnds();
+    }
+
+    public void onReport(Report report) {
+        report.lostOutputs().stream().filter(it -> !tails().isKnownLost(it)).forEach(this::onLost);
+    }
+
+    @Override
+    public List<Receipt> receipts() {
+        return tails().receipts();
+    }
+
+    @Override
+    public void onLost(Receipt receipt) {
+        context.decisions().decide(new ControlEvent.OutputLost(receipt));
+    }
+
+    @Override
+    public void onSuperseded(Receipt receipt, Optional<Receipt> renewed) {
+        context.decisions().decide(new ControlEvent.ReceiptSuperseded(receipt, renewed));
+    }
+
+    public List<String> problems() {
+        return Stream.concat(
+                        tails().lostCommits().stream()
+                                .map(loss -> describe(loss)
+                                        + (context.state().hasEnded(loss.term())
+                                                ? ". Those results have been published again. To clear this, run "
+                                                        + COMMAND
+                                                : ". Its ranges are down, since their next owners would publish those results again."
+                                                        + " To go on all the same, run " + COMMAND)),
+                        describeOutputs().stream()
+                                .map(loss -> loss
+                                        + ". Only a job that starts from an earlier savepoint can write them again."
+                                        + " To clear this, run " + COMMAND))
+                .toList();
+    }
+
+    Assessment assess() {
+        List<String> losses = Stream.concat(
+                        tails().lostCommits().stream()
+                                .map(loss -> "Since " + describe(loss)
+                                        + ", the events of those commits are processed again."
+                                        + " Their results are published twice, and a later stage counts them twice."),
+                        describeOutputs().stream().map(loss -> "The " + loss + ". They stay lost."))
+                .toList();
+        return losses.isEmpty()
+                ? new Assessment.Refused("no output or journal is known to have lost its tail; see 'tidewater status'")
+                : new Assessment.Possible(
+                        String.join("\n", losses) + "\nAll state is kept.",
+                        () -> context.decisions().decide(new ControlEvent.LossesAccepted()));
+    }
+
+    private static String describe(LoggedTails.LostCommits loss) {
+        return "Kafka has lost the last commits in the journal of " + loss.worker() + " (" + loss.evidence() + ")";
+    }
+
+    private Optional<String> describeOutputs() {
+        List<Receipt> lost = tails().lostOutputs();
+        String places = lost.stream()
+                .limit(MAX_LISTED)
+                .map(receipt ->
+                        receipt.partition() + " before offset " + receipt.end().offset())
+                .collect(Collectors.joining(
+                        ", ", "", lost.size() > MAX_LISTED ? " and " + (lost.size() - MAX_LISTED) + " more" : ""));
+        return lost.isEmpty()
+                ? Optional.empty()
+                : Optional.of("results that Kafka had acknowledged are gone from " + places
+                        + ", as after an unclean leader election");
+    }
+
+    private void checkEnds() {
+        for (LoggedTails.Unchecked unchecked : tails().unchecked()) {
+            if (checking.add(unchecked)) {
+                unchecked.end().findExcess(context.ports().log(), true, result -> onChecked(unchecked, result));
+            }
+        }
+        context.ports().loop().schedule(interval(), this::checkEnds);
+    }
+
+    private void onChecked(LoggedTails.Unchecked unchecked, Result<Integer> result) {
+        checking.remove(unchecked);
+        if (result instanceof Result.Failed<Integer> failed && failed.fault() == Result.Fault.REFUSED) {
+            // The topic is gone, and whatever it would have shown.
+            context.decisions().decide(new ControlEvent.EndChecked(unchecked));
+        } else if (result instanceof Result.Ok<Integer>(Integer records)) {
+            context.decisions().decide(new ControlEvent.EndChecked(unchecked));
+            if (records > 0) {
+                String evidence = unchecked.end().partition() + " has " + records + " of their records";
+                context.decisions()
+                        .decide(new ControlEvent.CommitsLost(
+                                new LoggedTails.LostCommits(unchecked.term(), unchecked.worker(), evidence)));
+            }
+        }
+    }
+
+    private LoggedTails tails() {
+        return context.state().tails();
+    }
+
+    private Duration interval() {
+        return context.settings().failureTimeout().multipliedBy(TIMEOUTS_PER_SURVEY);
+    }
+}

@@ -1,0 +1,246 @@
+package dev.tidewater.verify.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.protocol.RemedyAnswer;
+import dev.tidewater.verify.sim.cluster.Cluster;
+import dev.tidewater.verify.sim.cluster.Machine;
+import dev.tidewater.verify.sim.ports.SimPartition;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** An output or a journal loses the newest records that it had acknowledged. */
+class LostTailsTest extends StagedCounts {
+    private static final String LOST_RESULTS = "are gone from counts-0 before offset 2";
+    private static final String LOST_COMMITS =
+            "lost the last commits in the journal of w1 (counts has 1 of their records)";
+
+    @BeforeEach
+    void start() {
+        startAndCountTwo();
+    }
+
+    @Test
+    void anOutputThatLosesItsTailIsReported() {
+        loseTheLastResult();
+        pass(20);
+        assertReported(LOST_RESULTS);
+        restart(cluster.workers());
+        count(1);
+        pass(60);
+        assertRightOrUnhealthy(3);
+        restart(cluster.machines());
+        pass(120);
+        assertReported(LOST_RESULTS);
+
+        accept();
+        count(1);
+        assertThat(counts()).containsExactly(1L, 3L, 4L);
+        assertThat(order(new Remedy.AcceptLoss()).kind()).isEqualTo(RemedyAnswer.Kind.REFUSED);
+    }
+
+    @Test
+    void aLossThatItsWorkerStillReportsStaysAccepted() {
+        loseTheLastResult();
+        pass(20);
+
+        accept();
+        restart(cluster.workers());
+        pass(60);
+
+        assertThat(problems()).isEmpty();
+    }
+
+    @Test
+    void anOutputsLossIsFoundAfterAPowerCutThoughTheLogHasGrownAgain() {
+        pass(5);
+        cluster.machines().forEach(Machine::losePower);
+        loseTheLastResult();
+        count(5);
+        cluster.machines().forEach(cluster::boot);
+        pass(60);
+
+        assertReported(LOST_RESULTS);
+    }
+
+    @Test
+    void aLostResultThatTheJournalDoesNotCallPublishedIsWrittenAgain() {
+        cluster.machines().forEach(Machine::losePower);
+        loseTheLastResult();
+        cluster.machines().forEach(cluster::boot);
+        pass(60);
+
+        assertRight(2);
+        assertThat(problems()).isEmpty();
+    }
+
+    @Test
+    void anOutputsLossIsFoundLongAfterTheTermHasEnded() {
+        restart(cluster.workers());
+        pass(60);
+        output().electUncleanly(0, (_, _) -> {});
+        pass(60);
+        restart(cluster.machines());
+        loseTheLastResult();
+        count(3);
+        pass(60);
+
+        assertReported(LOST_RESULTS);
+    }
+
+    @Test
+    void anOutputsLossIsFoundIfItTookAllThatTheTermHadWritten() {
+        restart(cluster.workers());
+        pass(30);
+        count(1);
+        loseTheLastResult();
+        count(2);
+        pass(30);
+
+        assertReported("are gone from counts-0 before offset 3");
+    }
+
+    @Test
+    void cleanElectionsRetentionAndCompactionAreNoLoss() {
+        for (int round = 0; round < 3; round++) {
+            output().electUncleanly(0, (_, _) -> {});
+            count(1);
+            output().compactByKey();
+            journals().forEach(journal -> journal.electUncleanly(0, (_, _) -> {}));
+            pass(20);
+            output().trim(output().extent().end());
+            output().rebuildFromRecords();
+            restart(cluster.machines());
+            pass(60);
+        }
+
+        assertRight(5);
+        assertThat(problems()).isEmpty();
+    }
+
+    @Test
+    void aJournalThatLosesItsTailDoublesNoResult() {
+        cluster.controllers().forEach(Machine::losePower);
+        countOneAndLoseItsCommit(2);
+        cluster.machines().forEach(cluster::boot);
+        pass(60);
+
+        assertBlockedUntilAccepted();
+    }
+
+    @Test
+    void aJournalsLossIsFoundWhenTheOutputHasForgottenTheProducer() {
+        cluster.controllers().forEach(Machine::losePower);
+        countOneAndLoseItsCommit(2);
+        pass(2 * SimPartition.PRODUCER_EXPIRY_MILLIS / 1_000);
+        cluster.machines().forEach(cluster::boot);
+        pass(60);
+
+        assertBlockedUntilAccepted();
+    }
+
+    @Test
+    void aJournalThatLosesTheRecoveryPointThatWasReportedGoesBackToAnEarlierOne() {
+        countOneAndLoseItsCommit(0);
+        cluster.workers().forEach(cluster::boot);
+        pass(60);
+
+        assertBlockedUntilAccepted();
+    }
+
+    @Test
+    void aJournalThatLosesItsTailUnderALiveWorkerKillsNoController() {
+        List<Long> kept = journals().stream().map(SimPartition::writtenEnd).toList();
+        count(1);
+        cutJournalsBackTo(kept);
+        pass(10);
+        restart(cluster.workers());
+        pass(60);
+
+        assertBlockedUntilAccepted();
+    }
+
+    @Test
+    void aFailoverWaitsForAnOutputThatComesBackLaterThanTheJournal() {
+        countOneAndLoseItsCommit(0);
+        Runnable bringBack = cluster.kafka().takeOffline(COUNTS.topic());
+        cluster.workers().forEach(cluster::boot);
+        pass(30);
+        bringBack.run();
+        pass(30);
+
+        assertBlockedUntilAccepted();
+    }
+
+    @Test
+    void anOutputThatStaysOfflineLetsTheTermEndAndIsAskedLater() {
+        cluster.controllers().forEach(Machine::losePower);
+        countOneAndLoseItsCommit(2);
+        Runnable bringBack = cluster.kafka().takeOffline(COUNTS.topic());
+        cluster.machines().forEach(cluster::boot);
+        pass(150);
+        assertThat(operator.status().orElseThrow().workers())
+                .noneMatch(worker -> worker.term().number() == 1);
+
+        restart(cluster.controllers());
+        bringBack.run();
+        pass(60);
+
+        assertReported("lost the last commits in the journal of w1 (counts-0 has 1 of their records)");
+        accept();
+    }
+
+    private void countOneAndLoseItsCommit(long secondsDown) {
+        pass(4);
+        List<Long> kept = journals().stream().map(SimPartition::writtenEnd).toList();
+        count(1);
+        assertRight(3);
+        cluster.workers().forEach(Machine::losePower);
+        pass(secondsDown);
+        cutJournalsBackTo(kept);
+    }
+
+    private void cutJournalsBackTo(List<Long> ends) {
+        for (int i = 0; i < ends.size(); i++) {
+            journals().get(i).truncate(ends.get(i));
+            journals().get(i).electUncleanly(0, (_, _) -> {});
+        }
+    }
+
+    private void assertBlockedUntilAccepted() {
+        assertRight(3);
+        assertReported(LOST_COMMITS);
+        restart(cluster.controllers());
+        pass(60);
+        assertRight(3);
+        assertReported(LOST_COMMITS);
+
+        accept();
+        count(1);
+        assertThat(counts()).containsExactly(1L, 2L, 3L, 3L, 4L);
+    }
+
+    private void assertReported(String loss) {
+        assertThat(problems()).anyMatch(problem -> problem.contains(loss) && problem.contains("accept-loss"));
+    }
+
+    private void accept() {
+        assertThat(order(new Remedy.AcceptLoss()).kind()).isEqualTo(RemedyAnswer.Kind.APPLIED);
+        pass(30);
+        assertThat(problems()).isEmpty();
+    }
+
+    private void loseTheLastResult() {
+        assertThat(output().electUncleanly(1, (_, _) -> {})).isOne();
+    }
+
+    private SimPartition output() {
+        return only(COUNTS.topic());
+    }
+
+    private List<SimPartition> journals() {
+        return cluster.kafka().partitions(Cluster.TOPICS.journal());
+    }
+}
