@@ -24,4 +24,4 @@ It does not cover these cases:
 
 ## Test
 `LostTailsTest.aJournalThatLosesItsTailDoublesNoResult`, in the simulator, published the count 3 twice without the fix. Its neighbours cover a forgotten producer, a lost recovery point, a live worker and offline outputs.
-SCRIPT12
+The first reproduction, run again, had no result twice, and `status` said that the output had 200 records of the lost commits.

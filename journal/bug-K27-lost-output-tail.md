@@ -22,4 +22,4 @@ It does not cover a topic that was deleted and created again, or a loss whose pl
 ## Test
 `LostTailsTest.anOutputThatLosesItsTailIsReported`, in the simulator, found a healthy job with the counts 1 and 3 without the fix. Its neighbours cover power cuts, ended terms, and clean elections with retention and compaction.
 `TruncationIT.aReceiptShowsALostTailButNoCleanRestart` asks a real broker.
-SCRIPT27
+The first reproduction, run again, named the loss before and after the worker's restart.

@@ -222,10 +222,14 @@ final class FetchedRecords {
         if (open != null) {
             allowedBytes = open.allowanceOf(wanted.partition());
         }
+        long from = Math.max(nextOffset, batch.baseOffset());
         try {
             stoppedInBatch = !readRecords(reader);
             return !stoppedInBatch;
         } finally {
+            if (published) {
+                flaws.addPublished(batch.producerId(), from, nextOffset);
+            }
             if (open != null && stoppedInBatch) {
                 open.keep(wanted.partition(), reader);
             } else {

@@ -53,6 +53,11 @@ public final class FencedAppender<T> {
         return expectedOffset;
     }
 
+    /** What its {@link Addressed} records must bear. */
+    public long address() {
+        return Addressed.of(partition);
+    }
+
     public boolean isBusy() {
         return busy;
     }

@@ -36,8 +36,9 @@ public sealed interface JournalRecord {
             @Field(7) List<OutputBatch> outputs,
             @Field(8) List<Partition> silentOutputs,
             @Field(33) List<OutputEnds> outputEnds,
-            @Field(34) List<Receipt> receipts)
-            implements JournalRecord {
+            @Field(34) List<Receipt> receipts,
+            @Field(value = 35, optional = true) long address)
+            implements JournalRecord, Addressed {
         /** One that tells nothing of earlier outputs. */
         public Commit(
                 Term term,
@@ -47,7 +48,17 @@ public sealed interface JournalRecord {
                 List<Section> sections,
                 List<OutputBatch> outputs,
                 List<Partition> silentOutputs) {
-            this(term, number, publishedThrough, restatement, sections, outputs, silentOutputs, List.of(), List.of());
+            this(
+                    term,
+                    number,
+                    publishedThrough,
+                    restatement,
+                    sections,
+                    outputs,
+                    silentOutputs,
+                    List.of(),
+                    List.of(),
+                    0);
         }
     }
 

@@ -77,8 +77,9 @@ public final class LogScan<T> {
         backoff.succeeded();
         visitor.onLeaderEpoch(records.leaderEpoch());
         for (int i = 0; i < records.count(); i++) {
-            Optional<T> record =
-                    format.decodeIfOurs(records.data(), records.valueStarts()[i], records.valueLengths()[i]);
+            Optional<T> record = format.decodeIfOurs(
+                            records.data(), records.valueStarts()[i], records.valueLengths()[i])
+                    .filter(it -> !(it instanceof Addressed addressed && addressed.isStrayIn(partition)));
             if (record.isPresent() && !visitor.onRecord(records.offsets()[i], record.get())) {
                 return;
             }

@@ -88,6 +88,7 @@ public final class Publisher {
     /** Commits count without being written from now on, so they no longer show that no finisher has been at work. */
     public void onJournalWaived() {
         journalIsWaived = true;
+        time.onJournalLost();
     }
 
     public void add(Commit commit) {

@@ -14,14 +14,19 @@ import java.util.Optional;
  */
 final class TimeInquiry {
     private final Ports ports;
-    private final Partition journal;
     private final Backoff backoff;
     private final List<Runnable> waiters = new ArrayList<>();
+    private Partition journal;
 
     TimeInquiry(Ports ports, Partition journal) {
         this.ports = ports;
         this.journal = journal;
         this.backoff = new Backoff(ports.loop());
+    }
+
+    /** The topic that has taken the journal's name tells the time as well, and its readers skip probes. */
+    void onJournalLost() {
+        journal = new Partition(journal.topic(), 0);
     }
 
     void whenLearnt(Runnable action) {

@@ -8,6 +8,7 @@ import dev.tidewater.engine.control.savepoints.Restoration;
 import dev.tidewater.engine.control.storage.Site;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.ProducerTags;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.Layout;
@@ -76,7 +77,9 @@ final class Creation {
         List<Layout.Topic> outputs = topics.outputsOf(context.job()).stream()
                 .map(topic -> new Layout.Topic(topic, found.apply(topic).partitions()))
                 .toList();
-        return new Layout(instance, inputs, outputs);
+        boolean hasInternalTopic = context.job().stages().stream().anyMatch(Stage::isInternal);
+        return new Layout(
+                instance, inputs, outputs, hasInternalTopic ? ProducerTags.forJob(instance) : ProducerTags.NONE);
     }
 
     private static Layout withBacklogs(LeaderContext context, Layout layout, List<Log.Extent> extents) {

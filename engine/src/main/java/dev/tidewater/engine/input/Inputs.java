@@ -354,7 +354,7 @@ public final class Inputs {
     private Result<Records> withoutLosses(int partition, long offset, Result<Records> read) {
         Partition source = layout.source(partition);
         if (topics.useOf(source.topic()) != TopicUse.EXTERNAL) {
-            return Gaps.stopAtFirst(source, offset, Gaps.stopAtForeign(source, offset, read));
+            return Gaps.stopAtFirst(source, offset, Gaps.stopAtForeign(source, offset, layout.producerTag(), read));
         }
         int stage = layout.stageOf(partition);
         long countsFrom = acceptsCompaction.test(stage)

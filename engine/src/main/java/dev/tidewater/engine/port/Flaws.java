@@ -10,11 +10,20 @@ public final class Flaws {
 
     /** Does nothing if there are no such offsets. */
     public void add(Flaw.Kind kind, long from, long until) {
+        add(kind, from, until, ProducerTags.NONE);
+    }
+
+    public void addPublished(long producerId, long from, long until) {
+        add(Flaw.Kind.PUBLISHED, from, until, ProducerTags.of(producerId));
+    }
+
+    private void add(Flaw.Kind kind, long from, long until, int tag) {
         if (from < until) {
             boolean continues = !found.isEmpty()
                     && found.getLast().kind() == kind
+                    && found.getLast().producerTag() == tag
                     && found.getLast().until() == from;
-            found.add(new Flaw(kind, continues ? found.removeLast().from() : from, until));
+            found.add(new Flaw(kind, continues ? found.removeLast().from() : from, until, tag));
         }
     }
 

@@ -47,9 +47,12 @@ public final class Gaps {
     }
 
     /** The same at a record between stages that the job cannot have written. */
-    public static Result<Records> stopAtForeign(Partition partition, long offset, Result<Records> read) {
+    public static Result<Records> stopAtForeign(Partition partition, long offset, int ownTag, Result<Records> read) {
         return stopAt(
-                flaw -> flaw.kind() == Flaw.Kind.NOT_PUBLISHED,
+                flaw -> flaw.kind() == Flaw.Kind.NOT_PUBLISHED
+                        || (flaw.kind() == Flaw.Kind.PUBLISHED
+                                && ownTag != ProducerTags.NONE
+                                && flaw.producerTag() != ownTag),
                 offset,
                 read,
                 flaw -> Result.failed(

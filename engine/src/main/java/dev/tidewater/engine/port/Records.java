@@ -41,12 +41,18 @@ public record Records(
     }
 
     /** Offsets that not every reader may pass. */
-    public record Flaw(Kind kind, long from, long until) {
+    public record Flaw(Kind kind, long from, long until, int producerTag) {
+        public Flaw(Kind kind, long from, long until) {
+            this(kind, from, until, ProducerTags.NONE);
+        }
+
         public enum Kind {
             /** The log has nothing there, not even an aborted record or a transaction's marker. Only compaction does that. */
             REMOVED,
             /** The records were written with no producer id, or in a transaction, as {@link Log#publish} never does. */
-            NOT_PUBLISHED
+            NOT_PUBLISHED,
+            /** The records have a producer id. Its {@linkplain ProducerTags tag} tells whether they are a job's own. */
+            PUBLISHED
         }
     }
 

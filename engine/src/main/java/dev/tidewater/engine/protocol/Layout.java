@@ -5,6 +5,7 @@ import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.ProducerTags;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.wire.Field;
 import java.util.ArrayList;
@@ -20,11 +21,17 @@ import java.util.stream.Stream;
  * @param instance starts the name of each of its runs
  * @param inputs one for each stage
  * @param outputs internal topics included
+ * @param producerTag none for a job of one stage, or one that an earlier release created
  */
 public record Layout(
         @Field(1) String instance,
         @Field(2) List<Input> inputs,
-        @Field(3) List<Topic> outputs) {
+        @Field(3) List<Topic> outputs,
+        @Field(value = 33, optional = true) int producerTag) {
+    public Layout(String instance, List<Input> inputs, List<Topic> outputs) {
+        this(instance, inputs, outputs, ProducerTags.NONE);
+    }
+
     /** An output, with the number of partitions that its keys are spread over. */
     public record Topic(@Field(1) String name, @Field(2) int partitions) {}
 
@@ -70,13 +77,19 @@ public record Layout(
         return new Layout(
                 instance,
                 inputs,
-                Stream.concat(outputs.stream(), Stream.of(output)).toList());
+                Stream.concat(outputs.stream(), Stream.of(output)).toList(),
+                producerTag);
     }
 
     public Layout with(int stage, InputState state) {
         List<Input> changed = new ArrayList<>(inputs);
         changed.set(stage, inputs.get(stage).with(state));
-        return new Layout(instance, List.copyOf(changed), outputs);
+        return new Layout(instance, List.copyOf(changed), outputs, producerTag);
+    }
+
+    /** The id that the job publishes under, given one that Kafka has allotted. */
+    public long producerIdFrom(long allotted) {
+        return ProducerTags.apply(producerTag, allotted);
     }
 
     /** Where an epoch starts: where its predecessors closed, unless its input has been reset in between. */

@@ -158,6 +158,33 @@ public abstract class OperatedLogContract extends LogCalls {
         assertThat(flawed(partition, 0, Records.Flaw.Kind.NOT_PUBLISHED)).containsExactly(1L, 4L);
     }
 
+    @Test
+    void aTaggedProducerIdWorksAsAnyOtherAndAReadTellsItsTag() {
+        Partition partition = newPartition();
+        int tag = ProducerTags.forJob("a job");
+        long tagged = ProducerTags.apply(tag, newProducerId());
+        valueOf(publish(partition, tagged, 0, "own"));
+        valueOf(publish(partition, tagged, 0, "own"));
+        valueOf(publish(partition, newProducerId(), 0, "a stranger's"));
+
+        ProducerTrace trace =
+                valueOf(this.<ProducerTrace>settle(then -> log().traceProducer(partition, tagged, Position.END, then)));
+        assertThat(trace.lastSequence()).hasValue(0);
+        assertThat(extent(partition).end()).isEqualTo(2);
+        assertThat(readAsJob(partition, 0, tag).map(Records::nextOffset)).isEqualTo(Result.ok(1L));
+        assertThat(readAsJob(partition, 1, tag))
+                .matches(read ->
+                        read instanceof Result.Failed<Records> failed && failed.fault() == Result.Fault.FOREIGN);
+    }
+
+    private Result<Records> readAsJob(Partition partition, long offset, int tag) {
+        return Gaps.stopAtForeign(
+                partition,
+                offset,
+                tag,
+                this.<Records>settle(then -> log().readOn(partition, offset, Records.NO_EPOCH, READ_BYTES, then)));
+    }
+
     private List<Long> flawed(Partition partition, long offset, Records.Flaw.Kind kind) {
         List<Long> offsets = new ArrayList<>();
         long end = extent(partition).end();

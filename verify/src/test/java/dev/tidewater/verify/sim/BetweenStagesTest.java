@@ -10,6 +10,7 @@ import dev.tidewater.api.Output;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.OutputRecords.Entry;
+import dev.tidewater.engine.port.ProducerTags;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.Remedy;
@@ -90,10 +91,27 @@ class BetweenStagesTest extends StagedCounts {
     void aRecordThatAStrangerWithAProducerIdWritesAgainIsNotCounted() {
         startAndCountTwo();
 
-        only(between()).writeIdempotently(Long.MAX_VALUE, firstEvent());
-        pass(60);
+        assertBlockedByACopyFrom(Integer.MAX_VALUE);
+    }
 
-        KnownBug.expectFailure("K30", "but was: [1L, 2L, 3L]", () -> assertRight(2));
+    @Test
+    void aRecordOfAnotherJobIsNotCounted() {
+        startAndCountTwo();
+        assertBlockedByACopyFrom(ProducerTags.apply(ProducerTags.forJob("another"), 1));
+    }
+
+    private void assertBlockedByACopyFrom(long producerId) {
+        long offset = only(between()).writtenEnd();
+        only(between()).writeIdempotently(producerId, firstEvent());
+        count(1);
+        pass(60);
+        assertRight(2);
+        assertThat(problems()).anyMatch(problem -> problem.contains("not written by this job"));
+
+        goOnAt(offset + 1);
+
+        assertRight(3);
+        assertThat(problems()).isEmpty();
     }
 
     @Test

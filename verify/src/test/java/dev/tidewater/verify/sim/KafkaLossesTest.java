@@ -90,7 +90,7 @@ class KafkaLossesTest extends StagedCounts {
     void aLostJournalIsReplacedAlthoughAWorkersClockIsStepped() {
         replaceTheJournalWithTheClockAheadBy(3_000);
 
-        KnownBug.expectFailure("L7", "tells the brokers' time", () -> assertRight(4));
+        assertRight(4);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.control.log;
 
+import dev.tidewater.engine.commit.Addressed;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.wire.Case;
 import dev.tidewater.engine.wire.Field;
@@ -22,7 +23,13 @@ public sealed interface ControlRecord {
     record Batch(
             @Field(1) long generation,
             @Field(2) long number,
-            @Field(3) List<ControlEvent> events) implements ControlRecord {}
+            @Field(3) List<ControlEvent> events,
+            @Field(value = 33, optional = true) long address)
+            implements ControlRecord, Addressed {
+        public Batch(long generation, long number, List<ControlEvent> events) {
+            this(generation, number, events, 0);
+        }
+    }
 
     /** Means nothing. A standby appends it to learn whether the log would have taken a leader's record. */
     @Case(3)

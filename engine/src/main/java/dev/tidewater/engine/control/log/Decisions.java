@@ -187,7 +187,7 @@ public final class Decisions {
             unsent.add(state.restate());
             state.apply(unsent.getFirst());
         }
-        ControlRecord.Batch batch = new ControlRecord.Batch(generation, nextNumber++, unsent);
+        ControlRecord.Batch batch = new ControlRecord.Batch(generation, nextNumber++, unsent, appender.address());
         eventsInFlight = !unsent.isEmpty();
         afterInFlight = afterUnsent;
         unsent = new ArrayList<>();

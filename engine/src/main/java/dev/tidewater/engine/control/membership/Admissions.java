@@ -143,7 +143,7 @@ public final class Admissions {
                                 join.info(),
                                 journal,
                                 found.end(),
-                                producerId,
+                                context.state().layout().producerIdFrom(producerId),
                                 partition.topicId());
                         LOG.info("Admitted {} at {} as term {}", id, join.info().address(), admission.term());
                         lastAdmissionNanos = context.nanos();

@@ -66,7 +66,7 @@ final class OutputResumer {
                     case Result.Failed<Long> failed ->
                         then.accept(new Assessment.Refused(failed.detail() + "; try again"));
                     case Result.Ok<Long>(Long id) -> {
-                        newIds.put(lackingId.get(), id);
+                        newIds.put(lackingId.get(), context.state().layout().producerIdFrom(id));
                         assess(remedy, newIds, then);
                     }
                 }

@@ -318,7 +318,8 @@ public final class Committer {
                 batches,
                 publisher.silentOutputs(),
                 restated.isPresent() ? draft.outputEnds() : List.of(),
-                publisher.receipts().takeForCommit(restated.isPresent()));
+                publisher.receipts().takeForCommit(restated.isPresent()),
+                journal.address());
         pulse.sampler().onSealed();
         List<Runnable> waiting = waiters;
         waiters = new ArrayList<>();
@@ -366,7 +367,8 @@ public final class Committer {
                 all,
                 commit.silentOutputs(),
                 commit.outputEnds(),
-                commit.receipts());
+                commit.receipts(),
+                commit.address());
         // A backlog that never fits has stopped processing, so the journal hardly grows.
         return Optional.of(carrying).filter(it -> payloadBytes(it) <= MOST_PAYLOAD_BYTES);
     }

@@ -412,6 +412,8 @@ public final class SimPartition {
                     columns.flaws.add(Records.Flaw.Kind.REMOVED, at, at + 1);
                 } else if (batch.producerId() == NO_PRODUCER && !hidden.isRemoved(at)) {
                     columns.flaws.add(Records.Flaw.Kind.NOT_PUBLISHED, at, at + 1);
+                } else if (!hidden.isRemoved(at)) {
+                    columns.flaws.addPublished(batch.producerId(), at, at + 1);
                 }
             }
             next = batch.end();
