@@ -19,7 +19,7 @@ A restatement grows by about 35 bytes for each output partition. The journal and
 It does not cover these cases:
 - An output that stays offline for longer is asked later. The loss is then reported, but its results have been repeated.
 - A term that an earlier build began has no sequences in its journal.
-- If the loss reaches back past the last checkpoint of a range, or to one whose files were collected, only a savepoint helps.
+- If the loss reaches back past the last checkpoint of a range, or to one whose files were collected, the journal must be deleted and replaced with `--go-back` ([K33](bug-K33-lost-journal-and-a-stopped-worker.md)).
 - A worker that lives on stays blocked on its commit, as before, until it is fenced or restarted.
 
 ## Test

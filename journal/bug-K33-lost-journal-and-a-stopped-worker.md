@@ -1,15 +1,21 @@
-# K33. A lost journal costs all state since the last savepoint if any worker has stopped
+# K33. A lost journal cost all state since the last savepoint if any worker had stopped
 
-**Open.** Rank 2, outage. If the journal is deleted or trimmed and a worker then stops, `replace-journal` is refused and the job must go back to a savepoint, even if the store has all its state. Let nobody but the job delete from its `tidewater.*` topics, run `replace-journal` before you restart any worker, and take savepoints.
+**Fixed.** Rank 2, outage.
 
 ## How it showed
 On real processes, the job had been idle for 15 s, with snapshots every 2 s. `replace-journal` was refused all the same: "the latest state of w1 is only in that worker".
 
 ## Cause
-The only record of a range's runs and offset is in the journal.
+The only record of a range's runs and offset was in the journal.
 
 ## Fix
-Nothing has been tried yet. Log or store each range's last checkpoint that has no spans, and offer a remedy that goes back to it and says which outputs may be repeated.
+A range now remembers where it stood in its input before its oldest change that no snapshot has (`StoredPosition`). With its runs, that is a checkpoint that needs no journal. Every collection interval a worker offers
+those to the controller, once their outputs are published. The controller logs each as the epoch's fallback, and the collector spares its runs.
+`replace-journal --go-back` closes the epochs of workers that are gone at their fallbacks, and says where each goes on. The results since then are published again, which is up to `snapshot-age` of input, and a later stage counts them twice.
+
+It costs a record in the control log for each snapshot or merge, at most once a collection interval for each range, and replaced runs stay in the store for up to one interval longer. Reports and the control log have new fields.
+
+A range that has just moved has no fallback until it has saved what it inherited, and a job has fallbacks for at most 2,048 ranges. The remedy is then refused, and a savepoint is the only way on.
 
 ## Test
-`KafkaLossesTest.aLostJournalCanBeReplacedIfTheStoreHasAllTheState`, in the simulator, is expected to fail.
+`KafkaLossesTest.aLostJournalCanBeReplacedIfTheStoreHasAllTheState`, in the simulator, was refused without the fix. Its neighbours go back under load, and after a worker has stopped in the middle of a replacement.

@@ -240,7 +240,7 @@ paths:
     post:
       operationId: replaceJournal
       summary: Goes on after the journal topic was deleted, with the state that the workers still have.
-      description: It is refused unless the topic has been created again and every worker that has ranges still runs.
+      description: It is refused unless the topic has been created again and every worker that has ranges still runs. With go_back, the ranges of the others go back to their last snapshots, which repeats results.
       requestBody:
         required: true
         content:

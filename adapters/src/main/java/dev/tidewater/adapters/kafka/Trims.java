@@ -37,12 +37,13 @@ final class Trims {
     void add(Partition partition, long offset, BooleanSupplier stale, Consumer<Result<Result.Done>> then) {
         // Kafka would take -1 to mean everything.
         Trim trim = new Trim(partition, Math.max(0, offset), stale, routes.watching(then));
-        routes.find(
-                partition,
-                Answers.onOk(
-                        then,
-                        leader -> waiting.computeIfAbsent(leader.broker(), _ -> new ArrayList<>())
-                                .add(trim)));
+        Consumer<Result<Leader>> enqueue = Answers.onOk(
+                then,
+                leader -> waiting.computeIfAbsent(leader.broker(), _ -> new ArrayList<>())
+                        .add(trim));
+        // The request goes by name, which may have become another topic's while this process slept. The first answer
+        // may be from before that.
+        routes.findAfresh(partition, Answers.onOk(then, _ -> routes.findAfresh(partition, enqueue)));
     }
 
     void dispatch() {

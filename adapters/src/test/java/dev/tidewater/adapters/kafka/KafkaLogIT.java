@@ -30,6 +30,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -263,6 +264,33 @@ class KafkaLogIT extends LogContract {
 
             assertThat(answer.orTimeout(60, TimeUnit.SECONDS).join()).isInstanceOf(Result.Failed.class);
             assertThat(sleeps).isFalse();
+        }
+    }
+
+    @Test
+    void aTrimOfAClientThatSleptWhileItsTopicWasReplacedDeletesNothing() {
+        String topic = newPartition().topic();
+        Partition original = new Partition(topic, 0, idOf(topic));
+        AtomicBoolean sleeps = new AtomicBoolean();
+        AtomicReference<Runnable> onWaking = new AtomicReference<>(() -> {});
+        LongSupplier wallMillis = () -> {
+            if (sleeps.getAndSet(false)) {
+                replaceByOneWithARecord(topic);
+                onWaking.get().run();
+            }
+            return System.currentTimeMillis();
+        };
+
+        try (KafkaLog log = KafkaLog.connect(kafka.config, kafka.loop, wallMillis)) {
+            valueOf(this.<Long>settle(then -> log.append(original, new byte[1], then)));
+            CompletableFuture<Result<Result.Done>> answer = new CompletableFuture<>();
+            onWaking.set(() -> log.trim(original, 1, answer::complete));
+            sleeps.set(true);
+            // This puts the client's own thread to sleep, and does not reach the topic.
+            log.append(newPartition(), new byte[1], _ -> {});
+
+            assertThat(answer.orTimeout(60, TimeUnit.SECONDS).join()).isInstanceOf(Result.Failed.class);
+            assertThat(extent(new Partition(topic, 0, idOf(topic))).start()).isZero();
         }
     }
 

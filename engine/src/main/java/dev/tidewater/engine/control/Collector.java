@@ -24,6 +24,7 @@ import dev.tidewater.engine.protocol.SaveStatus;
 import dev.tidewater.engine.savepoint.Catalog;
 import dev.tidewater.engine.savepoint.SavepointId;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -90,8 +91,9 @@ final class Collector {
             return Optional.empty();
         }
         return jobRoots()
-                .map(roots ->
-                        Stream.concat(roots.stream(), savepointParts().stream()).toList());
+                .map(roots -> Stream.of(roots, savepointParts(), state.fallbacks())
+                        .flatMap(Collection::stream)
+                        .toList());
     }
 
     private List<Checkpoint> savepointParts() {

@@ -23,6 +23,7 @@ import dev.tidewater.engine.control.remedies.Remedies;
 import dev.tidewater.engine.control.remedies.StoreAcceptor;
 import dev.tidewater.engine.control.savepoints.SavepointTaker;
 import dev.tidewater.engine.control.status.Overview;
+import dev.tidewater.engine.control.storage.Fallbacks;
 import dev.tidewater.engine.control.storage.JournalWatch;
 import dev.tidewater.engine.control.storage.Markers;
 import dev.tidewater.engine.control.storage.Site;
@@ -224,6 +225,7 @@ final class Leader implements Exchange.Handler {
                     decisions.decide(new ControlEvent.Adopted(checkpoint.epoch()));
                 }
             }
+            Fallbacks.log(context, report);
             lostTails.onReport(report);
             report.released().forEach(this::close);
             audit.onCheck(report.store());

@@ -35,9 +35,18 @@ public sealed interface Remedy {
     @Case(33)
     record AcceptLoss() implements Remedy {}
 
-    /** Goes on with a journal topic that was created again, and with the state that the running workers have. */
+    /**
+     * Goes on with a journal topic that was created again, and with the state that the running workers have.
+     *
+     * @param goBack whether the ranges of workers that are gone go back to their last snapshots, and so repeat results
+     */
     @Case(11)
-    record ReplaceJournal() implements Remedy {}
+    record ReplaceJournal(
+            @Field(value = 33, optional = true) boolean goBack) implements Remedy {
+        public ReplaceJournal() {
+            this(false);
+        }
+    }
 
     /**
      * Settles the {@link OutputDoubt}s that a topic has just now, and no later ones.

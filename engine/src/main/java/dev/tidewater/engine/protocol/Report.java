@@ -22,6 +22,7 @@ import java.util.Optional;
  * @param stuckOutputs some partitions that have taken nothing from it for a while, though its commits count
  * @param outputRefused whether Kafka answers for such a partition, and would hold up any other publisher too
  * @param lostOutputs what outputs had acknowledged to this term and no longer have
+ * @param fallbacks now and then, checkpoints with no spans whose outputs are published
  */
 public record Report(
         @Field(1) Stance stance,
@@ -40,4 +41,5 @@ public record Report(
         @Field(12) List<OutputDoubt> outputDoubts,
         @Field(22) List<Partition> stuckOutputs,
         @Field(value = 23, optional = true) boolean outputRefused,
-        @Field(33) List<Receipt> lostOutputs) {}
+        @Field(33) List<Receipt> lostOutputs,
+        @Field(34) List<Checkpoint> fallbacks) {}

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker;
 
+import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.migration.Facilities;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Report;
@@ -14,6 +15,7 @@ import dev.tidewater.engine.worker.vitals.Sampler;
 import dev.tidewater.engine.worker.vitals.TroubleLog;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -27,6 +29,7 @@ final class Reports {
     private final Cuts cuts;
     private final StoreGuard guard;
     private final Supplier<Stance> stance;
+    private final FallbackOffers fallbacks;
     private final TroubleLog troubleLog = new TroubleLog();
 
     Reports(
@@ -43,10 +46,11 @@ final class Reports {
         this.cuts = cuts;
         this.guard = guard;
         this.stance = stance;
+        this.fallbacks = new FallbackOffers(workshop, ranges);
     }
 
     Report forHeartbeat() {
-        Report report = report(workshop.pulse().sampler().takeVitals(behindMillis()));
+        Report report = report(workshop.pulse().sampler().takeVitals(behindMillis()), fallbacks.take());
         report.vitals().ifPresent(vitals -> troubleLog.onReport(report, vitals));
         return report;
     }
@@ -55,7 +59,7 @@ final class Reports {
         Sampler sampler = workshop.pulse().sampler();
         return new TermFigures(
                 facilities.admission().term(),
-                report(Optional.empty()),
+                report(Optional.empty(), List.of()),
                 behindMillis(),
                 sampler.latency(),
                 sampler.commitLatency());
@@ -66,7 +70,7 @@ final class Reports {
         return ranges.stream().mapToLong(range -> range.behindMillis(now)).max().orElse(0);
     }
 
-    private Report report(Optional<Vitals> vitals) {
+    private Report report(Optional<Vitals> vitals, List<Checkpoint> stored) {
         Committer committer = workshop.committer();
         return new Report(
                 stance.get(),
@@ -90,7 +94,8 @@ final class Reports {
                 committer.doubts(),
                 committer.stuckOutputs(),
                 committer.isAnyOutputRefused(),
-                committer.lostOutputs());
+                committer.lostOutputs(),
+                stored);
     }
 
     /** What keeps a range from its turn in the term's step says more than what it would do next. */

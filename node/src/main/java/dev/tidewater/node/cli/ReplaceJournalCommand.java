@@ -1,21 +1,30 @@
 package dev.tidewater.node.cli;
 
 import dev.tidewater.node.document.ReplaceJournal;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(description = "Goes on after the journal topic was deleted, with the state that the workers still have.")
 final class ReplaceJournalCommand implements Callable<Integer> {
     @ArgGroup(multiplicity = "1")
     private Target target;
 
+    @Option(
+            names = "--go-back",
+            description =
+                    "Takes the ranges of workers that are gone back to their last snapshots, which repeats results.")
+    private boolean goBack;
+
     @Mixin
     private Confirmation confirmation;
 
     @Override
     public Integer call() {
-        return confirmation.send(target, ReplaceJournal.PATH, new ReplaceJournal(confirmation.given()));
+        return confirmation.send(
+                target, ReplaceJournal.PATH, new ReplaceJournal(Optional.of(goBack), confirmation.given()));
     }
 }

@@ -71,12 +71,55 @@ class KafkaLossesTest extends StagedCounts {
         cluster.machines().forEach(cluster::boot);
         pass(30);
 
-        RemedyAnswer answer = order(new Remedy.ReplaceJournal());
+        assertThat(order(new Remedy.ReplaceJournal()).text()).contains("--go-back");
+        goBackAndCountOne();
 
-        KnownBug.expectFailure(
-                "K33",
-                "is only in that worker",
-                () -> assertThat(answer.kind()).as(answer.text()).isEqualTo(RemedyAnswer.Kind.APPLIED));
+        assertRight(3);
+    }
+
+    @Test
+    void aBusyRangeGoesBackToItsLastSnapshotAndCountsEachEventOnce() {
+        int events = (int) (10 * scenario.settings().snapshotAge().toSeconds()) + 7;
+        count(events);
+        cluster.kafka().empty(Cluster.TOPICS.journal());
+        pass(10);
+        restart(cluster.workers());
+        pass(30);
+
+        goBackAndCountOne();
+
+        assertThat(counts().stream().distinct()).isEqualTo(upTo(events + 3));
+        assertThat(counts().getLast()).isEqualTo(events + 3);
+        assertThat(counts().size() - (events + 3L))
+                .as("repeated results")
+                .isBetween(1L, 2 * scenario.settings().snapshotAge().toSeconds());
+    }
+
+    @Test
+    void aWorkerThatStopsWhileTheJournalIsBeingReplacedCanBeGivenUp() {
+        pass(3 * scenario.settings().snapshotAge().toSeconds());
+        Runnable bringBack = cluster.kafka().takeOffline(COUNTS.topic());
+        count(1);
+        cluster.kafka().empty(Cluster.TOPICS.journal());
+        pass(10);
+        assertThat(order(new Remedy.ReplaceJournal()).kind()).isEqualTo(RemedyAnswer.Kind.APPLIED);
+        pass(3 * scenario.settings().snapshotAge().toSeconds());
+        restart(cluster.workers());
+        pass(30);
+        bringBack.run();
+
+        goBackAndCountOne();
+
+        assertRight(4);
+    }
+
+    private void goBackAndCountOne() {
+        RemedyAnswer answer = order(new Remedy.ReplaceJournal(true));
+        assertThat(answer.kind()).as(answer.text()).isEqualTo(RemedyAnswer.Kind.APPLIED);
+        pass(30);
+        count(1);
+        pass(10);
+        assertThat(problems()).isEmpty();
     }
 
     @Test

@@ -157,6 +157,10 @@ public sealed interface ControlEvent {
     @Case(38)
     record LossesAccepted() implements OfTails {}
 
+    /** An open epoch can go back to this checkpoint, which has no spans, if its journal and its owner are both lost. */
+    @Case(39)
+    record FallbackMoved(@Field(1) Checkpoint fallback) implements ControlEvent {}
+
     /** Everything, so that the log before it can be trimmed. */
     @Case(16)
     record Restated(
@@ -176,6 +180,7 @@ public sealed interface ControlEvent {
             @Field(16) TopicId journalId,
             @Field(17) List<HungCall> hungCalls,
             @Field(33) Optional<LoggedTails.Restated> tails,
+            @Field(34) List<Checkpoint> fallbacks,
             @Field(70) Optional<Stop> stop)
             implements ControlEvent {}
 

@@ -40,6 +40,7 @@ public final class ControlState {
     // Terms and epochs begin in the order of their numbers, so these two are sorted.
     private final Map<Term, Member> members = new LinkedHashMap<>();
     private final Map<Epoch, Tenure> tenures = new LinkedHashMap<>();
+    private final Map<Epoch, Checkpoint> fallbacks = new LinkedHashMap<>();
     private final SchemaIndex schemas = new SchemaIndex();
     private final Map<Integer, Set<Epoch>> byPartition = new HashMap<>();
     private final Map<Term, Set<Epoch>> byOwner = new HashMap<>();
@@ -99,8 +100,11 @@ public final class ControlState {
                 move(planned.moves());
             }
             case ControlEvent.Adopted(Epoch epoch) -> put(tenure(epoch).asAdopted());
-            case ControlEvent.Closed(Checkpoint closing) ->
+            case ControlEvent.Closed(Checkpoint closing) -> {
                 put(tenure(closing.epoch()).closedAt(closing));
+                fallbacks.remove(closing.epoch());
+            }
+            case ControlEvent.FallbackMoved(Checkpoint fallback) -> fallbacks.put(fallback.epoch(), fallback);
             case ControlEvent.TermEnded(Term term, long fenceOffset) -> {
                 journalEnds.set(member(term).admission().journal(), fenceOffset);
                 remove(member(term));
@@ -142,6 +146,7 @@ public final class ControlState {
                 journalId,
                 List.copyOf(hungCalls),
                 Optional.of(tails.restate()),
+                List.copyOf(fallbacks.values()),
                 stop);
     }
 
@@ -184,6 +189,15 @@ public final class ControlState {
     /** Oldest first. */
     public List<HungCall> hungCalls() {
         return hungCalls;
+    }
+
+    /** Of open epochs only. */
+    public Collection<Checkpoint> fallbacks() {
+        return fallbacks.values();
+    }
+
+    public Optional<Checkpoint> fallbackOf(Epoch epoch) {
+        return Optional.ofNullable(fallbacks.get(epoch));
     }
 
     public LoggedTails tails() {
@@ -399,6 +413,8 @@ public final class ControlState {
         setProvenance(restated.provenance());
         remedies = restated.remedies();
         stop = restated.stop();
+        fallbacks.clear();
+        restated.fallbacks().forEach(fallback -> fallbacks.put(fallback.epoch(), fallback));
         tails = restated.tails().map(LoggedTails::of).orElseGet(LoggedTails::new);
         savings.clear();
         savings.addAll(restated.savings());

@@ -59,7 +59,6 @@ public final class Assignments {
                     changed(resumed.term());
                 }
             }
-            case ControlEvent.OfTails _ -> {}
             case ControlEvent.RemedyApplied _,
                     ControlEvent.RemedySpent _,
                     ControlEvent.CallHung _,
@@ -76,6 +75,8 @@ public final class Assignments {
                     ControlEvent.StoreMarked _,
                     ControlEvent.JournalChosen _,
                     ControlEvent.Adopted _,
+                    ControlEvent.OfTails _,
+                    ControlEvent.FallbackMoved _,
                     ControlEvent.Advanced _,
                     ControlEvent.Concluded _,
                     ControlEvent.Restated _ -> {}

@@ -95,10 +95,12 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
                 .or(() -> readProblem)
                 .or(publisher::problem)
                 .or(finisher::problem)
-                .or(() -> endOffset
-                        .flatMap(_ -> findLostRange())
-                        .map(tenure -> "finds no checkpoint of range " + tenure.range() + " in " + journal
-                                + ", which has lost its tail. Start a new job from a savepoint"));
+                .or(
+                        () -> endOffset
+                                .flatMap(_ -> findLostRange())
+                                .map(
+                                        tenure -> "finds no checkpoint of range " + tenure.range() + " in " + journal
+                                                + ", which has lost its tail. Delete that topic, and see 'tidewater status' for the ways on"));
     }
 
     long heldBytes() {

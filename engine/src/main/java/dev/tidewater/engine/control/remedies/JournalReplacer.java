@@ -1,16 +1,21 @@
 package dev.tidewater.engine.control.remedies;
 
+import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.control.log.ControlEvent;
 import dev.tidewater.engine.control.log.ControlState;
 import dev.tidewater.engine.control.log.LeaderContext;
 import dev.tidewater.engine.control.log.Member;
+import dev.tidewater.engine.control.log.Tenure;
 import dev.tidewater.engine.control.savepoints.SavepointTaker;
 import dev.tidewater.engine.control.storage.JournalWatch;
 import dev.tidewater.engine.port.Rare;
+import dev.tidewater.engine.protocol.AppliedRemedy;
 import dev.tidewater.engine.protocol.Remedy;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,6 +26,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class JournalReplacer {
     private static final Logger LOG = LoggerFactory.getLogger(JournalReplacer.class);
+    private static final int MAX_LISTED = 20;
 
     private final LeaderContext context;
     private final ControlState state;
@@ -50,13 +56,16 @@ public final class JournalReplacer {
                 : watch.problems();
     }
 
-    Assessment assess() {
+    Assessment assess(Remedy.ReplaceJournal remedy) {
         if (watch.loss().isEmpty()) {
             return new Assessment.Refused("the journal topic is still the one that the job has been using");
         }
         if (watch.successor().isEmpty()) {
             return new Assessment.Refused(
                     watch.loss().get() + ". Create it again first; a controller that starts with --partitions does so");
+        }
+        if (remedy.goBack() && watch.findLostOwner().isPresent()) {
+            return assessGoingBack();
         }
         return watch.findLostOwner()
                 .<Assessment>map(member -> new Assessment.Refused(lostOwner(member)))
@@ -66,6 +75,42 @@ public final class JournalReplacer {
                                 + ". Nothing is lost, unless a worker stops before that is done."
                                 + " The records of the old topic can never be used again, and a savepoint that has no cut yet fails.",
                         () -> {}));
+    }
+
+    private Assessment assessGoingBack() {
+        List<Checkpoint> fallbacks = new ArrayList<>();
+        for (Member member : watch.lostOwners()) {
+            for (Tenure tenure :
+                    state.tenuresOf(member.term()).filter(it -> !it.isClosed()).toList()) {
+                Optional<Checkpoint> fallback = state.fallbackOf(tenure.epoch());
+                if (fallback.isEmpty()) {
+                    return new Assessment.Refused(
+                            "range " + tenure.range() + " of " + member.id()
+                                    + " has no snapshot to go back to, as when it has just moved. Start a new job from a savepoint");
+                }
+                fallbacks.add(fallback.get());
+            }
+        }
+        String places = fallbacks.stream()
+                .limit(MAX_LISTED)
+                .map(it -> "\n  " + it.range() + " goes on at offset " + it.offset() + " of "
+                        + state.layout().locate(it.range().partition()) + ".")
+                .collect(Collectors.joining());
+        return new Assessment.Possible(
+                "The ranges of " + watch.lostOwners().stream().map(Member::id).collect(Collectors.joining(", "))
+                        + " go back to their last snapshots, so be sure that those processes have stopped." + places
+                        + (fallbacks.size() > MAX_LISTED ? "\n  And " + (fallbacks.size() - MAX_LISTED) + " more." : "")
+                        + "\nWhatever they had processed since is processed again. Its results are published twice, and a later stage"
+                        + " counts them twice. The other workers save all their state to the store and join again.",
+                () -> fallbacks.forEach(it -> context.decisions().decide(new ControlEvent.Closed(it))));
+    }
+
+    /** A worker may stop while the journal is being replaced, and the order to go back then takes the place of the first. */
+    boolean isSuperseded(AppliedRemedy applied) {
+        return state.remedies().standing().stream()
+                .dropWhile(other -> other.nonce() != applied.nonce())
+                .skip(1)
+                .anyMatch(later -> later.remedy() instanceof Remedy.ReplaceJournal);
     }
 
     /** Returns whether it has. */
@@ -103,6 +148,6 @@ public final class JournalReplacer {
 
     private static String lostOwner(Member member) {
         return "the latest state of " + member.id() + " is only in that worker, which the controller does not hear."
-                + " If it still runs, restart the leading controller. If not, start a new job from a savepoint";
+                + " If it still runs, restart the leading controller. If not, " + JournalWatch.GO_BACK;
     }
 }

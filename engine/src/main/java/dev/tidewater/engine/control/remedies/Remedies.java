@@ -90,7 +90,7 @@ public final class Remedies {
             case Remedy.RetryRecord retry -> then.accept(hungCalls.assess(retry));
             case Remedy.AcceptLoss _ -> then.accept(lostTails.assess());
             case Remedy.AcceptStore _ -> storeAcceptor.assess(request.confirmed(), then);
-            case Remedy.ReplaceJournal _ -> then.accept(journalReplacer.assess());
+            case Remedy.ReplaceJournal replace -> then.accept(journalReplacer.assess(replace));
             case Remedy.ResumeOutput resume -> resumer.assess(resume, then);
             case Remedy.ResetInput reset -> resetter.assess(reset, then);
         }
@@ -103,7 +103,7 @@ public final class Remedies {
             case Remedy.RetryRecord _ -> true;
             case Remedy.AcceptLoss _ -> true;
             case Remedy.AcceptStore _ -> true;
-            case Remedy.ReplaceJournal _ -> journalReplacer.completeIfReady();
+            case Remedy.ReplaceJournal _ -> journalReplacer.isSuperseded(applied) || journalReplacer.completeIfReady();
             case Remedy.ResumeOutput _ -> true;
             case Remedy.ResetInput _ -> true;
         };

@@ -31,6 +31,11 @@ public final class JournalWatch {
     private static final Logger LOG = LoggerFactory.getLogger(JournalWatch.class);
     private static final String FROM_SAVEPOINT = "start a new job from a savepoint";
 
+    /** The way out once the journal and a worker are both gone. */
+    public static final String GO_BACK =
+            "run 'tidewater replace-journal --go-back' on a new journal topic, which repeats its latest results, or "
+                    + FROM_SAVEPOINT;
+
     private final LeaderContext context;
     private final ControlState state;
     private final Roster roster;
@@ -78,10 +83,14 @@ public final class JournalWatch {
 
     /** A worker that has ranges and has not been heard from. What it had committed since its last snapshots was only in the journal. */
     public Optional<Member> findLostOwner() {
+        return lostOwners().stream().findFirst();
+    }
+
+    public List<Member> lostOwners() {
         return state.members().stream()
                 .filter(member -> !roster.isResponsive(member.term())
                         && state.tenuresOf(member.term()).anyMatch(tenure -> !tenure.isClosed()))
-                .findFirst();
+                .toList();
     }
 
     public List<String> problems() {
@@ -93,7 +102,7 @@ public final class JournalWatch {
         return findLostOwner()
                 .map(member -> "The latest state of " + member.id()
                         + " was only there and in that worker, which has not been heard from. If it is gone, "
-                        + FROM_SAVEPOINT)
+                        + GO_BACK)
                 .orElse("Do not stop any worker, since they still have all the state. "
                         + (successor().isEmpty() ? "Create the topic again, and run" : "Run")
                         + " 'tidewater replace-journal'");
@@ -144,7 +153,7 @@ public final class JournalWatch {
                         "something other than the job has trimmed its journal: " + need.getKey() + " starts at offset "
                                 + starts.get(need.getKey()) + ", but the job needs it from " + need.getValue()
                                 + ". The topic must have no retention limit. Do not stop any worker, since their next snapshots mend this."
-                                + " If it lasts, the worker that wrote those records is gone: " + FROM_SAVEPOINT);
+                                + " If it lasts, the worker that wrote those records is gone: " + GO_BACK);
     }
 
     /** The first offset that a failover or a new owner would read of each partition. */

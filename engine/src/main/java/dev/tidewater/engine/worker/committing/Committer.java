@@ -204,6 +204,16 @@ public final class Committer {
         publisher.whenPublished(action);
     }
 
+    /** The same for the commit in flight too. */
+    public void whenSealedIsPublished(Runnable action) {
+        if (journal.isBusy()) {
+            // It waits for a commit that is made anyway.
+            waiters.add(() -> whenPublished(action));
+        } else {
+            whenPublished(action);
+        }
+    }
+
     /** @param beforeSealing may add to the draft */
     public void sealIfDue(Cadence.Intake intake, Runnable beforeSealing) {
         long now = loop.nanos();

@@ -46,6 +46,7 @@ public final class Processor {
     private static final int EVENTS_PER_CLOCK_READING = 16;
 
     private final Workshop workshop;
+    private final StoredPosition stored = new StoredPosition();
     private final Loop loop;
     private final Tally tally;
     private final Sampler sampler;
@@ -168,6 +169,7 @@ public final class Processor {
         }
         List<Long> skipped = List.copyOf(skippedTimers);
         skippedTimers.clear();
+        Checkpoint before = sealed;
         sealed = sealed.advancedTo(offset, watermark)
                 .withReadEnds(readEnds.stream())
                 .afterSkipping(skipped)
@@ -176,6 +178,7 @@ public final class Processor {
         if (groups.length > 0) {
             workshop.facilities().shelf().uploadPace().onChanges(groups.length);
             state.lineage().add(new Lineage.Change(commit, seekOffset, tally.journalBytes, loop.nanos(), groups));
+            stored.onChange(commit, before, state.lineage());
         }
         boolean beforeLanding = groups.length > 0 && !state.hasLanded();
         workshop.committer().afterNextCommit(() -> {
@@ -193,6 +196,11 @@ public final class Processor {
     /** As of the last commit sealed. */
     Checkpoint checkpoint() {
         return sealed.withLineage(state.lineage().layers(), state.lineage().spans());
+    }
+
+    /** The latest checkpoint that needs no journal. There is none until it has saved what it inherited. */
+    public Optional<Checkpoint> storedCheckpoint() {
+        return stored.find(sealed, state.lineage());
     }
 
     /** Nothing that it emits from now on will have a timestamp at or before this, unless the job asks for it. */
