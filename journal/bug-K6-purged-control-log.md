@@ -1,15 +1,23 @@
-# K6. A purged control log costs all state since the last savepoint
+# K6. A purged control log cost all state since the last savepoint
 
-**Open.** Rank 2, outage. If the control log is purged while no controller is up, or its topic is deleted, no controller leads again, and the job must go back to a savepoint although its state is whole. Let nobody but the job delete from its `tidewater.*` topics, run two controllers, and take savepoints.
+**Fixed.** Rank 2, outage.
 
 ## How it showed
 On real processes the workers went on, with every result right. The new controller refused the log for ever, and the first worker that restarted never got its range back.
 
 ## Cause
-The control log is the only record of who owns what, so `Standby` refuses one that has lost its start.
+The control log was the only record of who owns what, so `Standby` refuses one that has lost its start.
 
 ## Fix
-Nothing has been tried yet. Every journal partition restates the checkpoints of its term. A remedy could fence every partition, take the newest epoch of each slice from those, finish the outputs, and write a savepoint. Producer ids and the layout would have to be in a term's first commit or in the store.
+The leader now copies its state to the store within a failure timeout of each decision that matters (`ControlCopies`), unless a move or a savepoint is under way. No decision waits for that, so the copy may be behind.
+A controller that finds an empty control log and has `--recover-job INSTANCE` starts from the copy (`ControlRecovery`). It reads the whole journal, and refuses if that has an epoch which the copy lacks, or is trimmed so far that it could hide one.
+Otherwise it fences every term, reads again, and logs the copy. The terms are then closed as after a crash, so no result is lost or repeated.
+
+It costs one object in the store, with an upload, a listing and a deletion after each change to the job's workers or ranges.
+
+It does not cover a log that is lost before the copy has caught up with a move: within seconds of it, or while the store is down or a savepoint is under way. The recovery is then refused, and a savepoint is the only way on.
+An order or a remedy of those last seconds that moved no range is forgotten, and must be given again.
 
 ## Test
-`KafkaLossesTest.aPurgedControlLogCostsNoStateWhileWorkersJournalAndStoreAreWhole`, in the simulator, is expected to fail. A fix that is a remedy must add its order to the test.
+`KafkaLossesTest.aPurgedControlLogCostsNoStateWhileWorkersJournalAndStoreAreWhole`, in the simulator, never got its last result without the fix. Its neighbours recover beside running workers, and are refused with an old copy.
+`LossesIT` recovers on real processes.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.tidewater.engine.checkpoint.RunName;
+import dev.tidewater.engine.control.storage.ControlCopies;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.node.document.Status;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.junit.jupiter.api.AfterAll;
@@ -113,6 +115,21 @@ class LossesIT {
 
     @Test
     @Order(4)
+    void aDeletedControlLogIsRecoveredWithNothingLost() throws Exception {
+        String instance = RunName.parse(runs().getFirst()).orElseThrow().instance();
+        cluster.kill("c1");
+        List<String> earlier = objects(ControlCopies::isCopy);
+        cluster.upCold().succeeds();
+        await().atMost(Run.PATIENCE).until(() -> !earlier.containsAll(objects(ControlCopies::isCopy)));
+        cluster.kill("c1");
+        cluster.kill("w1");
+        delete(TOPICS.control());
+
+        load.during(() -> cluster.upCold("--recover-job=" + instance).succeeds());
+    }
+
+    @Test
+    @Order(5)
     void withoutItsControlLogTheJobStartsOnlyWhenTheOldOneIsGivenUp() throws Exception {
         String instance = RunName.parse(runs().getFirst()).orElseThrow().instance();
         cluster.kill("c1");
@@ -139,9 +156,13 @@ class LossesIT {
     }
 
     private static List<String> runs() throws IOException {
+        return objects(name -> name.endsWith(".run"));
+    }
+
+    private static List<String> objects(Predicate<String> wanted) throws IOException {
         try (Stream<Path> files = Files.list(cluster.directory().resolve("store"))) {
             return files.map(file -> file.getFileName().toString())
-                    .filter(name -> name.endsWith(".run"))
+                    .filter(wanted)
                     .toList();
         }
     }

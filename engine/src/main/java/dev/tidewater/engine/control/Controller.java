@@ -9,6 +9,7 @@ import dev.tidewater.engine.control.log.Obstacle;
 import dev.tidewater.engine.control.log.Standby;
 import dev.tidewater.engine.control.savepoints.Origin;
 import dev.tidewater.engine.control.savepoints.Restoration;
+import dev.tidewater.engine.control.storage.ControlRecovery;
 import dev.tidewater.engine.control.storage.EarlierJobs;
 import dev.tidewater.engine.control.storage.Site;
 import dev.tidewater.engine.port.Address;
@@ -172,6 +173,11 @@ public final class Controller {
         });
         LeaderContext context =
                 new LeaderContext(lifetime.ports(), settings, topics, job, exchange, state, decisions, obstacle);
+        ControlRecovery.ifOrdered(
+                context, site, ownCode::obstacleIn, this::waitBecause, () -> begin(context, id, generation));
+    }
+
+    private void begin(LeaderContext context, JobId id, long generation) {
         EarlierJobs.ruleOut(context, site, origin.map(Origin::savepoint), this::waitBecause, () -> {
             waitBecause("is waiting for Kafka to describe the job's topics"
                     + (origin.isEmpty()

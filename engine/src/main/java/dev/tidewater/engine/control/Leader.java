@@ -23,6 +23,7 @@ import dev.tidewater.engine.control.remedies.Remedies;
 import dev.tidewater.engine.control.remedies.StoreAcceptor;
 import dev.tidewater.engine.control.savepoints.SavepointTaker;
 import dev.tidewater.engine.control.status.Overview;
+import dev.tidewater.engine.control.storage.ControlCopies;
 import dev.tidewater.engine.control.storage.Fallbacks;
 import dev.tidewater.engine.control.storage.JournalWatch;
 import dev.tidewater.engine.control.storage.Markers;
@@ -123,7 +124,9 @@ final class Leader implements Exchange.Handler {
 
     static Leader start(LeaderContext context, JobId id, Scaling scaling, Site site, long generation) {
         Leader leader = new Leader(context, id, scaling, generation);
+        ControlCopies copies = new ControlCopies(leader.context);
         context.decisions().beforeEach(event -> {
+            copies.onEvent(event);
             leader.overview.onEvent(event);
             leader.assignments.onEvent(event);
         });
@@ -132,6 +135,7 @@ final class Leader implements Exchange.Handler {
         leader.challenges.start();
         leader.journal.start();
         leader.lostTails.start();
+        copies.start();
         leader.collector.start();
         leader.savepoints.start();
         leader.overview.start();

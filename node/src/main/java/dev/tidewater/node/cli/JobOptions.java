@@ -66,6 +66,13 @@ final class JobOptions {
                     "Gives up the state of an earlier job of this name whose control log is gone, or is on another Kafka.")
     private List<String> abandonedJobs = List.of();
 
+    @Option(
+            names = "--recover-job",
+            paramLabel = "INSTANCE",
+            description =
+                    "Goes on with the state of this job, whose control log is empty, from its journal and the store.")
+    private Optional<String> recoveredJob = Optional.empty();
+
     static SavepointId savepointId(String text) {
         try {
             return new SavepointId(text);
@@ -89,6 +96,7 @@ final class JobOptions {
                         Optional.of(allowRepeats),
                         abandoned,
                         abandonedJobs,
+                        recoveredJob,
                         Optional.of(untried)));
     }
 

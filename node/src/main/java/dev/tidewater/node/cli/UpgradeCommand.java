@@ -47,6 +47,7 @@ final class UpgradeCommand implements Runnable {
                         Optional.empty(),
                         abandoned,
                         List.of(),
+                        Optional.empty(),
                         Optional.of(untried)));
         new LocalCluster(directory).upgrade(choice, output.remarks()::println);
         long millis = (System.nanoTime() - startNanos) / 1_000_000;

@@ -167,7 +167,8 @@ public final class Node {
         Services.prepareTopics(config, partitionsOfNewTopics, replicas, api::waitsFor);
         Site site = new Site(
                 Services.kafkaClusterId(config, api::waitsFor),
-                config.loaded().choice().inheritance().abandonedJobs());
+                config.loaded().choice().inheritance().abandonedJobs(),
+                config.loaded().choice().inheritance().recoveredJob());
         TcpNetwork network = bindNetwork();
         KafkaLog log = Services.openLog(config, loop);
         replicas.ifPresent(log::acceptReplicas);

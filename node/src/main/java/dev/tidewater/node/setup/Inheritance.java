@@ -15,6 +15,7 @@ import java.util.stream.Stream;
  * @param allowRepeats whether that job may publish results again; a file of an earlier build does not say
  * @param abandoned the names of state that earlier code declared and this does not
  * @param abandonedJobs the instances of earlier jobs of this name whose control log is gone
+ * @param recoveredJob the instance of such a job that is to go on
  * @param untried what this code is not tried on. Later code is, unless the operator says so again. The
  *     {@code cluster.json} of an earlier build has no such list
  */
@@ -26,9 +27,18 @@ public record Inheritance(
         Optional<Boolean> allowRepeats,
         List<String> abandoned,
         List<String> abandonedJobs,
+        Optional<String> recoveredJob,
         Optional<List<String>> untried) {
     public static final Inheritance NONE = new Inheritance(
-            Optional.empty(), false, Optional.empty(), false, Optional.empty(), List.of(), List.of(), Optional.empty());
+            Optional.empty(),
+            false,
+            Optional.empty(),
+            false,
+            Optional.empty(),
+            List.of(),
+            List.of(),
+            Optional.empty(),
+            Optional.empty());
 
     Inheritance over(Inheritance before) {
         Inheritance origin = savepoint.isPresent() ? this : before;
@@ -44,6 +54,7 @@ public record Inheritance(
                 Stream.concat(before.abandonedJobs.stream(), abandonedJobs.stream())
                         .distinct()
                         .toList(),
+                recoveredJob,
                 untried);
     }
 
@@ -64,6 +75,7 @@ public record Inheritance(
         }
         abandoned.forEach(name -> arguments.add("--abandon-state=" + name));
         abandonedJobs.forEach(instance -> arguments.add("--abandon-job=" + instance));
+        recoveredJob.ifPresent(instance -> arguments.add("--recover-job=" + instance));
         untried.orElse(List.of()).forEach(name -> arguments.add("--skip-trial=" + name));
         return arguments;
     }

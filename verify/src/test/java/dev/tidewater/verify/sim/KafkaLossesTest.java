@@ -2,15 +2,17 @@ package dev.tidewater.verify.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.engine.KnownBug;
+import dev.tidewater.engine.control.storage.ControlCopies;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.RemedyAnswer;
+import dev.tidewater.engine.savepoint.OneFile;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.ports.SimLoop;
 import dev.tidewater.verify.sim.ports.SimPartition;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -59,7 +61,56 @@ class KafkaLossesTest extends StagedCounts {
         count(1);
         pass(60);
 
-        KnownBug.expectFailure("K6", "no controller gives a status", () -> assertRight(4));
+        recoverFromAnEmptyControlLog();
+
+        assertRight(4);
+        assertThat(problems()).isEmpty();
+    }
+
+    @Test
+    void aRecoveryFencesWorkersThatStillRunAndCanBeRepeated() {
+        for (int round = 1; round <= 2; round++) {
+            count(200);
+            recoverFromAnEmptyControlLog();
+            count(1);
+
+            assertRight(2 + 201 * round);
+            assertThat(problems()).isEmpty();
+        }
+    }
+
+    @Test
+    void aRecoveryIsRefusedIfRangesHaveMovedSinceTheCopy() throws IOException {
+        pass(10);
+        String old = copies().getFirst();
+        byte[] bytes = cluster.store().bytesOf(old).orElseThrow();
+        restart(cluster.workers());
+        pass(10);
+        count(1);
+        cluster.controllers().forEach(Machine::kill);
+        copies().forEach(cluster.store().names()::remove);
+        cluster.store().connect("operator").upload(old, new OneFile(bytes), bytes.length);
+
+        recoverFromAnEmptyControlLog();
+
+        List<Result<JobStatus>> answers = new ArrayList<>();
+        cluster.connect(new SimLoop(world, "asker")).status(answers::add);
+        pass(30);
+        assertThat(answers.toString()).contains("cannot recover", "Only a savepoint");
+        count(1);
+        assertRight(4);
+    }
+
+    private List<String> copies() {
+        return cluster.store().names().stream().filter(ControlCopies::isCopy).toList();
+    }
+
+    private void recoverFromAnEmptyControlLog() {
+        cluster.controllers().forEach(Machine::kill);
+        cluster.kafka().empty(Cluster.TOPICS.control());
+        cluster.recover(copies().getFirst().split("\\.", 2)[0]);
+        cluster.controllers().forEach(cluster::boot);
+        pass(60);
     }
 
     @Test

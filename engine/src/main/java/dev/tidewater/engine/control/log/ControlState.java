@@ -36,6 +36,7 @@ public final class ControlState {
     private static final Term NOBODY = new Term(0);
 
     private static final int PLANS_KEPT = 50;
+    private static final int SKIPPED_NUMBERS = 1_000_000;
 
     // Terms and epochs begin in the order of their numbers, so these two are sorted.
     private final Map<Term, Member> members = new LinkedHashMap<>();
@@ -128,7 +129,21 @@ public final class ControlState {
         }
     }
 
-    ControlEvent.Restated restate() {
+    /** A state of its own, which no log is behind yet. */
+    public static ControlState recoveredFrom(ControlEvent.Restated copy) {
+        ControlState state = new ControlState();
+        state.restore(copy);
+        return state;
+    }
+
+    /** For a recovered state. Decisions that were lost may have used the next numbers. */
+    public void skipNumbers() {
+        version += SKIPPED_NUMBERS;
+        nextTerm += SKIPPED_NUMBERS;
+        nextEpoch += SKIPPED_NUMBERS;
+    }
+
+    public ControlEvent.Restated restate() {
         return new ControlEvent.Restated(
                 version + 1,
                 layout,

@@ -34,7 +34,7 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
     private static final String HEADLESS =
             "has lost its start: it was emptied, created again, or trimmed by something other than the controller. It must have no retention limit";
     static final String WAY_OUT =
-            "Only a savepoint can bring the state back: stop all the job's nodes, delete its control and journal topics, and start with --from-savepoint ID";
+            "Stop all the job's nodes, delete its control topic, and start it again. The controller then says how to go on, with --recover-job or --from-savepoint";
 
     private final Ports ports;
     private final Settings settings;

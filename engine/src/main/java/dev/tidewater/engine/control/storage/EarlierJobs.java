@@ -99,7 +99,9 @@ public final class EarlierJobs {
         };
         if (!unclaimed.isEmpty()) {
             refuse("the store " + ports.store().location() + " has the files of " + String.join(" and ", unclaimed)
-                    + ", which ran under this name on this Kafka. Only a savepoint can bring its state back: stop all its nodes, delete its journal topic, and start with "
+                    + ", which ran under this name on this Kafka. If its journal is whole, stop all its nodes, and start with --recover-job "
+                    + unclaimed.getFirst()
+                    + " to keep its state. Otherwise only a savepoint can bring that back: stop all its nodes, delete its journal topic, and start with "
                     + (origin.isEmpty()
                             ? "--from-savepoint ID. To start with no state instead"
                             : "a later --from-savepoint. To go back to the savepoint that it began from")

@@ -1,5 +1,6 @@
 package dev.tidewater.verify.sim.check;
 
+import dev.tidewater.engine.control.storage.ControlCopies;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.RangeStatus;
@@ -116,6 +117,7 @@ public final class ProgressChecker {
                     .limit(MAX_MARKERS)
                     .toList()
                     .forEach(stored::remove);
+            stored.stream().filter(ControlCopies::isCopy).findFirst().ifPresent(stored::remove);
             return inUse.equals(stored)
                     ? leakOnWorkers(inUse)
                     : Optional.of("the store has " + cluster.store().names() + " but the job uses " + inUse);

@@ -293,12 +293,17 @@ public final class Cluster {
 
     /** Sets what controllers that start from now on are told of earlier jobs. */
     public void abandon(String instance) {
-        site = new Site(site.kafkaCluster(), List.of(instance));
+        site = new Site(site.kafkaCluster(), List.of(instance), site.recoveredJob());
+    }
+
+    /** Controllers that start from now on have {@code --recover-job}. */
+    public void recover(String instance) {
+        site = new Site(site.kafkaCluster(), site.abandonedJobs(), Optional.of(instance));
     }
 
     /** Sets the id that Kafka has, for controllers that start from now on. */
     public void nameKafka(String clusterId) {
-        site = new Site(clusterId, site.abandonedJobs());
+        site = new Site(clusterId, site.abandonedJobs(), site.recoveredJob());
     }
 
     public Job job() {

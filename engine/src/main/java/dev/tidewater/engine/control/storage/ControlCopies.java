@@ -1,0 +1,88 @@
+package dev.tidewater.engine.control.storage;
+
+import dev.tidewater.engine.control.log.ControlEvent;
+import dev.tidewater.engine.control.log.ControlState;
+import dev.tidewater.engine.control.log.LeaderContext;
+import dev.tidewater.engine.control.log.Tenure;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.Store;
+import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.savepoint.OneFile;
+import dev.tidewater.engine.wire.WireFormat;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+
+/**
+ * Keeps a recent copy of the control state in the store, for {@link ControlRecovery}. No decision waits for it. It is made only
+ * while no range is on its way to a new owner and no savepoint is under way, so that the journal shows whatever has happened since.
+ */
+public final class ControlCopies {
+    private static final WireFormat<ControlEvent.Restated> FORMAT = new WireFormat<>(ControlEvent.Restated.class, 1);
+
+    private final LeaderContext context;
+    private final ControlState state;
+    private boolean outOfDate = true;
+
+    public ControlCopies(LeaderContext context) {
+        this.context = context;
+        this.state = context.state();
+    }
+
+    /** Some events come all the time, and a recovery can do without them. */
+    public void onEvent(ControlEvent event) {
+        outOfDate |= !(event instanceof ControlEvent.Advanced
+                || event instanceof ControlEvent.StoreMarked
+                || event instanceof ControlEvent.FallbackMoved);
+    }
+
+    public void start() {
+        context.ports().loop().schedule(context.settings().failureTimeout(), this::copyIfDue);
+    }
+
+    static Optional<ControlEvent.Restated> readLatest(Store store, String instance) throws IOException {
+        SortedMap<String, Long> copies = store.sizes(prefixOf(instance));
+        if (copies.isEmpty()) {
+            return Optional.empty();
+        }
+        Map.Entry<String, Long> latest = copies.lastEntry();
+        byte[] bytes = store.read(latest.getKey(), 0, Math.toIntExact(latest.getValue()));
+        return FORMAT.decodeIfOurs(bytes, 0, bytes.length);
+    }
+
+    public static boolean isCopy(String name) {
+        return name.contains(prefixOf(""));
+    }
+
+    private static String prefixOf(String instance) {
+        return instance + ".control.";
+    }
+
+    private void copyIfDue() {
+        if (!outOfDate
+                || state.storeMarker().isEmpty()
+                || state.savingUnderWay().isPresent()
+                || !state.tenures().stream().allMatch(Tenure::standsAlone)) {
+            start();
+            return;
+        }
+        outOfDate = false;
+        ControlEvent.Restated restated = state.restate();
+        String prefix = prefixOf(state.layout().instance());
+        String name = prefix + "%019d".formatted(restated.version());
+        Store store = context.ports().store();
+        Tasks.Task<Result.Done> task = () -> {
+            byte[] bytes = FORMAT.encode(restated);
+            store.upload(name, new OneFile(bytes), bytes.length);
+            store.deleteAll(List.copyOf(store.sizes(prefix).headMap(name).keySet()));
+            return Result.Done.DONE;
+        };
+        context.decisions()
+                .whenConfirmed(() -> context.ports().tasks().submit(Tasks.Kind.UPKEEP, task, result -> {
+                    outOfDate |= result instanceof Result.Failed;
+                    start();
+                }));
+    }
+}
