@@ -28,6 +28,7 @@ final class Reports {
     private final Snapshots snapshots;
     private final Cuts cuts;
     private final StoreGuard guard;
+    private final Scrubber scrubber;
     private final Supplier<Stance> stance;
     private final FallbackOffers fallbacks;
     private final TroubleLog troubleLog = new TroubleLog();
@@ -38,6 +39,7 @@ final class Reports {
             Snapshots snapshots,
             Cuts cuts,
             StoreGuard guard,
+            Scrubber scrubber,
             Supplier<Stance> stance) {
         this.workshop = workshop;
         this.facilities = workshop.facilities();
@@ -45,6 +47,7 @@ final class Reports {
         this.snapshots = snapshots;
         this.cuts = cuts;
         this.guard = guard;
+        this.scrubber = scrubber;
         this.stance = stance;
         this.fallbacks = new FallbackOffers(workshop, ranges);
     }
@@ -89,6 +92,7 @@ final class Reports {
                 vitals,
                 workshop.skips().skippedTimers(),
                 guard.check(),
+                Optional.of(scrubber.status()),
                 committer.isThrottled(),
                 committer.timeoutMillis(),
                 committer.doubts(),
