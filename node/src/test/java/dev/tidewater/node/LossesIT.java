@@ -124,8 +124,11 @@ class LossesIT {
         cluster.kill("c1");
         cluster.kill("w1");
         delete(TOPICS.control());
+        cluster.run("down").succeeds();
 
-        load.during(() -> cluster.upCold("--recover-job=" + instance).succeeds());
+        cluster.upCold("--recover-job=" + instance).succeeds();
+
+        load.during(() -> cluster.awaitStatus(status -> status.health().healthy()));
     }
 
     @Test

@@ -218,7 +218,8 @@ public final class KafkaLog implements Log, AutoCloseable {
     @Override
     public void hasLost(Receipt receipt, Consumer<Result<Boolean>> then) {
         Consumer<Result<Boolean>> answer = routes.watching(io.onLoop(then));
-        Consumer<Leader> check = leader -> new ReceiptCheck(connections, offsets, leader, receipt, answer).start();
+        Consumer<Leader> check =
+                leader -> new ReceiptCheck(routes, connections, offsets, leader, receipt, answer).start();
         io.submit(() -> routes.find(receipt.partition(), Answers.onOk(answer, check)));
     }
 

@@ -15,6 +15,7 @@ final class ReceiptCheck {
     /** A broker sends the first batch whole, whatever the limit, and no more is needed. */
     private static final int FETCH_BYTES = 1 << 10;
 
+    private final Routes routes;
     private final Connections connections;
     private final Offsets offsets;
     private final Leader leader;
@@ -22,7 +23,13 @@ final class ReceiptCheck {
     private final Consumer<Result<Boolean>> then;
 
     ReceiptCheck(
-            Connections connections, Offsets offsets, Leader leader, Receipt receipt, Consumer<Result<Boolean>> then) {
+            Routes routes,
+            Connections connections,
+            Offsets offsets,
+            Leader leader,
+            Receipt receipt,
+            Consumer<Result<Boolean>> then) {
+        this.routes = routes;
         this.connections = connections;
         this.offsets = offsets;
         this.leader = leader;
@@ -45,7 +52,21 @@ final class ReceiptCheck {
                 Answers.onOk(
                         then,
                         extent -> receipt.isLost(leader.positionAt(extent.end()), extent.start(), epochEnd)
-                                .ifPresentOrElse(lost -> then.accept(Result.ok(lost)), this::fetchBatch)));
+                                .ifPresentOrElse(this::answer, this::fetchBatch)));
+    }
+
+    /** The requests went by name, so they may have reached a topic that has only just taken it. */
+    private void answer(boolean lost) {
+        if (!lost) {
+            then.accept(Result.ok(false));
+            return;
+        }
+        routes.findAfresh(
+                receipt.partition(),
+                Answers.onOk(
+                        then,
+                        now -> then.accept(
+                                Result.ok(!receipt.end().topicId().contradicts(Leader.idOf(now.topicId()))))));
     }
 
     private void fetchBatch() {
@@ -57,7 +78,10 @@ final class ReceiptCheck {
                 Lane.READ,
                 IsolationLevel.READ_UNCOMMITTED,
                 0,
-                Answers.onOk(then, response -> then.accept(compare(Fetch.share(leader, response)))));
+                Answers.onOk(
+                        then,
+                        response -> Answers.<Boolean, Boolean>onOk(then, this::answer)
+                                .accept(compare(Fetch.share(leader, response)))));
     }
 
     private Result<Boolean> compare(PartitionData share) {

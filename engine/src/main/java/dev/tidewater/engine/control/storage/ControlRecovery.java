@@ -34,8 +34,6 @@ import java.util.function.Function;
  * The leader closes those terms as after any crash.
  */
 public final class ControlRecovery {
-    private static final String WAY_OUT = ". Only a savepoint can bring the state back";
-
     private final LeaderContext context;
     private final Ports ports;
     private final String instance;
@@ -115,6 +113,11 @@ public final class ControlRecovery {
         }
     }
 
+    private String wayOut() {
+        return ". Only a savepoint can bring the state back: delete the journal topic, and start with --from-savepoint ID"
+                + " in place of --recover-job. To start with no state instead, add --abandon-job " + instance;
+    }
+
     private void refuse(String why) {
         retry(Client.REFUSES + ": it cannot recover " + instance + ", since " + why);
     }
@@ -150,7 +153,7 @@ public final class ControlRecovery {
                             result -> ifAnswered(result, topic -> {
                                 if (!topic.id().equals(copy.journalId())) {
                                     refuse("its journal is not the topic "
-                                            + context.topics().journal() + " of this Kafka" + WAY_OUT);
+                                            + context.topics().journal() + " of this Kafka" + wayOut());
                                     return;
                                 }
                                 partitions = topic.partitions();
@@ -193,7 +196,7 @@ public final class ControlRecovery {
                     firstRestatements.putIfAbsent(commit.term(), new RecoveryPoint(commit.number(), offset));
                     if (commit.restatement().get().checkpoints().stream()
                             .anyMatch(it -> it.epoch().number() >= copy.nextEpoch())) {
-                        refuse("ranges have moved since its control log was last copied" + WAY_OUT);
+                        refuse("ranges have moved since its control log was last copied" + wayOut());
                         return false;
                     }
                 }
@@ -229,7 +232,7 @@ public final class ControlRecovery {
                 readNext();
             } else {
                 refuse(journal(index) + " has been trimmed past all that the copy of its control log knows of"
-                        + WAY_OUT);
+                        + wayOut());
             }
         }
 
