@@ -126,6 +126,17 @@ public sealed interface Message {
         }
     }
 
+    /**
+     * Worker to every controller, before each {@link Join}: the last process in its directory ended in a call.
+     *
+     * @param nonce the same in each repeat
+     */
+    @Case(60)
+    record Died(
+            @Field(1) long nonce,
+            @Field(2) LastCall call,
+            @Field(3) Optional<JobId> sender) implements Notice {}
+
     /** Worker to every controller, from another thread, in place of a heartbeat that its engine's thread is too busy to send. */
     @Case(18)
     record Busy(@Field(1) Term term, @Field(2) long nonce) implements Notice {}
@@ -146,7 +157,11 @@ public sealed interface Message {
             @Field(6) Optional<JobId> sender)
             implements Notice {}
 
-    /** Controller to worker: all that it is to hold. A higher version replaces a lower. */
+    /**
+     * Controller to worker: all that it is to hold. A higher version replaces a lower.
+     *
+     * @param sinceFenceMillis how long ago, at least, an owner was last fenced, if one may have been
+     */
     @Case(7)
     record Assignment(
             @Field(1) Address controller,
@@ -158,7 +173,8 @@ public sealed interface Message {
             @Field(7) List<AppliedRemedy> remedies,
             @Field(8) List<Resumption> resumptions,
             @Field(9) List<HungCall> hungCalls,
-            @Field(70) Optional<Stop> stop)
+            @Field(70) Optional<Stop> stop,
+            @Field(60) Optional<Long> sinceFenceMillis)
             implements Notice {}
 
     /** Controller to worker: its assignment is up to date. */
@@ -171,7 +187,10 @@ public sealed interface Message {
 
     /** Old owner to new: this epoch is released, and its outputs are published. */
     @Case(10)
-    record Handover(@Field(1) String instance, @Field(2) Checkpoint closing) implements Notice {}
+    record Handover(
+            @Field(1) String instance,
+            @Field(2) Checkpoint closing,
+            @Field(60) Optional<Long> sinceFenceMillis) implements Notice {}
 
     /** Controller to worker, admitted or not: the job's store has this marker or a later one. */
     @Case(15)

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
  * @param recoveredJob the instance of such a job that is to go on
  * @param untried what this code is not tried on. Later code is, unless the operator says so again. The
  *     {@code cluster.json} of an earlier build has no such list
+ * @param sameFields the states whose stored fields this code is vouched to have. It holds for this code alone, too
  */
 public record Inheritance(
         Optional<String> savepoint,
@@ -28,7 +29,8 @@ public record Inheritance(
         List<String> abandoned,
         List<String> abandonedJobs,
         Optional<String> recoveredJob,
-        Optional<List<String>> untried) {
+        Optional<List<String>> untried,
+        Optional<List<String>> sameFields) {
     public static final Inheritance NONE = new Inheritance(
             Optional.empty(),
             false,
@@ -37,6 +39,7 @@ public record Inheritance(
             Optional.empty(),
             List.of(),
             List.of(),
+            Optional.empty(),
             Optional.empty(),
             Optional.empty());
 
@@ -55,7 +58,8 @@ public record Inheritance(
                         .distinct()
                         .toList(),
                 recoveredJob,
-                untried);
+                untried,
+                sameFields);
     }
 
     List<String> toArguments() {
@@ -77,6 +81,7 @@ public record Inheritance(
         abandonedJobs.forEach(instance -> arguments.add("--abandon-job=" + instance));
         recoveredJob.ifPresent(instance -> arguments.add("--recover-job=" + instance));
         untried.orElse(List.of()).forEach(name -> arguments.add("--skip-trial=" + name));
+        sameFields.orElse(List.of()).forEach(name -> arguments.add("--same-fields=" + name));
         return arguments;
     }
 }

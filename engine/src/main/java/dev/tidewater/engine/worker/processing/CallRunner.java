@@ -5,10 +5,12 @@ import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Rare;
 import dev.tidewater.engine.port.Witness;
 import dev.tidewater.engine.protocol.CallSite;
+import dev.tidewater.engine.schema.UndeclaredStates;
 import dev.tidewater.engine.state.ParkedCopies;
 import dev.tidewater.engine.state.RangeCache;
 import dev.tidewater.engine.worker.call.JobCall;
 import dev.tidewater.engine.worker.call.Outcome;
+import dev.tidewater.engine.worker.call.ServiceRequests;
 import dev.tidewater.engine.worker.call.Stages;
 import dev.tidewater.engine.worker.processing.PendingCall.OfEvent;
 import dev.tidewater.engine.worker.processing.PendingCall.OfTimer;
@@ -24,15 +26,13 @@ import java.util.function.Predicate;
 final class CallRunner {
     private static final long ASK_AGAIN_NANOS = Duration.ofMillis(20).toNanos();
 
-    /** A key, whichever of the worker's ranges has it. */
-    private record Asker(int partition, ByteBuffer key) {}
-
     private final Workshop workshop;
     private final Stages stages;
     private final Witness witness;
     private final RangeCache cache;
     private final ParkedCopies copies;
     private final int partition;
+    private final UndeclaredStates.OfRange undeclared;
     private final Predicate<PendingCall> isHead;
     private final Predicate<PendingCall> isNextOfItsKey;
     private final Consumer<PendingCall> onWoken;
@@ -42,6 +42,7 @@ final class CallRunner {
             Workshop workshop,
             RangeCache cache,
             int partition,
+            UndeclaredStates.OfRange undeclared,
             Predicate<PendingCall> isHead,
             Predicate<PendingCall> isNextOfItsKey,
             Consumer<PendingCall> onWoken) {
@@ -51,6 +52,7 @@ final class CallRunner {
         this.cache = cache;
         this.copies = workshop.facilities().memory().parkedCopies();
         this.partition = partition;
+        this.undeclared = undeclared;
         this.isHead = isHead;
         this.isNextOfItsKey = isNextOfItsKey;
         this.onWoken = onWoken;
@@ -65,8 +67,11 @@ final class CallRunner {
         if (pending.phase == Phase.WAITING || pending.phase == Phase.DONE) {
             return;
         }
-        JobCall<?, ?> call = pending.call == null ? stages.borrow(partition) : pending.call;
+        JobCall<?, ?> call = pending.call == null ? stages.borrow(partition, undeclared) : pending.call;
         pending.call = call;
+        if (!isNextOfItsKey.test(pending)) {
+            workshop.running().markAhead();
+        }
         enter(pending);
         onOutcome(pending, workshop.running().leave(call.isParked() ? call.resume() : start(pending, call, hot)));
     }
@@ -107,7 +112,7 @@ final class CallRunner {
 
     /** Whether it has hung, or an operator has said not to run it. Then it is not run ahead either. */
     boolean isForbidden(PendingCall pending) {
-        return !workshop.skips().isEmpty() && workshop.skips().forbids(siteOf(pending));
+        return !workshop.skips().isEmpty() && workshop.skips().forbidsAhead(siteOf(pending));
     }
 
     CallSite siteOf(PendingCall pending) {
@@ -185,7 +190,10 @@ final class CallRunner {
         pending.hasAsked = true;
         int attempt = pending.attempts;
         // Events with no key have no order to keep.
-        Object asker = call.isKeyed() ? new Asker(partition, ByteBuffer.wrap(pending.key.cached.bytes())) : pending;
+        Object asker = call.isKeyed()
+                ? new ServiceRequests.Key(
+                        partition, pending.key.cached.hash(), ByteBuffer.wrap(pending.key.cached.bytes()))
+                : pending;
         BooleanSupplier isWanted = () -> isStillWaiting(pending, attempt) && !putOffIfFull(pending, call);
         workshop.services().send(asks, asker, pending.rank, isWanted, reply -> {
             if (isStillWaiting(pending, attempt)) {
