@@ -13,7 +13,7 @@ A restating commit now has the term's next sequence for each output partition. `
 and the term does not end until an operator runs `accept-loss`. The results are then repeated, since a successor need not produce the same records in the same order, and so cannot skip them.
 A gap in the commits' numbers used to kill the controller, and a lost recovery point blocked the failover for good. Both are now the same loss, and the closer goes back to the last commit that is left.
 
-It costs a failover one search of each output partition, all at once: five round trips to Kafka. If a partition is offline, the failover waits two failure timeouts for it, or 40 if the journal's leader changed after the last commit.
+It costs a failover one search of each output partition, all at once: about seven round trips to Kafka, which has not been measured on real processes. If a partition is offline, the failover waits two failure timeouts for it, or 40 if the journal's leader changed after the last commit.
 A restatement grows by about 35 bytes for each output partition. The journal and the control log have new fields and events.
 
 It does not cover these cases:

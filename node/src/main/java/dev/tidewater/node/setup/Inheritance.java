@@ -57,7 +57,7 @@ public record Inheritance(
                 Stream.concat(before.abandonedJobs.stream(), abandonedJobs.stream())
                         .distinct()
                         .toList(),
-                recoveredJob,
+                savepoint.isPresent() ? recoveredJob : recoveredJob.or(before::recoveredJob),
                 untried,
                 sameFields);
     }
