@@ -48,6 +48,7 @@ public final class KafkaLog implements Log, AutoCloseable {
     private KafkaLog(AdminClientConfig config, Executor loop, BrokerClock clock) {
         this.clock = clock;
         List<Endpoint> bootstrap = bootstrapAddresses(config);
+        Optional<Long> statedExpiry = OutputGuards.statedExpiryIn(config.originals());
         connections = new Connections(config, timers);
         Brokers brokers = new Brokers(bootstrap, connections);
         routes = new Routes(brokers, connections, timers);
@@ -59,7 +60,7 @@ public final class KafkaLog implements Log, AutoCloseable {
         publishes = new Writes(Lane.PUBLISH, routes, connections, clock, timers);
         cluster = new ClusterRequests(brokers, connections, timers);
         settings = new SettingsChecks(brokers, connections);
-        guards = new OutputGuards(brokers, connections);
+        guards = new OutputGuards(brokers, connections, statedExpiry);
         probes = new PartitionProbes(brokers, connections, timers, settings);
         io = new IoThread(loop, timers, connections, this::dispatch);
     }
@@ -68,7 +69,8 @@ public final class KafkaLog implements Log, AutoCloseable {
      * Starts connecting, without waiting for Kafka to be up.
      *
      * @param clientConfig {@code bootstrap.servers}, and any of Kafka's {@code client.id}, {@code security.protocol},
-     *     {@code ssl.*}, {@code sasl.*}, timeouts, backoffs and buffer sizes
+     *     {@code ssl.*}, {@code sasl.*}, timeouts, backoffs and buffer sizes. It may also state the brokers'
+     *     {@code producer.id.expiration.ms}
      * @throws KafkaSetupException if the configuration is wrong
      */
     public static KafkaLog connect(Map<String, String> clientConfig, Executor loop) {
@@ -129,6 +131,11 @@ public final class KafkaLog implements Log, AutoCloseable {
     }
 
     @Override
+    public void idleExtent(Partition partition, int partitions, Consumer<Result<Extent>> then) {
+        io.submit(() -> offsets.idleExtent(partition, partitions, io.onLoop(then)));
+    }
+
+    @Override
     public void estimateExtent(Partition partition, Consumer<Result<Extent>> then) {
         io.submit(() -> offsets.estimateExtent(partition, io.onLoop(then)));
     }
@@ -163,6 +170,11 @@ public final class KafkaLog implements Log, AutoCloseable {
     @Override
     public void guardOutput(String topic, boolean mayChange, Consumer<Result<Optional<String>>> then) {
         io.submit(() -> guards.guard(topic, mayChange, io.onLoop(then)));
+    }
+
+    @Override
+    public void findStampLimit(String topic, Consumer<Result<Long>> then) {
+        io.submit(() -> guards.findLimit(topic, io.onLoop(then)));
     }
 
     @Override
@@ -226,6 +238,11 @@ public final class KafkaLog implements Log, AutoCloseable {
     @Override
     public void estimateEnds(String topic, int partitions, Consumer<Result<List<Position>>> then) {
         io.submit(() -> offsets.estimateEnds(topic, partitions, io.onLoop(then)));
+    }
+
+    @Override
+    public void estimateEnd(Partition partition, Consumer<Result<Position>> then) {
+        io.submit(() -> offsets.estimateEnd(partition, routes.watching(io.onLoop(then))));
     }
 
     @Override

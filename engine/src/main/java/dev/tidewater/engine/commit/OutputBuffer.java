@@ -28,6 +28,10 @@ public final class OutputBuffer {
         return nextSequence;
     }
 
+    public boolean hasFloor() {
+        return topic.hasFloor(partition.index());
+    }
+
     public int size() {
         return records.size();
     }

@@ -171,6 +171,11 @@ public final class Lifetime {
         }
 
         @Override
+        public void idleExtent(Partition partition, int partitions, Consumer<Result<Extent>> then) {
+            outer.log().idleExtent(partition, partitions, whileAlive(then));
+        }
+
+        @Override
         public void extent(Partition partition, Consumer<Result<Extent>> then) {
             outer.log().extent(partition, whileAlive(then));
         }
@@ -203,6 +208,16 @@ public final class Lifetime {
         @Override
         public void guardOutput(String topic, boolean mayChange, Consumer<Result<Optional<String>>> then) {
             outer.log().guardOutput(topic, mayChange, whileAlive(then));
+        }
+
+        @Override
+        public void findStampLimit(String topic, Consumer<Result<Long>> then) {
+            outer.log().findStampLimit(topic, whileAlive(then));
+        }
+
+        @Override
+        public void estimateEnd(Partition partition, Consumer<Result<Position>> then) {
+            outer.log().estimateEnd(partition, whileAlive(then));
         }
 
         @Override

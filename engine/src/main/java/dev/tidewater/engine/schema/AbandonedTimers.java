@@ -65,7 +65,8 @@ public final class AbandonedTimers {
                 stage.function(),
                 new Filter<>(
                         onTimer, stage.states().stream().map(StateSpec::name).toList(), abandoned),
-                stage.onLate());
+                stage.onLate(),
+                stage.startsAfter());
     }
 
     private static boolean belongsToAny(Timer timer, List<String> states) {

@@ -70,6 +70,7 @@ public final class Processor {
 
     private Checkpoint sealed;
     private Checkpoint counted;
+    private boolean mayProcess;
     private boolean stopped;
     private boolean leftOut;
     private long stopOffset;
@@ -111,7 +112,7 @@ public final class Processor {
 
     /** Returns whether it could go on at once. */
     boolean process(long deadlineNanos) {
-        if (input.isBlocked()) {
+        if (input.isBlocked() || awaitsTables()) {
             return false;
         }
         if (!input.isEmpty()) {
@@ -254,6 +255,9 @@ public final class Processor {
         if (blockage.isBlocked()) {
             return Optional.of(Wait.CALL);
         }
+        if (!input.isEmpty() && awaitsTables()) {
+            return Optional.of(Wait.TABLE);
+        }
         if (window.awaited() != null) {
             return Optional.of(window.awaited() instanceof Outcome.Asks ? Wait.SERVICE : Wait.STATE);
         }
@@ -262,6 +266,12 @@ public final class Processor {
             return Optional.of(timersFirst ? Wait.TIMERS : Wait.TURN);
         }
         return position() == counted.offset() ? input.waitsFor() : Optional.of(Wait.COMMIT);
+    }
+
+    private boolean awaitsTables() {
+        mayProcess = mayProcess
+                || !workshop.inputs().layout().awaitsTables(sealed.range().partition());
+        return !mayProcess;
     }
 
     private long nowMillis() {
@@ -415,7 +425,7 @@ public final class Processor {
         Optional.ofNullable(
                         workshop.stages().of(sealed.range().partition()).stage().onTimer())
                 .flatMap(function -> function.successorOf(due.timer()))
-                .ifPresent(next -> own.write(key, next, true));
+                .ifPresent(next -> own.write(key, next, true, Optional.empty()));
         skippedTimers.addAll(workshop.skips().onTimerSkipped(site, workshop.committer()));
         return true;
     }
@@ -427,7 +437,7 @@ public final class Processor {
         int group = changes.add(key, done.writes());
         key.mark(commit, group, draft.addOutputs(key.bytes(), done.emitted(), key.upsertPosition(commit)));
         if (timers != null) {
-            timers.write(key, done.timers());
+            timers.write(key, done.timers(), window.nowMillis(Long.MIN_VALUE));
         }
         if (!done.prefetches().isEmpty() && state.mayPrefetch()) {
             cache.prefetch(key, done.prefetches());
