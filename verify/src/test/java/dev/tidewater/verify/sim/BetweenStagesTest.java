@@ -8,7 +8,6 @@ import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.ValueSpec;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.ProducerTags;
 import dev.tidewater.engine.protocol.Command;
