@@ -90,7 +90,10 @@ final class Collector {
     private void trim() {
         roots().ifPresent(roots -> {
             trimJournals(roots);
-            stages.trimIfDue(state.layout(), roots);
+            // These trims are rare, so they do not wait for a fallback to catch up.
+            List<Checkpoint> readers = new ArrayList<>(roots);
+            state.fallbacks().forEach(readers::remove);
+            stages.trimIfDue(state.layout(), readers);
             state.provenance().origin().ifPresent(origin -> letGoOf(origin, roots));
         });
     }

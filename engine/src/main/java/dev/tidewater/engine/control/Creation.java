@@ -84,9 +84,9 @@ final class Creation {
         List<Layout.Topic> outputs = topics.outputsOf(context.job()).stream()
                 .map(topic -> new Layout.Topic(topic, found.apply(topic).partitions()))
                 .toList();
+        String chosen = context.state().chosenInstance().orElse(instance);
         boolean hasInternalTopic = context.job().stages().stream().anyMatch(Stage::isInternal);
-        return new Layout(
-                instance, inputs, outputs, hasInternalTopic ? ProducerTags.forJob(instance) : ProducerTags.NONE);
+        return new Layout(chosen, inputs, outputs, hasInternalTopic ? ProducerTags.forJob(chosen) : ProducerTags.NONE);
     }
 
     private static Layout withBacklogs(LeaderContext context, Layout layout, List<Log.Extent> extents) {

@@ -171,6 +171,10 @@ public sealed interface ControlEvent {
     @Case(39)
     record FallbackMoved(@Field(1) Checkpoint fallback) implements ControlEvent {}
 
+    /** The job does not exist yet, but runs are about to be uploaded for it. Whoever creates it takes this instance, and so collects them. */
+    @Case(53)
+    record InstanceChosen(@Field(1) String instance) implements ControlEvent {}
+
     /** Everything, so that the log before it can be trimmed. */
     @Case(16)
     record Restated(
@@ -191,7 +195,8 @@ public sealed interface ControlEvent {
             @Field(17) List<HungCall> hungCalls,
             @Field(33) Optional<LoggedTails.Restated> tails,
             @Field(34) List<Checkpoint> fallbacks,
-            @Field(70) Optional<Stop> stop)
+            @Field(70) Optional<Stop> stop,
+            @Field(53) Optional<String> chosenInstance)
             implements ControlEvent {}
 
     /**

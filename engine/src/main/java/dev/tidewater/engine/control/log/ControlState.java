@@ -57,6 +57,7 @@ public final class ControlState {
     private ControlEvent.Plan plan = new ControlEvent.Plan(0, "no plan yet", 0, 0, 0, 0);
     private Optional<StoreMarker> storeMarker = Optional.empty();
     private Optional<Stop> stop = Optional.empty();
+    private Optional<String> chosenInstance = Optional.empty();
     private TopicId journalId = TopicId.UNKNOWN;
     private long nextTerm = 1;
     private long nextEpoch = 1;
@@ -72,6 +73,7 @@ public final class ControlState {
             }
             case ControlEvent.OutputAdded(Layout.Topic topic) -> layout = Optional.of(layout().with(topic));
             case ControlEvent.OutputChanged(Layout.Topic topic) -> layout = Optional.of(layout().withChanged(topic));
+            case ControlEvent.InstanceChosen(String instance) -> chosenInstance = Optional.of(instance);
             case ControlEvent.StoreMarked(StoreMarker marker) -> storeMarker = Optional.of(marker);
             case ControlEvent.JournalChosen(TopicId topic) -> {
                 journalId = topic;
@@ -163,12 +165,17 @@ public final class ControlState {
                 List.copyOf(hungCalls),
                 Optional.of(tails.restate()),
                 List.copyOf(fallbacks.values()),
-                stop);
+                stop,
+                chosenInstance);
     }
 
     /** Counts events, across all leaders. */
     public long version() {
         return version;
+    }
+
+    public Optional<String> chosenInstance() {
+        return chosenInstance;
     }
 
     public boolean isCreated() {
@@ -432,6 +439,7 @@ public final class ControlState {
         fallbacks.clear();
         restated.fallbacks().forEach(fallback -> fallbacks.put(fallback.epoch(), fallback));
         tails = restated.tails().map(LoggedTails::of).orElseGet(LoggedTails::new);
+        chosenInstance = restated.chosenInstance();
         savings.clear();
         savings.addAll(restated.savings());
         hungCalls.clear();
