@@ -94,6 +94,7 @@ public final class Publisher {
     /** Commits count without being written from now on, so they no longer show that no finisher has been at work. */
     public void onJournalWaived() {
         journalIsWaived = true;
+        time.onJournalLost();
     }
 
     public void add(Commit commit) {
@@ -145,6 +146,10 @@ public final class Publisher {
         } else {
             unpublished.lastEntry().getValue().waiters.add(action);
         }
+    }
+
+    public OwnReceipts receipts() {
+        return watch.receipts();
     }
 
     public long publishedThrough() {

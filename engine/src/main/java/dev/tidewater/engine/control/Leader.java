@@ -18,10 +18,13 @@ import dev.tidewater.engine.control.membership.StuckWorkers;
 import dev.tidewater.engine.control.planning.Planning;
 import dev.tidewater.engine.control.remedies.HungCalls;
 import dev.tidewater.engine.control.remedies.JournalReplacer;
+import dev.tidewater.engine.control.remedies.LostTails;
 import dev.tidewater.engine.control.remedies.Remedies;
 import dev.tidewater.engine.control.remedies.StoreAcceptor;
 import dev.tidewater.engine.control.savepoints.SavepointTaker;
 import dev.tidewater.engine.control.status.Overview;
+import dev.tidewater.engine.control.storage.ControlCopies;
+import dev.tidewater.engine.control.storage.Fallbacks;
 import dev.tidewater.engine.control.storage.JournalWatch;
 import dev.tidewater.engine.control.storage.Markers;
 import dev.tidewater.engine.control.storage.Site;
@@ -72,6 +75,7 @@ final class Leader implements Exchange.Handler {
     private final JournalWatch journal;
     private final JournalReplacer journalReplacer;
 
+    private final LostTails lostTails;
     private final Overview overview;
     private final DurableReplies replies;
     private final SavepointTaker savepoints;
@@ -99,6 +103,7 @@ final class Leader implements Exchange.Handler {
         this.planning = new Planning(context, roster, admissions, scaling, this::fence);
         this.journal = new JournalWatch(context, roster);
         this.journalReplacer = new JournalReplacer(context, journal, savepoints, this::endWithoutFence);
+        this.lostTails = new LostTails(context);
         this.remedies = new Remedies(
                 context,
                 roster,
@@ -107,12 +112,14 @@ final class Leader implements Exchange.Handler {
                 stuck,
                 hungCalls,
                 new StoreAcceptor(guard, markers),
+                lostTails,
                 journalReplacer);
         this.tableWaits = new TableWaits(context, roster);
         this.overview = new Overview(context, roster, admissions, closingTerms, stuck, planning);
         this.replies = new DurableReplies(context, overview);
         overview.alsoReport(savepoints::problems);
         overview.alsoReport(journalReplacer::problems);
+        overview.alsoReport(lostTails::problems);
         overview.alsoReport(audit::problems);
         overview.alsoReport(hungCalls::problems);
         overview.alsoReport(detector::problems);
@@ -120,7 +127,9 @@ final class Leader implements Exchange.Handler {
 
     static Leader start(LeaderContext context, JobId id, Scaling scaling, Site site, long generation) {
         Leader leader = new Leader(context, id, scaling, generation);
+        ControlCopies copies = new ControlCopies(leader.context);
         context.decisions().beforeEach(event -> {
+            copies.onEvent(event);
             leader.overview.onEvent(event);
             leader.assignments.onEvent(event);
         });
@@ -128,6 +137,8 @@ final class Leader implements Exchange.Handler {
         leader.markers.start(site);
         leader.challenges.start();
         leader.journal.start();
+        leader.lostTails.start();
+        copies.start();
         leader.collector.start();
         leader.savepoints.start();
         leader.overview.start();
@@ -225,6 +236,8 @@ final class Leader implements Exchange.Handler {
                     decisions.decide(new ControlEvent.Adopted(checkpoint.epoch()));
                 }
             }
+            Fallbacks.log(context, report);
+            lostTails.onReport(report);
             report.released().forEach(this::close);
             audit.onCheck(report.store());
             report.vitals().ifPresent(vitals -> overview.onVitals(term, vitals));

@@ -50,6 +50,7 @@ final class UpgradeCommand implements Runnable {
                         Optional.empty(),
                         abandoned,
                         List.of(),
+                        Optional.empty(),
                         Optional.of(untried),
                         Optional.of(sameFields)));
         new LocalCluster(directory).upgrade(choice, output.remarks()::println);

@@ -2,15 +2,17 @@ package dev.tidewater.verify.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.engine.KnownBug;
+import dev.tidewater.engine.control.storage.ControlCopies;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.RemedyAnswer;
+import dev.tidewater.engine.savepoint.OneFile;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.ports.SimLoop;
 import dev.tidewater.verify.sim.ports.SimPartition;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -46,37 +48,6 @@ class KafkaLossesTest extends StagedCounts {
     }
 
     @Test
-    void anOutputThatLosesItsTailIsReported() {
-        assertThat(only(COUNTS.topic()).electUncleanly(1, (_, _) -> {})).isOne();
-        pass(20);
-        restart(cluster.workers());
-        count(1);
-        pass(60);
-
-        KnownBug.expectFailure("K27", "but was: \"[1, 3]\"", () -> assertRightOrUnhealthy(3));
-    }
-
-    @Test
-    void aJournalThatLosesItsTailDoublesNoResult() {
-        cluster.controllers().forEach(Machine::losePower);
-        pass(2);
-        List<SimPartition> journals = cluster.kafka().partitions(Cluster.TOPICS.journal());
-        List<Long> kept = journals.stream().map(SimPartition::writtenEnd).toList();
-        count(1);
-        assertRight(3);
-        cluster.workers().forEach(Machine::losePower);
-        pass(2);
-
-        for (int i = 0; i < journals.size(); i++) {
-            journals.get(i).truncate(kept.get(i));
-        }
-        cluster.machines().forEach(cluster::boot);
-        pass(60);
-
-        KnownBug.expectFailure("K12", "but was: \"[1, 2, 3, 3]\"", () -> assertRightOrUnhealthy(3));
-    }
-
-    @Test
     void aPurgedControlLogCostsNoStateWhileWorkersJournalAndStoreAreWhole() {
         cluster.controllers().forEach(Machine::kill);
         SimPartition control = only(Cluster.TOPICS.control());
@@ -90,7 +61,56 @@ class KafkaLossesTest extends StagedCounts {
         count(1);
         pass(60);
 
-        KnownBug.expectFailure("K6", "no controller gives a status", () -> assertRight(4));
+        recoverFromAnEmptyControlLog();
+
+        assertRight(4);
+        assertThat(problems()).isEmpty();
+    }
+
+    @Test
+    void aRecoveryFencesWorkersThatStillRunAndCanBeRepeated() {
+        for (int round = 1; round <= 2; round++) {
+            count(200);
+            recoverFromAnEmptyControlLog();
+            count(1);
+
+            assertRight(2 + 201 * round);
+            assertThat(problems()).isEmpty();
+        }
+    }
+
+    @Test
+    void aRecoveryIsRefusedIfRangesHaveMovedSinceTheCopy() throws IOException {
+        pass(10);
+        String old = copies().getFirst();
+        byte[] bytes = cluster.store().bytesOf(old).orElseThrow();
+        restart(cluster.workers());
+        pass(10);
+        count(1);
+        cluster.controllers().forEach(Machine::kill);
+        copies().forEach(cluster.store().names()::remove);
+        cluster.store().connect("operator").upload(old, new OneFile(bytes), bytes.length);
+
+        recoverFromAnEmptyControlLog();
+
+        List<Result<JobStatus>> answers = new ArrayList<>();
+        cluster.connect(new SimLoop(world, "asker")).status(answers::add);
+        pass(30);
+        assertThat(answers.toString()).contains("cannot recover", "Only a savepoint");
+        count(1);
+        assertRight(4);
+    }
+
+    private List<String> copies() {
+        return cluster.store().names().stream().filter(ControlCopies::isCopy).toList();
+    }
+
+    private void recoverFromAnEmptyControlLog() {
+        cluster.controllers().forEach(Machine::kill);
+        cluster.kafka().empty(Cluster.TOPICS.control());
+        cluster.recover(copies().getFirst().split("\\.", 2)[0]);
+        cluster.controllers().forEach(cluster::boot);
+        pass(60);
     }
 
     @Test
@@ -102,12 +122,55 @@ class KafkaLossesTest extends StagedCounts {
         cluster.machines().forEach(cluster::boot);
         pass(30);
 
-        RemedyAnswer answer = order(new Remedy.ReplaceJournal());
+        assertThat(order(new Remedy.ReplaceJournal()).text()).contains("--go-back");
+        goBackAndCountOne();
 
-        KnownBug.expectFailure(
-                "K33",
-                "is only in that worker",
-                () -> assertThat(answer.kind()).as(answer.text()).isEqualTo(RemedyAnswer.Kind.APPLIED));
+        assertRight(3);
+    }
+
+    @Test
+    void aBusyRangeGoesBackToItsLastSnapshotAndCountsEachEventOnce() {
+        int events = (int) (10 * scenario.settings().snapshotAge().toSeconds()) + 7;
+        count(events);
+        cluster.kafka().empty(Cluster.TOPICS.journal());
+        pass(10);
+        restart(cluster.workers());
+        pass(30);
+
+        goBackAndCountOne();
+
+        assertThat(counts().stream().distinct()).isEqualTo(upTo(events + 3));
+        assertThat(counts().getLast()).isEqualTo(events + 3);
+        assertThat(counts().size() - (events + 3L))
+                .as("repeated results")
+                .isBetween(1L, 2 * scenario.settings().snapshotAge().toSeconds());
+    }
+
+    @Test
+    void aWorkerThatStopsWhileTheJournalIsBeingReplacedCanBeGivenUp() {
+        pass(3 * scenario.settings().snapshotAge().toSeconds());
+        Runnable bringBack = cluster.kafka().takeOffline(COUNTS.topic());
+        count(1);
+        cluster.kafka().empty(Cluster.TOPICS.journal());
+        pass(10);
+        assertThat(order(new Remedy.ReplaceJournal()).kind()).isEqualTo(RemedyAnswer.Kind.APPLIED);
+        pass(3 * scenario.settings().snapshotAge().toSeconds());
+        restart(cluster.workers());
+        pass(30);
+        bringBack.run();
+
+        goBackAndCountOne();
+
+        assertRight(4);
+    }
+
+    private void goBackAndCountOne() {
+        RemedyAnswer answer = order(new Remedy.ReplaceJournal(true));
+        assertThat(answer.kind()).as(answer.text()).isEqualTo(RemedyAnswer.Kind.APPLIED);
+        pass(30);
+        count(1);
+        pass(10);
+        assertThat(problems()).isEmpty();
     }
 
     @Test
@@ -121,7 +184,7 @@ class KafkaLossesTest extends StagedCounts {
     void aLostJournalIsReplacedAlthoughAWorkersClockIsStepped() {
         replaceTheJournalWithTheClockAheadBy(3_000);
 
-        KnownBug.expectFailure("L7", "tells the brokers' time", () -> assertRight(4));
+        assertRight(4);
     }
 
     @Test

@@ -88,6 +88,8 @@ public final class Assignments {
                     ControlEvent.InstanceChosen _,
                     ControlEvent.JournalChosen _,
                     ControlEvent.Adopted _,
+                    ControlEvent.OfTails _,
+                    ControlEvent.FallbackMoved _,
                     ControlEvent.Advanced _,
                     ControlEvent.Concluded _,
                     ControlEvent.Restated _ -> {}

@@ -32,6 +32,7 @@ public final class Remedies {
     private final InputResetter resetter;
     private final InputWatch inputWatch;
     private final StoreAcceptor storeAcceptor;
+    private final LostTails lostTails;
     private final JournalReplacer journalReplacer;
 
     public Remedies(
@@ -42,9 +43,11 @@ public final class Remedies {
             StuckWorkers stuck,
             HungCalls hungCalls,
             StoreAcceptor storeAcceptor,
+            LostTails lostTails,
             JournalReplacer journalReplacer) {
         this.journalReplacer = journalReplacer;
         this.storeAcceptor = storeAcceptor;
+        this.lostTails = lostTails;
         this.hungCalls = hungCalls;
         this.context = context;
         this.state = context.state();
@@ -87,8 +90,9 @@ public final class Remedies {
         switch (request.remedy()) {
             case Remedy.SkipRecord skip -> then.accept(skipper.assess(skip));
             case Remedy.RetryRecord retry -> then.accept(hungCalls.assess(retry));
+            case Remedy.AcceptLoss _ -> then.accept(lostTails.assess());
             case Remedy.AcceptStore _ -> storeAcceptor.assess(request.confirmed(), then);
-            case Remedy.ReplaceJournal _ -> then.accept(journalReplacer.assess());
+            case Remedy.ReplaceJournal replace -> then.accept(journalReplacer.assess(replace));
             case Remedy.ResumeOutput resume -> resumer.assess(resume, then);
             case Remedy.AdoptPartitions adopt -> then.accept(adopter.assess(adopt));
             case Remedy.ResetInput reset -> resetter.assess(reset, then);
@@ -100,8 +104,9 @@ public final class Remedies {
         return switch (applied.remedy()) {
             case Remedy.SkipRecord skip -> skipper.isSpent(applied.nonce(), skip);
             case Remedy.RetryRecord _ -> true;
+            case Remedy.AcceptLoss _ -> true;
             case Remedy.AcceptStore _ -> true;
-            case Remedy.ReplaceJournal _ -> journalReplacer.completeIfReady();
+            case Remedy.ReplaceJournal _ -> journalReplacer.isSuperseded(applied) || journalReplacer.completeIfReady();
             case Remedy.ResumeOutput _ -> true;
             case Remedy.AdoptPartitions _ -> true;
             case Remedy.ResetInput _ -> true;
