@@ -104,36 +104,54 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [A5](bug-A5-batch-over-64-mib.md). One record of 2 KB stopped a partition, and no remedy got past it
 - [F2](bug-F2-backlog-fence-loop.md). A backlog of small zstd batches had a healthy worker fenced again and again
 - [C6](bug-C6-another-jobs-controller.md). A node took another job's controller for its own
+- [E3](bug-E3-idle-while-followers-stall.md). A partition whose followers had stalled passed for idle
 - [K14](bug-K14-compacted-input.md). Compaction of an input dropped acknowledged events
 - [F10](bug-F10-long-request-timeout.md). A node did not start if `request.timeout.ms` was above 8 s
 - [K34](bug-K34-expiry-between-stages.md). Records between stages expired after a week, read or not
+- [K30](bug-K30-strangers-record-between-stages.md). A stranger's record was taken as the job's own
 - [K28](bug-K28-growth-known-to-one-broker.md). A watermark could pass the first records of a new partition that only one broker had
 - [F4](bug-F4-release-behind-output.md). A rescale fenced every healthy worker that had a record waiting for an offline output
+- [K12](bug-K12-lost-journal-tail.md). The lost tail of a dead worker's journal doubled results
+- [K27](bug-K27-lost-output-tail.md). An output that lost its tail lost results in silence
 - [A13](bug-A13-upsert-order.md). An upsert topic could end on an old value, depending on where the commits fell
+- [F7](bug-F7-healthy-while-an-output-hangs.md). A partition gives no results while the job is called healthy
+- [L3](bug-L3-producer-state-older-than-a-day.md). After two days' stop, an output blocks although the broker remembers its producer
+- [K21](bug-K21-grown-output.md). After an output gains partitions, keys go to the wrong one
+- [K24](bug-K24-skipped-record-comes-late.md). A record that an operator skipped can still appear, out of order
+- [K26](bug-K26-compacted-output-and-short-expiry.md). A compacted output repeats batches if the brokers forget producers in under a day
 - [L10](bug-L10-append-by-name.md). On Kafka 3.9, a fenced worker that slept through `replace-journal` repeated a commit's outputs
 - [A9](bug-A9-sides-of-a-join.md). An upgrade that wrote a join from its other side was accepted, and read stored orders as payments
 - [A16](bug-A16-abandoned-state-comes-back.md). Abandoned state came back, as timers in the job's own function and as old values
 - [C10](bug-C10-worker-that-missed-an-upgrade.md). A worker that had missed an upgrade was admitted beside code whose records it could not read
 - [V9](bug-V9-answers-and-encodings.md). A call that was run again got the answer that it had changed, and Avro and Protobuf broke the rules for codecs
+- [K39](bug-K39-join-before-its-table.md). A join did not wait for its table
+- [K29](bug-K29-a-brokers-wrong-clock.md). One broker's wrong clock can let a batch in twice
 - [A4](bug-A4-many-records-of-one-instant.md). Many records of one key and timestamp blocked a join or inTimeOrder for good
 - [A6](bug-A6-shared-state-name.md). A function and an aggregate shared their state if it had the same name
 - [A14](bug-A14-skipped-sliding-window.md). Skipping the timer of one sliding window lost the windows after it
 - [K38](bug-K38-timer-skip-never-spent.md). A skip of a timer was never spent, and then skipped another
 - [K40](bug-K40-reads-show-expired-state.md). A read by key showed state that had expired
 - [S8](bug-S8-list-walk-misses-additions.md). A walk over a list missed what was added once the list had been emptied
+- [K5](bug-K5-damage-in-the-store-goes-unseen.md). Damage in the store went unseen, and a restart destroyed the last good copy
 - [R4](bug-R4-latest-differs-between-shards.md). A shard of `import --start latest` that runs later skips events
 - [R5](bug-R5-partial-import-called-complete.md). An import that lacks part of its input is called complete
 - [K13](bug-K13-empty-start-on-a-new-kafka.md). On a Kafka that was made again, the job starts empty beside its own files
 - [C11](bug-C11-refused-up.md). After a refused `up --from-savepoint`, a local cluster could never be started again
 - [C8](bug-C8-lost-claim.md). After `accept-store`, the savepoint that a job still read was shown as unused
 - [N12](bug-N12-worker-directory.md). A worker deleted a store that was at `DIR/runs`, and everything under `DIR/warm-up`
+- [K32](bug-K32-savepoint-objects-deleted-unseen.md). A savepoint's objects could be deleted with no warning
 - [C9](bug-C9-early-deletion.md). A job that was restored on other partitions could not start once its unused savepoint was deleted
 - [K31](bug-K31-savepoint-with-no-topic-id.md). A savepoint with no topic id is restored on any topic of that name
+- [R6](bug-R6-late-deletion-hits-the-next-import.md). A late request of a deletion destroyed the next import of that id
 - [R7](bug-R7-edited-meter-loses-a-slot.md). Editing a meter of 0.1 in an export drops its newest slot
 - [C15](bug-C15-misspelt-state.md). An import took a misspelt state name if the value was given as bytes
+- [K6](bug-K6-purged-control-log.md). A purged control log cost all state since the last savepoint
+- [K33](bug-K33-lost-journal-and-a-stopped-worker.md). A lost journal cost all state since the last savepoint if any worker had stopped
 - [N4](bug-N4-numeric-keys.md). `get` of one numeric key said that it had no state, or showed another key's
 - [V7](bug-V7-keys-as-written.md). A read by name missed a key that its producer wrote in another way than its codec
+- [K16](bug-K16-record-that-exhausts-the-heap.md). One record that exhausts the heap kills every worker, and nothing names it
 - [A8](bug-A8-forced-skip-reads-time.md). With event time, `skip-record --force` did not skip a record that kills workers
+- [K17](bug-K17-view-that-hangs.md). A view that hangs lets a reader kill one worker with each read
 - [V4](bug-V4-handlers-that-hang.md). 32 handlers that hung stopped all of a worker's services, reads and metrics
 - [V1](bug-V1-answers-behind-a-slow-request.md). One slow request ran every worker out of memory
 - [K41](bug-K41-spares-repeat-effects.md). Spares ran a job's code on real records, with all its own effects
@@ -141,19 +159,45 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [L4](bug-L4-blocked-range-fills-heap.md). One blocked range made its worker run out of memory
 - [S1](bug-S1-unsaved-spans.md). Restarts while the store took no uploads left a range that no worker could load
 - [S4](bug-S4-hot-key-fold.md). One hot key with a map ran its worker out of memory in a snapshot
+- [F5](bug-F5-leader-that-cannot-reach-workers.md). A leader that hears the workers but cannot reach them fences them all
+- [F8](bug-F8-work-for-a-worker-that-is-cut-off.md). A worker that cannot reach Kafka or the store is given work
+- [N6](bug-N6-workers-with-different-parameters.md). Workers of one local cluster get different parameters
+- [N13](bug-N13-seven-small-faults-of-the-node.md). Seven small faults of commands, tokens and settings
+- [N10](bug-N10-other-users-of-the-machine.md). `--secrets` does not keep out other users of the machine
+- [N8](bug-N8-ready-holds-up-the-liveness-probe.md). Callers with no token can make a worker with slow calls fail its liveness probe
 - [D1](bug-D1-log-deleted-by-hand.md). A broker whose log had been deleted by hand led it, and the others erased theirs
 - [D2](bug-D2-two-old-disks-of-five.md). Two old disks among five voters erased what the quorum had committed
 - [D3](bug-D3-torn-earlier-segment.md). A log with a torn segment before its last was taken to be whole
 - [D4](bug-D4-give-up-left-in-a-script.md). A `--give-up` that was left in a script gave up a broker that had come back
+- [E2](bug-E2-trial-that-never-ends.md). A slow worker with new code could not join a busy job
+- [G1](bug-G1-trim-of-a-replaced-journal.md). A leader that woke from a freeze could trim a replaced journal
 - [O2](bug-O2-many-carried-backlogs.md). Many fenced terms that had carried their backlogs could still fill a controller's memory
+- [P1](bug-P1-fresh-copy-of-the-store.md). A fresh copy of the store passed for it under a running worker, or on a new leader
+- [Q1](bug-Q1-copy-of-a-compacted-input.md). `savepoint copy-unread` copied what compaction had left, and said nothing
+- [Q2](bug-Q2-unfinished-copy-waived.md). `--skip-lost-input` also let a job start on an unfinished copy
+- [Q3](bug-Q3-middle-of-an-export.md). An import of only the middle of an export was called complete
 - [U2](bug-U2-changes-that-descriptions-missed.md). An upgrade could still lose or misread values through a oneof, a Protobuf enum or a JSON set
 - [U3](bug-U3-field-returns-by-another-path.md). A field that was given up could come back where its type was used a second time
+- [Z1](bug-Z1-stranger-copies-a-log.md). A stranger could copy logs from brokers, or give them forged ones
+- [Z2](bug-Z2-log-deleted-after-a-clean-stop.md). A log that was deleted after a clean stop could be elected while it caught up
+- [Z3](bug-Z3-handler-consumes-its-request.md). A service whose handler consumed its request was asked twice, and the second answer counted
+- [Z4](bug-Z4-timers-of-a-namesake.md). A removed operator's timers still fired if any state was named after it
+- [Z5](bug-Z5-json-names-that-hash-alike.md). `JsonCodec` and the metering job rejected sound records because of the names in other records
+- [Z7](bug-Z7-shards-with-other-lines.md). Shards that were given different files about the same keys made a complete savepoint
+- [Z9](bug-Z9-protobuf-list-becomes-a-map.md). An upgrade could turn a repeated Protobuf field into a map, which drops repeats
 - [L8](bug-L8-first-address-only.md). A node tried only the first address of a broker's name
 - [R9](bug-R9-topic-slow-to-show.md). A controller exited, and said to create a topic that it had just created
+- [F9](bug-F9-joining-while-an-output-is-offline.md). While any partition of any output is offline, a worker that joins processes nothing
+- [L7](bug-L7-clock-step-while-the-journal-is-lost.md). If a worker's clock was stepped while the journal was lost, `replace-journal` never ended
+- [R2](bug-R2-marks-grow-with-the-square.md). Marks alone keep a worker with many partitions from doing its work
+- [R3](bug-R3-unreadable-commit-of-marks.md). A round of marks can make a commit that no controller can read
 - [A7](bug-A7-json-that-cannot-be-read.md). `JsonCodec` committed state that it could not read, which blocked the range and every upgrade
 - [V8](bug-V8-field-of-a-set-element.md). An upgrade that removed a field of a record in a set was accepted, and then a range blocked
 - [A12](bug-A12-timer-before-watermark.md). A processing-time timer before a window blocked the job at its start
 - [R8](bug-R8-cut-read.md). A read from S3 that was cut short was never tried again
+- [K44](bug-K44-store-slower-than-the-timeouts.md). A store that was always slower than the fixed timeouts stopped the job for good
+- [K20](bug-K20-deleted-state-keeps-its-space.md). Deleted state kept its space and its bytes
+- [K49](bug-K49-files-of-a-dead-repartitioning.md). A controller that died while it repartitioned a savepoint left files for ever
 - [S6](bug-S6-view-of-a-huge-key.md). One read kept all that its view scanned in memory
 - [V5](bug-V5-timed-out-request-still-open.md). A request that timed out freed its place although it was still open
 - [K18](bug-K18-parked-inside-synchronized.md). A busy worker hung if a call was parked inside `synchronized`
@@ -161,78 +205,54 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [S7](bug-S7-copies-side-by-side.md). Calls of several ranges held their copies of large maps at once
 - [S5](bug-S5-long-map-keys.md). Long map keys filled the heap, unseen by the cache's budget
 - [S10](bug-S10-values-over-a-mebibyte.md). Values of a little over 1 MiB ran a worker out of memory after a failover
+- [K43](bug-K43-sick-worker-keeps-its-ranges.md). A sick worker keeps its ranges
+- [K19](bug-K19-active-worker-with-no-ranges.md). A worker is left active with no ranges
+- [C12](bug-C12-unequal-failure-timeouts.md). Workers with a longer `failure-timeout` than the controller's are fenced for ever
+- [N9](bug-N9-dns-rebinding-with-insecure.md). With `--insecure`, a web page can read keys and rescale
+- [N11](bug-N11-local-kafka-admits-any-certificate.md). The Kafka of `up --secrets` admits any certificate of the authority
+- [K48](bug-K48-clock-outside-the-certificate.md). A node whose clock is outside its certificate's dates exits
+- [C13](bug-C13-clock-jump-stops-the-schedule.md). A forward jump of the leader's clock turns the schedule off
+- [C14](bug-C14-no-load-after-reset-input.md). After `reset-input` on a re-created topic, the load policy sees no load
+- [E1](bug-E1-no-collection-while-a-savepoint-waits.md). Nothing was collected while a savepoint waited for its cut
+- [I1](bug-I1-many-sources.md). A worker that came back after many failures could take from a dozen others
 - [M1](bug-M1-fifth-large-batch.md). More than four partitions with very large batches took quadratic time
+- [O1](bug-O1-expiry-that-cannot-be-read.md). A very short producer expiry that the job may not read leaves its outputs unguarded
+- [Q4](bug-Q4-spans-of-a-joined-range.md). A joined range held the spans of all its parts in memory at once
 - [T1](bug-T1-abandoned-cut-stays-paused.md). A deposed controller left a savepoint's pause standing
 - [U1](bug-U1-sound-keys-refused.md). The trial of keys refused a sound job for good, even from its own savepoint
 - [U5](bug-U5-wrong-controller-ready-at-first.md). A controller with other code said that it was ready until it had read the control log
+- [W1](bug-W1-readers-key-reaches-the-codec.md). A reader's key can make a trusting codec exhaust a node's heap
+- [Y1](bug-Y1-assignments-pile-up.md). Assignments piled up in the leader while the control log took no writes
+- [Z6](bug-Z6-fifth-partition-starves.md). Four partitions with very large batches could keep a fifth waiting for ever
+- [Z8](bug-Z8-idle-buffers-of-large-values.md). Values of 4 MB in several ranges ran a worker out of memory after a failover
 - [F11](bug-F11-no-verdict-without-a-savepoint.md). `tidewater chaos --job shop` gave no verdict if no savepoint was completed
 - [F12](bug-F12-no-verdict-after-expired-output.md). `tidewater chaos` could end in `expired-output` with no verdict
 - [K59](bug-K59-milder-quota.md). The `quota` fault had been made milder
+- [K61](bug-K61-lost-objects-on-fresh-workers.md). `lost-objects` tested only workers that had just restarted
+- [K64](bug-K64-model-of-outputs-is-behind.md). The model of outputs lacks the publisher's shortcut
 - [K66](bug-K66-changed-tests-with-no-second-reader.md). Changes to fault tests had had no second reader
 
 **Open**
 - [A2](bug-A2-rejected-record-moves-watermark.md). A record that was rejected still moved the watermark
 - [K10](bug-K10-event-from-the-future.md). One event from the future made its partition late for good
 - [K3](bug-K3-clock-jump-expires-state.md). A worker's clock that jumped deleted state and fired timers
-- [K30](bug-K30-strangers-record-between-stages.md). A stranger's record is taken as the job's own
-- [K12](bug-K12-lost-journal-tail.md). The lost tail of a dead worker's journal doubles results
-- [K27](bug-K27-lost-output-tail.md). An output that loses its tail loses results
-- [F7](bug-F7-healthy-while-an-output-hangs.md). A partition gives no results while the job is called healthy
-- [L3](bug-L3-producer-state-older-than-a-day.md). After two days' stop, an output blocks although the broker remembers its producer
 - [L11](bug-L11-crash-and-retention.md). A crash, a long stop and retention block the job, and the remedy doubles records
-- [K21](bug-K21-grown-output.md). After an output gains partitions, keys go to the wrong one
-- [K24](bug-K24-skipped-record-comes-late.md). A record that an operator skipped can still appear, out of order
-- [K26](bug-K26-compacted-output-and-short-expiry.md). A compacted output repeats batches if the brokers forget producers in under a day
 - [K37](bug-K37-unchecked-state.md). An upgrade can misread state that is not declared, or whose format changed under the same name
-- [K39](bug-K39-join-before-its-table.md). A join does not wait for its table
-- [K29](bug-K29-a-brokers-wrong-clock.md). One broker's wrong clock can let a batch in twice
 - [A17](bug-A17-five-silent-mistakes.md). Five smaller ways to a wrong result with no error
-- [K5](bug-K5-damage-in-the-store-goes-unseen.md). Damage in the store goes unseen, and a restart destroys the last good copy
-- [K32](bug-K32-savepoint-objects-deleted-unseen.md). A savepoint's objects can be deleted with no warning
-- [R6](bug-R6-late-deletion-hits-the-next-import.md). A late request of a deletion destroys the next import of that id
-- [K6](bug-K6-purged-control-log.md). A purged control log costs all state since the last savepoint
-- [K33](bug-K33-lost-journal-and-a-stopped-worker.md). A lost journal costs all state since the last savepoint if any worker has stopped
-- [K16](bug-K16-record-that-exhausts-the-heap.md). One record that exhausts the heap kills every worker, and nothing names it
-- [K17](bug-K17-view-that-hangs.md). A view that hangs lets a reader kill one worker with each read
 - [V3](bug-V3-old-request-after-a-move.md). After a move or a pause, a key's old request can end after its later ones
-- [F5](bug-F5-leader-that-cannot-reach-workers.md). A leader that hears the workers but cannot reach them fences them all
-- [F8](bug-F8-work-for-a-worker-that-is-cut-off.md). A worker that cannot reach Kafka or the store is given work
-- [N6](bug-N6-workers-with-different-parameters.md). Workers of one local cluster get different parameters
-- [N13](bug-N13-seven-small-faults-of-the-node.md). Seven small faults of commands, tokens and settings
-- [N10](bug-N10-other-users-of-the-machine.md). `--secrets` does not keep out other users of the machine
-- [N8](bug-N8-ready-holds-up-the-liveness-probe.md). Callers with no token can make a worker with slow calls fail its liveness probe
 - [K23](bug-K23-wiped-topic-and-a-late-batch.md). A batch is repeated if its topic is wiped while a copy is on its way
-- [P1](bug-P1-fresh-copy-of-the-store.md). A fresh copy of the store still passes for it under a running worker, or on a new leader
 - [U4](bug-U4-code-that-described-no-fields.md). An upgrade is not checked against code that described no fields
 - [K51](bug-K51-kafka-3-9-and-lost-disks.md). On Kafka 3.9 an emptied voter cannot join, and a lone copy's lost tail cannot be seen
-- [F9](bug-F9-joining-while-an-output-is-offline.md). While any partition of any output is offline, a worker that joins processes nothing
 - [L5](bug-L5-outage-of-an-emptied-output.md). A broker's outage blocks an output that retention has emptied
-- [L7](bug-L7-clock-step-while-the-journal-is-lost.md). If a worker's clock is stepped while the journal is lost, `replace-journal` never ends
-- [R2](bug-R2-marks-grow-with-the-square.md). Marks alone keep a worker with many partitions from doing its work
-- [R3](bug-R3-unreadable-commit-of-marks.md). A round of marks can make a commit that no controller can read
 - [K36](bug-K36-one-way-upgrades.md). In a one-way upgrade, ranges wait if every new worker dies, and the upgrade cannot be undone
-- [K44](bug-K44-store-slower-than-the-timeouts.md). A store that is always slower than the fixed timeouts stops the job for good
-- [K20](bug-K20-deleted-state-keeps-its-space.md). Deleted state keeps its space and its bytes
-- [K49](bug-K49-files-of-a-dead-repartitioning.md). A controller that dies while it repartitions a savepoint leaves files for ever
 - [K42](bug-K42-hang-on-old-state.md). A call that hangs only on old state blocks a sound record
 - [K65](bug-K65-seed-10611728.md). The simulator's seed 10611728 does not catch up within its minute
 - [K46](bug-K46-latency-not-shown-at-size.md). The promise of 500 ms was missed in recorded runs, and never tried at 2 TB
-- [K43](bug-K43-sick-worker-keeps-its-ranges.md). A sick worker keeps its ranges
-- [K19](bug-K19-active-worker-with-no-ranges.md). A worker is left active with no ranges
-- [C12](bug-C12-unequal-failure-timeouts.md). Workers with a longer `failure-timeout` than the controller's are fenced for ever
-- [N9](bug-N9-dns-rebinding-with-insecure.md). With `--insecure`, a web page can read keys and rescale
-- [N11](bug-N11-local-kafka-admits-any-certificate.md). The Kafka of `up --secrets` admits any certificate of the authority
 - [K47](bug-K47-stolen-keys-and-handshake-floods.md). A stolen key cannot be revoked, and handshakes share a thread with heartbeats
-- [K48](bug-K48-clock-outside-the-certificate.md). A node whose clock is outside its certificate's dates exits
 - [K22](bug-K22-five-defects-for-a-new-user.md). Five defects that a new user meets
-- [C13](bug-C13-clock-jump-stops-the-schedule.md). A forward jump of the leader's clock turns the schedule off
-- [C14](bug-C14-no-load-after-reset-input.md). After `reset-input` on a re-created topic, the load policy sees no load
-- [O1](bug-O1-expiry-that-cannot-be-read.md). A very short producer expiry that the job may not read leaves its outputs unguarded
-- [W1](bug-W1-readers-key-reaches-the-codec.md). A reader's key can make a trusting codec exhaust a node's heap
+- [Z10](bug-Z10-zstd-windows-outside-the-heap.md). Very large zstd batches can take over 500 MB outside a worker's heap
 - [K60](bug-K60-deposed-broker-never-caught-its-bug.md). `deposed-broker` was made milder, and has never caught the bug that it is for
-- [K61](bug-K61-lost-objects-on-fresh-workers.md). `lost-objects` tests only workers that have just restarted
 - [K62](bug-K62-slow-follower-check-nearly-empty.md). The `slow-follower` check could be nearly empty
 - [K63](bug-K63-unexplained-failed-runs.md). Failed fault runs that have no explanation
-- [K64](bug-K64-model-of-outputs-is-behind.md). The model of outputs lacks the publisher's shortcut
 - [K67](bug-K67-checkers-that-excuse-too-much.md). Checkers that excuse more than the fault explains
 - [K68](bug-K68-faults-that-no-test-has.md). Faults and set-ups that no test has
