@@ -104,11 +104,21 @@ final class LiteFields {
         }
         Map<String, Type> members = new LinkedHashMap<>();
         for (Map.Entry<Integer, String> field : names.entrySet()) {
-            members.put(
-                    field.getKey() + "=" + field.getValue(),
-                    typeOf(getterOf(message, field.getValue()), field.getKey()));
+            Type type = typeOf(getterOf(message, field.getValue()), field.getKey());
+            members.put(field.getKey() + "=" + field.getValue() + markOf(type), type);
         }
         return new Shape<>("message", members);
+    }
+
+    /** As {@link ProtobufFields} marks a repeated message. */
+    private static String markOf(Type type) {
+        if (!(type instanceof Repeated repeated)) {
+            return "";
+        }
+        if (repeated.element() instanceof Generated generated) {
+            return generated.type().isEnum() ? "" : "=%list";
+        }
+        return repeated.element() instanceof Entry ? "=%map" : "";
     }
 
     private static Method getterOf(Class<?> message, String field) throws NoSuchMethodException {
