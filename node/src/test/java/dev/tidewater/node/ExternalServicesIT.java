@@ -172,7 +172,10 @@ class ExternalServicesIT {
             await().atMost(Run.PATIENCE)
                     .until(() -> savepoints.find(id).usedBy().isEmpty());
             inStore("delete", id).succeeds();
-            assertThat(s3.objects()).isNotEmpty().noneMatch(name -> name.contains(id));
+            assertThat(s3.objects())
+                    .hasSizeGreaterThan(1)
+                    .filteredOn(name -> name.contains(id))
+                    .containsExactly("deleted-savepoint." + id);
 
             heir.kill("w1");
             heir.wipe("workers");
