@@ -324,10 +324,10 @@ final class Trials {
         if (promote(first)) {
             note("broken", "PR66: a worker whose code renames a field was admitted");
             sleep(3000);
+            first.kill();
+            first.version = 1;
+            first = spare();
         }
-        first.kill();
-        first.version = 1;
-        first = spare();
 
         note("fault", "upgrade " + first + " to code that adds a field, and kill it (trial)");
         first.kill();
