@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.tidewater.adapters.kafka.FetchedRecords.Wanted;
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,6 +20,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.zip.CRC32C;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
@@ -25,12 +29,15 @@ import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.EndTransactionMarker;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.xerial.snappy.Snappy;
@@ -148,6 +155,27 @@ class FetchedRecordsTest {
     }
 
     @Test
+    void aPlaceThatComesFreeGoesToThePartitionThatHasWaitedLongest() {
+        SimpleRecord[] records = new SimpleRecord[100];
+        Arrays.fill(records, new SimpleRecord(1, new byte[1 << 20]));
+        PartitionData share = shareOf(batchOf(Compression.zstd().build(), records));
+
+        try (OpenBatches open = new OpenBatches(() -> 0)) {
+            for (int partition = 0; partition < 6; partition++) {
+                readDeep(partition, 98, share, open);
+            }
+            readDeep(0, 99, share, open);
+
+            // The first goes straight on to another such batch, and the sixth asks again before the fifth.
+            assertThat(readDeep(0, 10, share, open)).isInstanceOf(Result.Ok.class);
+            assertThat(readDeep(5, 98, share, open)).isInstanceOf(Result.Failed.class);
+
+            assertThat(records(readDeep(4, 98, share, open)).offsets()).containsExactly(98);
+            assertThat(records(readDeep(1, 99, share, open)).offsets()).containsExactly(99);
+        }
+    }
+
+    @Test
     void rangesThatStandStillInVeryLargeBatchesLoseTheirPlaces() {
         SimpleRecord[] records = new SimpleRecord[100];
         Arrays.fill(records, new SimpleRecord(1, new byte[1 << 20]));
@@ -162,6 +190,42 @@ class FetchedRecordsTest {
 
             assertThat(records(readDeep(4, 90, share, open)).offsets()).containsExactly(90);
         }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void openBatchesTakeLittleMemoryOutsideTheHeap() throws IOException {
+        SimpleRecord[] records = new SimpleRecord[140];
+        Arrays.fill(records, new SimpleRecord(1, new byte[1 << 20]));
+        PartitionData share =
+                shareOf(withLargestWindow(batchOf(Compression.zstd().build(), records)));
+        long whileOpen;
+        try (OpenBatches open = new OpenBatches(() -> 0)) {
+            for (int partition = 0; partition < 4; partition++) {
+                readDeep(partition, 135, share, open);
+            }
+            whileOpen = residentMebibytes();
+        }
+        long held = whileOpen - residentMebibytes();
+
+        // The C library need not give freed memory back, and then this run shows nothing.
+        KnownBug.allowFailure("Z10", "to be less than", () -> assertThat(held).isLessThan(256));
+    }
+
+    /** As level 22 would, which takes half a minute. The window's size follows the frame's magic number and flags. */
+    private static ByteBuffer withLargestWindow(ByteBuffer batch) {
+        batch.put(DefaultRecordBatch.RECORD_BATCH_OVERHEAD + 5, (byte) ((27 - 10) << 3));
+        CRC32C checksum = new CRC32C();
+        checksum.update(batch.duplicate().position(DefaultRecordBatch.CRC_OFFSET + Integer.BYTES));
+        return batch.putInt(DefaultRecordBatch.CRC_OFFSET, (int) checksum.getValue());
+    }
+
+    private static long residentMebibytes() throws IOException {
+        return Files.readAllLines(Path.of("/proc/self/status")).stream()
+                        .filter(line -> line.startsWith("VmRSS:"))
+                        .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
+                        .sum()
+                >> 10;
     }
 
     private static Result<Records> readDeep(int partition, long offset, PartitionData share, OpenBatches open) {

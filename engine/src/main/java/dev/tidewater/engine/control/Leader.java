@@ -65,6 +65,7 @@ final class Leader implements Exchange.Handler {
     private final StuckWorkers stuck;
     private final HungCalls hungCalls;
     private final Planning planning;
+    private final StoreAudit audit;
     private final Collector collector;
     private final Markers markers;
     private final Challenges challenges;
@@ -75,6 +76,7 @@ final class Leader implements Exchange.Handler {
     private final DurableReplies replies;
     private final SavepointTaker savepoints;
     private final Remedies remedies;
+    private final TableWaits tableWaits;
 
     private Leader(LeaderContext unguarded, JobId id, Scaling scaling, long generation) {
         this.id = id;
@@ -84,10 +86,10 @@ final class Leader implements Exchange.Handler {
         this.decisions = context.decisions();
         this.roster = new Roster(context);
         this.markers = new Markers(unguarded, guard, generation);
-        this.challenges = new Challenges(context, roster, generation);
+        this.challenges = new Challenges(context, roster, guard, generation);
         this.savepoints = new SavepointTaker(context, roster, guard);
-        StoreAudit audit = new StoreAudit(context, roster, guard, markers, savepoints::failIfItNeeds);
-        this.collector = new Collector(context, roster, audit);
+        this.audit = new StoreAudit(context, roster, guard, markers, savepoints::failIfItNeeds);
+        this.collector = new Collector(context, roster, audit, savepoints);
         this.admissions = new Admissions(context, challenges, collector::jobRoots);
         this.assignments = new Assignments(context, roster);
         this.detector = new FailureDetector(context, roster, admissions, this::fence);
@@ -106,6 +108,7 @@ final class Leader implements Exchange.Handler {
                 hungCalls,
                 new StoreAcceptor(guard, markers),
                 journalReplacer);
+        this.tableWaits = new TableWaits(context, roster);
         this.overview = new Overview(context, roster, admissions, closingTerms, stuck, planning);
         this.replies = new DurableReplies(context, overview);
         overview.alsoReport(savepoints::problems);
@@ -159,6 +162,7 @@ final class Leader implements Exchange.Handler {
             case Message.Heartbeat heartbeat -> onHeartbeat(heartbeat);
             case Message.Stuck report -> stuck.onReport(report);
             case Message.Busy(Term term, long nonce) -> memberOf(term, nonce).ifPresent(roster::onBusy);
+            case Message.Died report -> hungCalls.onDied(report);
             case Message.TimedOut report -> onTimedOut(report);
             case Message.Assignment _,
                     Message.Unchanged _,
@@ -218,6 +222,7 @@ final class Leader implements Exchange.Handler {
                 }
             }
             report.released().forEach(this::close);
+            audit.onCheck(report.store());
             report.vitals().ifPresent(vitals -> overview.onVitals(term, vitals));
             assignments.acknowledge(member.get(), heartbeat.version());
         }
@@ -301,9 +306,11 @@ final class Leader implements Exchange.Handler {
     private void tick() {
         assignments.tick();
         detector.tick();
+        challenges.tick();
         replies.tick();
         closingTerms.tick();
         remedies.tick();
+        tableWaits.tick();
         reconcile();
         context.ports().loop().schedule(context.settings().tickInterval(), this::tick);
     }

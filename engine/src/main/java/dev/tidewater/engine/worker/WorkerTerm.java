@@ -17,6 +17,7 @@ import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
+import dev.tidewater.engine.protocol.ScrubStatus;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Stance;
 import dev.tidewater.engine.protocol.StoreChallenge;
@@ -24,8 +25,11 @@ import dev.tidewater.engine.protocol.StoreMarker;
 import dev.tidewater.engine.protocol.TermFigures;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.run.Run;
+import dev.tidewater.engine.schema.Code;
 import dev.tidewater.engine.store.StoreGuard;
 import dev.tidewater.engine.time.JobClock;
+import dev.tidewater.engine.worker.call.CallTrace;
+import dev.tidewater.engine.worker.call.RequestLease;
 import dev.tidewater.engine.worker.call.RunningCall;
 import dev.tidewater.engine.worker.call.ServiceRequests;
 import dev.tidewater.engine.worker.call.Stages;
@@ -79,7 +83,9 @@ final class WorkerTerm implements Exchange.Handler {
     private final Cuts cuts;
     private final PartCopies partCopies;
     private final StoreGuard guard;
+    private final CallTrace trace;
     private final Repairs repairs;
+    private final Scrubber scrubber;
     private final JournalWaiver waiver;
     private final ControllerLink link;
     private final Reports reports;
@@ -97,6 +103,8 @@ final class WorkerTerm implements Exchange.Handler {
             Settings settings,
             Topics topics,
             Job job,
+            Code code,
+            CallTrace trace,
             Exchange exchange,
             List<Address> controllers,
             Message.Assignment first,
@@ -104,6 +112,8 @@ final class WorkerTerm implements Exchange.Handler {
             Runnable onGranted,
             Consumer<Ending> onEnded) {
         this.guard = guard;
+        this.trace = trace;
+        trace.beginTerm(first.layout().instance(), code.build());
         this.lifetime = new Lifetime(guard.ports());
         this.ports = lifetime.ports();
 
@@ -127,17 +137,25 @@ final class WorkerTerm implements Exchange.Handler {
                 committer::earliestMillis,
                 this::wake);
         JobClock clock = new JobClock(ports.loop(), ports.log()::nowMillis, () -> committer.counted() > 0);
-        Stages stages = new Stages(job, layout, ports.loop(), clock, draft::maxRecordBytes);
+        Stages stages = new Stages(job, code, layout, ports.loop(), clock, draft::maxRecordBytes);
         this.workshop = new Workshop(
                 facilities,
                 stages,
-                new ServiceRequests(ports.tasks(), ports.loop(), settings.callTimeout()),
+                new ServiceRequests(
+                        ports.tasks(),
+                        ports.loop(),
+                        settings.callTimeout(),
+                        new RequestLease(
+                                ports.loop(),
+                                settings.failureTimeout(),
+                                committer::unfencedNanos,
+                                committer::checkFence)),
                 pulse,
                 inputs,
                 draft,
                 committer,
                 new Skips(),
-                new RunningCall(stages),
+                new RunningCall(stages, trace),
                 this::wake,
                 link::reportSoon);
         this.snapshots = new Snapshots(facilities, ranges.values());
@@ -149,9 +167,13 @@ final class WorkerTerm implements Exchange.Handler {
         this.partCopies = new PartCopies(facilities);
         this.waiver = new JournalWaiver(committer, ranges.values());
         this.repairs = new Repairs(facilities, leftovers, committer::restatement);
+        this.scrubber = new Scrubber(
+                facilities,
+                committer::restatement,
+                () -> ranges.values().stream().anyMatch(range -> range.bytesToMove() > 0));
         this.marks = new Marks(workshop, job, layout, ranges.values(), cuts);
         this.reads = new Reads(workshop, ranges.values());
-        this.reports = new Reports(workshop, ranges.values(), snapshots, cuts, guard, stance);
+        this.reports = new Reports(workshop, ranges.values(), snapshots, cuts, guard, scrubber, stance);
     }
 
     /** @param leftovers the runs that earlier terms left on the disk */
@@ -161,6 +183,8 @@ final class WorkerTerm implements Exchange.Handler {
             Settings settings,
             Topics topics,
             Job job,
+            Code code,
+            CallTrace trace,
             Exchange exchange,
             List<Address> controllers,
             Message.Assignment first,
@@ -168,10 +192,23 @@ final class WorkerTerm implements Exchange.Handler {
             Runnable onGranted,
             Consumer<Ending> onEnded) {
         WorkerTerm term = new WorkerTerm(
-                guard, leftovers, settings, topics, job, exchange, controllers, first, stance, onGranted, onEnded);
+                guard,
+                leftovers,
+                settings,
+                topics,
+                job,
+                code,
+                trace,
+                exchange,
+                controllers,
+                first,
+                stance,
+                onGranted,
+                onEnded);
         exchange.handleWith(term);
         term.link.start();
         term.tick();
+        term.scrubber.start();
         term.onNotice(first);
         return term;
     }
@@ -189,8 +226,9 @@ final class WorkerTerm implements Exchange.Handler {
                     take(assignment);
                 }
             }
-            case Message.Handover(String instance, Checkpoint closing)
+            case Message.Handover(String instance, Checkpoint closing, Optional<Long> sinceFenceMillis)
             when instance.equals(instance()) -> {
+                workshop.services().fences().onNews(sinceFenceMillis);
                 handovers.put(closing.epoch(), closing);
                 if (handovers.size() > MOST_EARLY_HANDOVERS) {
                     handovers.pollFirstEntry();
@@ -204,8 +242,8 @@ final class WorkerTerm implements Exchange.Handler {
             when nonce == facilities.admission().nonce() -> guard.expect(marker);
             case Message.Challenge(long nonce, StoreChallenge challenge)
             when nonce == facilities.admission().nonce() -> guard.expect(challenge);
-            case Message.LostRuns(long nonce, List<Run> runs)
-            when nonce == facilities.admission().nonce() -> repairs.onLost(runs);
+            case Message.LostRuns(long nonce, List<Run> runs, Optional<ScrubStatus> scrub)
+            when nonce == facilities.admission().nonce() -> repairs.onLost(runs, scrub.orElse(ScrubStatus.CLEAN));
             case Message.DetachSavepoint(long nonce)
             when nonce == facilities.admission().nonce() -> facilities.shelf().detachSavepoint();
             case Message.Handover _,
@@ -217,6 +255,7 @@ final class WorkerTerm implements Exchange.Handler {
                     Message.Join _,
                     Message.Heartbeat _,
                     Message.Stuck _,
+                    Message.Died _,
                     Message.Busy _,
                     Message.TimedOut _,
                     Message.Trial _,
@@ -251,6 +290,11 @@ final class WorkerTerm implements Exchange.Handler {
         return !ranges.isEmpty();
     }
 
+    /** @see Committer#quit */
+    void quit(Runnable onPublished) {
+        workshop.committer().quit(onPublished);
+    }
+
     long controllerHeardNanos() {
         return link.heardNanos();
     }
@@ -269,9 +313,11 @@ final class WorkerTerm implements Exchange.Handler {
             return;
         }
         workshop.skips().update(assignment.remedies(), assignment.hungCalls());
+        workshop.services().fences().onNews(assignment.sinceFenceMillis());
         waiver.update(assignment);
         cuts.update(assignment);
         workshop.inputs().update(assignment.layout());
+        workshop.committer().onLayout(assignment.layout());
         Set<Epoch> granted = assignment.grants().stream().map(Grant::epoch).collect(Collectors.toSet());
         for (Epoch epoch : List.copyOf(ranges.keySet())) {
             if (!granted.contains(epoch)) {
@@ -285,6 +331,7 @@ final class WorkerTerm implements Exchange.Handler {
         }
         if (!granted.isEmpty()) {
             newestEpoch = Optional.of(ranges.lastKey());
+            trace.onGranted(ranges.lastKey());
             onGranted.run();
         }
         cuts.onLeader(assignment.controller());

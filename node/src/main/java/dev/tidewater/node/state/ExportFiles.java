@@ -8,6 +8,7 @@ import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.StoredExpiry;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.ValueSpec;
+import dev.tidewater.engine.time.TimerHold;
 import dev.tidewater.node.importing.Cell;
 import dev.tidewater.node.importing.Import;
 import dev.tidewater.node.importing.Lanes;
@@ -54,6 +55,9 @@ public final class ExportFiles implements Import.Source {
     private final Queue<Long> announcedCells = new ConcurrentLinkedQueue<>();
     private @Nullable ExportedRanges ranges;
 
+    /** Whether some cell has the offset that an export gives each. An import has no other use for it. */
+    private volatile boolean exported;
+
     public ExportFiles(List<Path> files) {
         this(files, Set.of());
     }
@@ -94,6 +98,12 @@ public final class ExportFiles implements Import.Source {
         if (unendedExports.get() < 0) {
             throw new ProblemException(
                     files.getFirst() + ": an export ends but has no \"savepoint\" line, so a file is missing");
+        }
+        if (exported && announcedCells.isEmpty()) {
+            throw new ProblemException(
+                    files.getFirst()
+                            + ": these lines are an export's, but its \"savepoint\" and \"end\" lines are not among them, so files are missing."
+                            + " To import only some cells on purpose, keep those two lines and correct \"cells\", or remove \"offset\" from every cell");
         }
         long announced = announcedCells.stream().mapToLong(Long::longValue).sum();
         if (!announcedCells.isEmpty() && announced != cells.sum()) {
@@ -150,6 +160,7 @@ public final class ExportFiles implements Import.Source {
             for (; end < length && chunk[end] != '\n'; end++) {
                 blank &= chunk[end] == ' ' || chunk[end] == '\r';
             }
+            into.noteGiven(chunk, start, blank ? 0 : end - start);
             try {
                 Optional<Placed> found = blank
                         ? Optional.empty()
@@ -183,6 +194,9 @@ public final class ExportFiles implements Import.Source {
             }
             case "value", "entry", "timer" -> {
                 cells.increment();
+                if (!exported && line.fields().containsKey("offset")) {
+                    exported = true;
+                }
                 StageLayout stage = into.stage(line.text("stage"));
                 byte[] key = bytesOf(line, "key", stage.stage().keyCodec());
                 int partition = stage.partitionOf(key);
@@ -224,7 +238,11 @@ public final class ExportFiles implements Import.Source {
             return Optional.empty();
         }
         stage.requireCanFire(timer);
-        return Optional.of(Cell.of(key, timer, origin));
+        Cell cell = Cell.of(key, timer, origin);
+        return Optional.of(
+                domain == Timer.Domain.PROCESSING_TIME && line.fields().containsKey("held_from")
+                        ? cell.with(new TimerHold(line.number("held_from"), line.number("held_until")))
+                        : cell);
     }
 
     private Optional<Cell> readState(StageLayout stage, byte[] key, boolean isEntry, ExportLine line, long origin) {

@@ -40,6 +40,10 @@ public sealed interface ControlEvent {
     @Case(3)
     record OutputAdded(@Field(1) Layout.Topic topic) implements ControlEvent {}
 
+    /** An output has been found to have more partitions, or an operator has adopted them. */
+    @Case(40)
+    record OutputChanged(@Field(1) Layout.Topic topic) implements ControlEvent {}
+
     /** What is known about the topic that the stage with this number reads has changed. */
     @Case(30)
     record InputChanged(@Field(1) int stage, @Field(2) InputState state) implements ControlEvent {}
@@ -125,11 +129,21 @@ public sealed interface ControlEvent {
     record PartsSaved(@Field(1) List<Checkpoint> copies) implements OfSavepoint {}
 
     @Case(15)
-    record SaveEnded(@Field(1) Optional<String> failure) implements OfSavepoint {}
+    record SaveEnded(
+            @Field(1) Optional<String> failure,
+            @Field(value = 53, optional = true) boolean leavesTombstone) implements OfSavepoint {
+        public SaveEnded(Optional<String> failure) {
+            this(failure, true);
+        }
+    }
 
     /** The job is to stop at a savepoint, or has come a step further in that. The savepoint's failure undoes it, unless it is final. */
     @Case(70)
     record StopChanged(@Field(1) Stop stop) implements ControlEvent {}
+
+    /** The job does not exist yet, but runs are about to be uploaded for it. Whoever creates it takes this instance, and so collects them. */
+    @Case(53)
+    record InstanceChosen(@Field(1) String instance) implements ControlEvent {}
 
     /** Everything, so that the log before it can be trimmed. */
     @Case(16)
@@ -149,7 +163,8 @@ public sealed interface ControlEvent {
             @Field(15) Optional<StoreMarker> storeMarker,
             @Field(16) TopicId journalId,
             @Field(17) List<HungCall> hungCalls,
-            @Field(70) Optional<Stop> stop)
+            @Field(70) Optional<Stop> stop,
+            @Field(53) Optional<String> chosenInstance)
             implements ControlEvent {}
 
     /**

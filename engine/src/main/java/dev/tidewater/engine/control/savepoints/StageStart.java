@@ -3,7 +3,9 @@ package dev.tidewater.engine.control.savepoints;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.checkpoint.FutureRecord;
 import dev.tidewater.engine.checkpoint.ReadEnd;
+import dev.tidewater.engine.checkpoint.StateNote;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Range;
@@ -210,20 +212,21 @@ final class StageStart {
                 .map(part -> {
                     int partition = savepoint.placeOf(part).partition();
                     Checkpoint placed = new Checkpoint(
-                            part.epoch(),
-                            rangeOf(partition, part.range().slice()),
-                            part.offset(),
-                            part.watermark(),
-                            part.leads(),
-                            part.layers(),
-                            List.of());
+                                    part.epoch(),
+                                    rangeOf(partition, part.range().slice()),
+                                    part.offset(),
+                                    part.watermark(),
+                                    part.leads(),
+                                    part.layers(),
+                                    List.of())
+                            .noting(part.notes());
                     if (mode != Mode.RESUME) {
                         return placed.withOffsets(_ -> offsetOf(partition, 0));
                     }
                     Checkpoint resumed = lossIn(partition).isEmpty()
                             ? placed
                             : placed.withOffsets(offset -> nearestInLog(partition, offset));
-                    return resumed.withReadEnds(readEndsOf(partition));
+                    return resumed.withReadEnds(readEndsOf(partition)).stoppingBefore(futureRecordsOf(partition));
                 })
                 .toList();
     }
@@ -231,6 +234,8 @@ final class StageStart {
     /** A new partition's parts, over the runs that hold its keys. It is cut only where offsets or watermarks differ. */
     List<Checkpoint> newParts(int partition, List<Layer> layers) {
 
+        List<StateNote> notes =
+                savedParts().flatMap(part -> part.notes().stream()).distinct().toList();
         List<Checkpoint> parts = new ArrayList<>();
         int from = 0;
         for (int until : boundsOf(partition)) {
@@ -252,7 +257,9 @@ final class StageStart {
                                 List.of(),
                                 within,
                                 List.of())
-                        .withReadEnds(readEndsOf(partition)));
+                        .noting(notes)
+                        .withReadEnds(readEndsOf(partition))
+                        .stoppingBefore(futureRecordsOf(partition)));
                 from = until;
             }
         }
@@ -361,6 +368,13 @@ final class StageStart {
         boolean holds = mode == Mode.RESUME
                 && saved.furthest(partition) <= extentOf(partition).end();
         return holds ? saved.readEndsOf(partition).stream() : Stream.empty();
+    }
+
+    /** What one range has found goes for all of its partition. */
+    private Stream<FutureRecord> futureRecordsOf(int partition) {
+        return mode == Mode.RESUME && partition < saved.partitions()
+                ? savepoint.partsOf(number, partition).stream().flatMap(part -> part.futureRecords().stream())
+                : Stream.empty();
     }
 
     private long nearestInLog(int partition, long offset) {

@@ -7,6 +7,8 @@ import dev.tidewater.engine.port.Coroutine;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.Layout;
+import dev.tidewater.engine.schema.Code;
+import dev.tidewater.engine.schema.UndeclaredStates;
 import dev.tidewater.engine.state.StateAccess;
 import dev.tidewater.engine.time.BoundedLateness;
 import dev.tidewater.engine.time.Frontier;
@@ -21,6 +23,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -33,12 +36,13 @@ public final class Stages {
     private record Pool(Deque<JobCall<?, ?>> idle, Supplier<JobCall<?, ?>> factory) {}
 
     private final List<Pool> pools = new ArrayList<>();
+    private final List<UndeclaredStates> undeclared = new ArrayList<>();
     private final Job job;
     private final Layout layout;
     private final JobClock clock;
     private final List<JobCall<?, ?>> calls = new ArrayList<>();
 
-    public Stages(Job job, Layout layout, Loop loop, JobClock clock, IntUnaryOperator maxRecordBytes) {
+    public Stages(Job job, Code code, Layout layout, Loop loop, JobClock clock, IntUnaryOperator maxRecordBytes) {
         this.job = job;
         this.layout = layout;
         this.clock = clock;
@@ -48,6 +52,7 @@ public final class Stages {
                     + ", which are not those of the running job. Run the same job on every node");
         }
         for (Stage<?, ?> stage : job.stages()) {
+            undeclared.add(new UndeclaredStates(stage, code));
             StateAccess.Shared shared = new StateAccess.Shared();
             calls.add(new JobCall<>(job, stage, layout, clock, maxRecordBytes, shared, Coroutine::plain));
             pools.add(new Pool(
@@ -57,9 +62,16 @@ public final class Stages {
     }
 
     /** One for the caller alone, which can be parked. */
-    public JobCall<?, ?> borrow(int partition) {
+    public JobCall<?, ?> borrow(int partition, UndeclaredStates.OfRange ofRange) {
         Pool pool = pools.get(layout.stageOf(partition));
-        return pool.idle().isEmpty() ? pool.factory().get() : pool.idle().removeLast();
+        JobCall<?, ?> call =
+                pool.idle().isEmpty() ? pool.factory().get() : pool.idle().removeLast();
+        call.serve(ofRange);
+        return call;
+    }
+
+    public UndeclaredStates undeclaredIn(int partition) {
+        return undeclared.get(layout.stageOf(partition));
     }
 
     public void giveBack(int partition, JobCall<?, ?> call) {
@@ -77,6 +89,10 @@ public final class Stages {
 
     public CallSite siteOf(int partition, KeyedTimer timer) {
         return CallSite.ofTimer(of(partition).stage().name(), layout.locate(partition), timer.name());
+    }
+
+    public CallSite siteOfView(int partition, byte[] key) {
+        return CallSite.ofView(of(partition).stage().name(), layout.locate(partition), key);
     }
 
     public JobClock clock() {
@@ -101,10 +117,12 @@ public final class Stages {
     }
 
     /** Empty for a stage that reads a Kafka topic without event time. */
-    public Optional<WatermarkRule> newWatermarkRule(int partition, UnaryOperator<BoundedLateness.Timestamps> guard) {
+    public Optional<WatermarkRule> newWatermarkRule(
+            int partition, LongSupplier commits, UnaryOperator<BoundedLateness.Timestamps> guard) {
         Stage<?, ?> stage = of(partition).stage();
         if (!stage.isInternal()) {
-            return Optional.ofNullable(stage.eventTime()).map(time -> boundedLateness(stage, time, partition, guard));
+            return Optional.ofNullable(stage.eventTime())
+                    .map(time -> boundedLateness(stage, time, partition, commits, guard));
         }
         return Optional.of(new Frontier(sendersTo(stage).boxed().toList()));
     }
@@ -116,12 +134,20 @@ public final class Stages {
     }
 
     private WatermarkRule boundedLateness(
-            Stage<?, ?> stage, EventTime<?> time, int partition, UnaryOperator<BoundedLateness.Timestamps> guard) {
+            Stage<?, ?> stage,
+            EventTime<?> time,
+            int partition,
+            LongSupplier commits,
+            UnaryOperator<BoundedLateness.Timestamps> guard) {
         int index = layout.locate(partition).index();
         int partitions = layout.inputs().get(layout.stageOf(partition)).partitions();
         String skip = "tidewater skip-record --force --stage %s --topic %s --partition %d --offset"
                 .formatted(stage.name(), stage.input(), index);
+        RecordTimes<?, ?> times = new RecordTimes<>(stage, index, partitions);
         return new BoundedLateness(
-                time, guard.apply(new RecordTimes<>(stage, index, partitions)), new FutureRecords(time, clock, skip));
+                time,
+                guard.apply(times),
+                guard.apply(times::ofAccepted),
+                new FutureRecords(time, clock, commits, skip));
     }
 }

@@ -2,7 +2,9 @@ package dev.tidewater.engine.worker.processing;
 
 import dev.tidewater.api.Timer;
 import dev.tidewater.engine.checkpoint.Checkpoint;
+import dev.tidewater.engine.checkpoint.FutureRecord;
 import dev.tidewater.engine.checkpoint.ReadEnd;
+import dev.tidewater.engine.checkpoint.StateNote;
 import dev.tidewater.engine.commit.JournalRecord;
 import dev.tidewater.engine.input.InputBatch;
 import dev.tidewater.engine.input.InputQueue;
@@ -17,6 +19,7 @@ import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.Tally;
 import dev.tidewater.engine.protocol.Wait;
+import dev.tidewater.engine.schema.UndeclaredStates;
 import dev.tidewater.engine.state.CachedKey;
 import dev.tidewater.engine.state.RangeCache;
 import dev.tidewater.engine.time.KeyedTimer;
@@ -57,6 +60,7 @@ public final class Processor {
     private final LoadMeter load;
     private final Blockage blockage;
     private final ChangedCells changes;
+    private final UndeclaredStates.OfRange undeclared;
     private final @Nullable RangeTimers timers;
     private final int[] nextHashes = new int[EVENTS_PER_CLOCK_READING];
 
@@ -65,6 +69,7 @@ public final class Processor {
 
     private Checkpoint sealed;
     private Checkpoint counted;
+    private boolean mayProcess;
     private boolean stopped;
     private boolean leftOut;
     private long stopOffset;
@@ -88,7 +93,8 @@ public final class Processor {
                 ? new RangeTimers(workshop, start.range().slice(), cache, changes)
                 : null;
         this.keys = new RangeKeys(call, cache, partition, hash -> sealed.watermarkOf(hash));
-        this.window = new CallWindow(workshop, input, cache, timers, keys);
+        this.undeclared = workshop.stages().undeclaredIn(partition).ofRange(start.notes());
+        this.window = new CallWindow(workshop, input, cache, timers, keys, undeclared);
         this.load = new LoadMeter(start.range().slice(), loop.nanos());
         this.counted = start;
         this.blockage = new Blockage(workshop.facilities(), start);
@@ -99,9 +105,13 @@ public final class Processor {
         return state;
     }
 
+    public UndeclaredStates.OfRange undeclared() {
+        return undeclared;
+    }
+
     /** Returns whether it could go on at once. */
     boolean process(long deadlineNanos) {
-        if (input.isBlocked()) {
+        if (input.isBlocked() || awaitsTables()) {
             return false;
         }
         if (!input.isEmpty()) {
@@ -117,7 +127,10 @@ public final class Processor {
         if (timers != null) {
             timers.deleteFired();
         }
-        if (input.position() != sealed.offset() || !changes.isEmpty()) {
+        if (input.position() != sealed.offset()
+                || !changes.isEmpty()
+                || input.awaitsCommit()
+                || unsealedFutureRecord().isPresent()) {
             workshop.committer().commitSoon();
         }
         return window.runAhead(deadlineNanos) || more;
@@ -154,14 +167,22 @@ public final class Processor {
         long watermark = watermark();
         List<ReadEnd> readEnds = input.readEnds();
         boolean firstSight = sealed.readEnds().isEmpty() && !readEnds.isEmpty();
-        if (offset == sealed.offset() && watermark == sealed.watermark() && changes.isEmpty() && !firstSight) {
+        Optional<FutureRecord> future = unsealedFutureRecord();
+        if (offset == sealed.offset()
+                && watermark == sealed.watermark()
+                && changes.isEmpty()
+                && !firstSight
+                && future.isEmpty()) {
             return Optional.empty();
         }
         List<Long> skipped = List.copyOf(skippedTimers);
         skippedTimers.clear();
+        List<StateNote> notes = undeclared.drain();
         sealed = sealed.advancedTo(offset, watermark)
                 .withReadEnds(readEnds.stream())
-                .afterSkipping(skipped);
+                .afterSkipping(skipped)
+                .stoppingBefore(future.stream())
+                .noting(notes);
         byte[] groups = changes.drain();
         if (groups.length > 0) {
             workshop.facilities().shelf().uploadPace().onChanges(groups.length);
@@ -172,7 +193,12 @@ public final class Processor {
             counted = counted.advancedTo(offset, watermark);
             tally.commitsBeforeLanding += beforeLanding ? 1 : 0;
         });
-        return Optional.of(new JournalRecord.Section(sealed.epoch(), offset, watermark, groups, readEnds, skipped));
+        return Optional.of(
+                new JournalRecord.Section(sealed.epoch(), offset, watermark, groups, readEnds, skipped, future, notes));
+    }
+
+    private Optional<FutureRecord> unsealedFutureRecord() {
+        return input.futureRecord().filter(record -> !sealed.futureRecords().contains(record));
     }
 
     /** As of the last commit sealed. */
@@ -221,6 +247,9 @@ public final class Processor {
         if (blockage.isBlocked()) {
             return Optional.of(Wait.CALL);
         }
+        if (!input.isEmpty() && awaitsTables()) {
+            return Optional.of(Wait.TABLE);
+        }
         if (window.awaited() != null) {
             return Optional.of(window.awaited() instanceof Outcome.Asks ? Wait.SERVICE : Wait.STATE);
         }
@@ -229,6 +258,12 @@ public final class Processor {
             return Optional.of(timersFirst ? Wait.TIMERS : Wait.TURN);
         }
         return position() == counted.offset() ? input.waitsFor() : Optional.of(Wait.COMMIT);
+    }
+
+    private boolean awaitsTables() {
+        mayProcess = mayProcess
+                || !workshop.inputs().layout().awaitsTables(sealed.range().partition());
+        return !mayProcess;
     }
 
     private long nowMillis() {
@@ -382,7 +417,7 @@ public final class Processor {
         Optional.ofNullable(
                         workshop.stages().of(sealed.range().partition()).stage().onTimer())
                 .flatMap(function -> function.successorOf(due.timer()))
-                .ifPresent(next -> own.write(key, next, true));
+                .ifPresent(next -> own.write(key, next, true, Optional.empty()));
         skippedTimers.addAll(workshop.skips().onTimerSkipped(site, workshop.committer()));
         return true;
     }
@@ -394,7 +429,7 @@ public final class Processor {
         int group = changes.add(key, done.writes());
         key.mark(commit, group, draft.addOutputs(key.bytes(), done.emitted(), key.upsertPosition(commit)));
         if (timers != null) {
-            timers.write(key, done.timers());
+            timers.write(key, done.timers(), window.nowMillis(Long.MIN_VALUE));
         }
         if (!done.prefetches().isEmpty() && state.mayPrefetch()) {
             cache.prefetch(key, done.prefetches());

@@ -15,6 +15,7 @@ import dev.tidewater.engine.port.Result.Done;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.wire.ByteReader;
 import dev.tidewater.verify.sim.world.Situation;
+import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.Violation;
 import dev.tidewater.verify.sim.world.Weather;
 import dev.tidewater.verify.sim.world.Weather.Mishap;
@@ -28,6 +29,7 @@ import java.util.function.Consumer;
 /** One process's client of the simulated Kafka. A request travels on whatever becomes of its sender or its timeout. */
 public final class SimLog implements Log {
     private static final int BATCH_HEADER_BYTES = 61;
+    private static final long NO_LEADER_NANOS = 100 * Timeline.MILLIS;
 
     private final World world;
     private final SimKafka kafka;
@@ -116,6 +118,19 @@ public final class SimLog implements Log {
     }
 
     @Override
+    public void idleExtent(Partition partition, int partitions, Consumer<Result<Extent>> then) {
+        callConfirmed(
+                partition,
+                then,
+                (leader, answer) -> answer.accept(
+                        kafka.partitions(partition.topic()).stream().anyMatch(SimPartition::keepsWritersWaiting)
+                                ? Result.failed(
+                                        Result.Fault.UNAVAILABLE,
+                                        partition.topic() + " has records that still wait for a follower")
+                                : Result.ok(leader.extent())));
+    }
+
+    @Override
     public void estimateExtent(Partition partition, Consumer<Result<Extent>> then) {
         call(partition, then, (leader, answer) -> answer.accept(Result.ok(leader.extent())));
     }
@@ -156,6 +171,16 @@ public final class SimLog implements Log {
     public void guardOutput(String topic, boolean mayChange, Consumer<Result<Optional<String>>> then) {
         kafka.guard(topic);
         then.accept(Result.ok(Optional.empty()));
+    }
+
+    /** Like {@link #guardOutput}, it takes no time. */
+    @Override
+    public void findStampLimit(String topic, Consumer<Result<Long>> then) {
+        List<SimPartition> partitions = kafka.partitions(topic);
+        then.accept(
+                partitions.isEmpty()
+                        ? noSuchTopic(topic)
+                        : Result.ok(partitions.getFirst().mostStampAgeMillis()));
     }
 
     @Override
@@ -230,7 +255,11 @@ public final class SimLog implements Log {
         };
         pace.whenAllowed(() -> {
             if (clock.moment().mayBeLaterThan(sent, MAX_PUBLISH_WAIT_NANOS)) {
-                then.accept(Result.failed(Result.Fault.UNAVAILABLE, "the batch waited too long to be sent"));
+                then.accept(Result.failed(Result.Fault.NOT_SENT, "the batch waited too long to be sent"));
+            } else if (kafka.isKnownOffline(partition.topic())) {
+                loop.runAfter(
+                        NO_LEADER_NANOS,
+                        () -> then.accept(Result.failed(Result.Fault.NOT_SENT, partition + " has no leader")));
             } else {
                 new Call<>(watchingTheClock).send(atLeaderOf(partition, write));
             }
@@ -260,6 +289,11 @@ public final class SimLog implements Log {
                                 kafka.reachedBy(this, partition, current).end(kafka.idOf(topic)))));
             }
         });
+    }
+
+    @Override
+    public void estimateEnd(Partition partition, Consumer<Result<Position>> then) {
+        call(partition, then, (leader, answer) -> answer.accept(Result.ok(leader.end(kafka.idOf(partition.topic())))));
     }
 
     @Override

@@ -87,6 +87,10 @@ public final class SimPartition {
         mostStampAgeMillis = millis;
     }
 
+    long mostStampAgeMillis() {
+        return mostStampAgeMillis;
+    }
+
     /** As a compacted topic does. */
     public void requireKeys() {
         requiresKeys = true;
@@ -241,6 +245,10 @@ public final class SimPartition {
     /** Replication stops, because the leader or a follower that is still counted as in sync has. */
     void stall() {
         stalled = true;
+    }
+
+    boolean keepsWritersWaiting() {
+        return stalled && replicatedBatches < batches.size();
     }
 
     void resume() {
