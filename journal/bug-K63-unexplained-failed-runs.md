@@ -11,7 +11,7 @@
 [The long runs](long-runs.md) also have a store that was still growing by 21%, and four reads of runs that were missing.
 
 ## Cause
-It is not known. In seed 7310003 the cores were 98 to 100% busy throughout, so that one was probably short of processor time. A seed fixes the order of faults but not their timing, and the records were not kept.
+It is not known. A failure of P7 like the first has since been traced to [E1](bug-E1-no-collection-while-a-savepoint-waits.md), but the first's record is gone. In seed 7310003 the cores were 98 to 100% busy throughout, so that one was probably short of processor time. A seed fixes the order of faults but not their timing, and the records were not kept.
 
 ## Fix
 Nothing has been tried yet. Record the processors' load in every run, so that a starved run can be told from a slow engine. Keep the record of each run that fails, and run the shop job for an hour on idle cores to judge P7.

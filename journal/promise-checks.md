@@ -36,9 +36,32 @@ No run is repeated to get a pass. Seconds are those of the storms. Unless a row 
 | `55684cd` | 9211 | `empty-voter` | Passed. |
 | `55684cd` | 9212 | `forgotten-producer` | Passed. |
 | `cda0e40` | 9202 | 160 | **No verdict.** It was stopped for lack of time after both storms, and its answers were not judged. This build changes a suspected cause of the failure above. |
+| `cda0e40` | 9202 | 160 | Passed, with 23 faults. It had no warm-up and a quieter machine, so it does not settle the failure above. |
+| `6bfbb9f` and `9d58f61` | 9214 | 0 | Both passed. They ran side by side on four cores each, to compare their times. A first start on `9d58f61` was ended after a few seconds, since the job did not compile for `6bfbb9f`. |
 
 The controls have not been run on these builds. The runs of `55684cd` went two at a time on eight cores, which a full CI used too, at a load average of up to 180 on 32 cores.
 Seeds 9202 and 9204 were so slow that each had one storm of 80 s, not two.
+
+## The trials
+Each of these shared eight cores with a run of `tidewater chaos`. The runs on `6bfbb9f` are there to show that the trials can fail.
+
+| build | seed | trials | verdict |
+| --- | --- | --- | --- |
+| `9d58f61` | 9220 | all, with a storm of 30 s | **Failed** PR15 in `clocks`, with 79 late events ([E3](bug-E3-idle-while-followers-stall.md)), and PR66 in `upgrade` ([E2](bug-E2-trial-that-never-ends.md)). The check then lost the answer to its order to stop, and waited for the stopped job to be healthy, so it was ended by hand. That also broke PR16, PR41, PR52 and PR53 in its record, which was cut short. What it had of 303,414 events was otherwise right. |
+| `9d58f61` | 9221 | `stop`, `wrong-clock-at-start`, `outage` | **Failed** PR35, PR36 and PR48 in the second: 47 timers fired early, and 660 calls saw state that had expired ([K3](bug-K3-clock-jump-expires-state.md)). |
+| `9d58f61` | 9222 | a first form of `cut-broker` | **No verdict.** It was ended before its fault, which would not have reached E3. |
+| `9d58f61` | 9223 | `cut-broker`, `clocks`, `upgrade` | **Failed** PR15 in the first, with 13 late events (E3), and PR41 and PR66 in the last, where new code was not admitted in three minutes (E2). |
+| `6bfbb9f` | 9224 | `outage`, `clocks`, `upgrade`, `stop` with `NO_STOP` | **Failed** twelve promises, among them PR34, PR35, PR36, PR48, PR64 and PR66. |
+
+## Runs of `tidewater chaos` on `9d58f61`
+Each shared eight cores with the trials for most of its time, and the rest of the machine was full. None gave a wrong answer.
+
+| options | seed | verdict |
+| --- | --- | --- |
+| `--job shop` | 867962 | **Failed** P5 twice and P7. Alone on its cores it caught up 102 s after its storm, of the 120 allowed. Once it shared them, its `joinAsOf` fell behind for minutes. The failure of P7 is [E1](bug-E1-no-collection-while-a-savepoint-waits.md). |
+| `--job shop --disasters --tls --duration 2m --rate 300` | 9401 | **Failed** P5 and P7. A JVM took up to 35 s to start, and the job caught up only once the load had stopped. At rest the store had 8.4 MB where 6.6 are allowed, for a savepoint of 0.45 MB. That was not traced, and may be [K20](bug-K20-deleted-state-keeps-its-space.md) after the joins' backlog. |
+| `--disasters --tls --duration 2m --rate 500` | 9402 | Passed, with 175,823 events and 17 faults. |
+| `--operations --duration 2m --rate 500` | 9403 | Passed. |
 
 ## Seed 9202
 The job was slow, and never stuck. Its ranges took 110 s to land after the storm, by when it was 110,000 events behind. It then did about 2,500 a second while 1,000 arrived, and came to rest 7 s after the limit, once the load had stopped.
@@ -63,3 +86,16 @@ To tell the build from the machine, both builds ran seed 9208 on the same eight 
 | p99 when steady | 2.6 s | 4.9 s |
 
 So the old build recovers as slowly on a crowded machine. The new one may need more processor time for an event, which one pair of runs cannot settle. Its shrink came while the other run restarted all its nodes.
+
+Two more comparisons were made with `9d58f61`. In the first, seed 9214, the builds ran side by side on four cores each. In the second they ran one after the other on eight cores, and lost everything twice just after filling.
+Other work filled the rest of the machine in both.
+
+| | `6bfbb9f` | `9d58f61` |
+| --- | ---: | ---: |
+| four cores: at rest after the loss of everything | 76 s | 97 s |
+| four cores: events sent by then | 141,852 | 169,294 |
+| eight cores: at rest after filling | 8.5 s | 5.7 s |
+| eight cores: at rest after each loss | 30 and 28 s | 39 and 39 s |
+| of the second loss, until the new plan | 12 s | 18 s |
+| from then until all had landed | 17 s | 22 s |
+| the brokers' processor time in it | 22 s | 36 s |
