@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.util.*;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import job.Entry;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -80,12 +81,13 @@ final class Senders {
         }
     }
 
-    /** Sends ticks that take 1.2 GB unpacked, and a few megabytes in Kafka. */
+    /** Sends ticks to one partition that take 1.2 GB unpacked, and a few megabytes in Kafka. */
     void backlog() {
-        String padding = "," + "0".repeat(20_000);
+        String padding = "," + "0".repeat(60_000);
+        List<String> keys = IntStream.range(0, 1000).mapToObj(i -> "b" + i).filter(key -> Clients.partitionOf(key) == 1).toList();
         try (var producer = Clients.producer(Map.of("compression.type", "zstd", "batch.size", 200_000, "linger.ms", 200, "buffer.memory", 16L << 20))) {
-            for (int i = 0; i < 60_000; i++) {
-                send(producer, "ticks", "b" + i % 500, entry(now() / 1000, "count", 0), padding);
+            for (int i = 0; i < 20_000; i++) {
+                send(producer, "ticks", keys.get(i % keys.size()), entry(now() / 1000, "count", 0), padding);
             }
         }
     }
