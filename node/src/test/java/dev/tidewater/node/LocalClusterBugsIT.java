@@ -36,6 +36,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -112,10 +113,7 @@ class LocalClusterBugsIT {
     void otherUsersCannotEnterTheClustersDirectory() throws IOException {
         Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(cluster.directory());
 
-        KnownBug.expectFailure(
-                "N10",
-                "OTHERS_EXECUTE",
-                () -> assertThat(permissions).doesNotContain(PosixFilePermission.OTHERS_EXECUTE));
+        assertThat(permissions).doesNotContain(PosixFilePermission.OTHERS_EXECUTE);
     }
 
     @Test
@@ -127,11 +125,16 @@ class LocalClusterBugsIT {
         Files.setAttribute(record, "unix:uid", NOBODY);
         Files.setAttribute(planted, "unix:uid", NOBODY);
 
-        KnownBug.expectFailure(
-                "N10",
-                "Expecting code to raise a throwable",
-                () -> assertThatThrownBy(() -> new LocalCluster(planted).blueprint())
-                        .isInstanceOf(ProblemException.class));
+        assertThatThrownBy(() -> new LocalCluster(planted).blueprint()).isInstanceOf(ProblemException.class);
+    }
+
+    @Test
+    @Order(1)
+    void anArgumentThatIsNotUtf8IsRefused() {
+        Run get = inShell("\"$@\" $'z\\xe4hler'", "get");
+
+        assertThat(get.exitCode()).isEqualTo(2);
+        assertThat(get.output()).contains("is not UTF-8");
     }
 
     @Test
@@ -140,10 +143,7 @@ class LocalClusterBugsIT {
         Identity printer = authority.issue(List.of("printer.example"), NEXT_MONTH);
         assertThat(topicsSeenBy(member)).contains("lines");
 
-        KnownBug.expectFailure(
-                "N11",
-                "Expecting code to raise a throwable",
-                () -> assertThatThrownBy(() -> topicsSeenBy(printer)).isInstanceOf(ExecutionException.class));
+        assertThatThrownBy(() -> topicsSeenBy(printer, Duration.ofSeconds(8))).isInstanceOf(ExecutionException.class);
     }
 
     @Test
@@ -153,7 +153,7 @@ class LocalClusterBugsIT {
         int code = get.exitCode();
         assertThat(get.output()).contains("view");
 
-        KnownBug.expectFailure("K22", "but was: 5", () -> assertThat(code).isOne());
+        assertThat(code).isOne();
     }
 
     @Test
@@ -236,16 +236,17 @@ class LocalClusterBugsIT {
     @Test
     @Order(2)
     void aRunningClusterDoesNotPretendThatItsBrokerHasBegunToFlush() throws IOException {
-        int code = cluster.upCold("--unflushed=false").exitCode();
+        Run up = cluster.upCold("--unflushed=false");
+        int code = up.exitCode();
+        assertThat(up.output()).contains("--unflushed", "tidewater down");
+        assertThat(cluster.record().blueprint().unflushed()).isTrue();
         List<String> flushing = Files.readAllLines(cluster.directory().resolve("kafka/server.properties")).stream()
                 .filter(line -> line.startsWith("log.flush.interval.messages="))
                 .toList();
 
-        KnownBug.expectFailure("N13", "messages=" + Long.MAX_VALUE, () -> {
-            if (code == 0) {
-                assertThat(flushing).containsExactly("log.flush.interval.messages=1");
-            }
-        });
+        if (code == 0) {
+            assertThat(flushing).containsExactly("log.flush.interval.messages=1");
+        }
     }
 
     @Test
@@ -254,7 +255,7 @@ class LocalClusterBugsIT {
         inShell("unset LANG LC_ALL LC_CTYPE; \"$@\"", "rescale", "2", "--wait").succeeds();
         Set<String> labels = labelsOfNewKeys("second");
 
-        KnownBug.expectFailure("N6", "\"?\"", () -> assertThat(labels).containsExactly("€"));
+        assertThat(labels).containsExactly("€");
     }
 
     @Test
@@ -264,7 +265,7 @@ class LocalClusterBugsIT {
                 .succeeds();
         Set<String> labels = labelsOfNewKeys("third");
 
-        KnownBug.expectFailure("N6", "but found", () -> assertThat(labels).doesNotContain("€-stray"));
+        assertThat(labels).doesNotContain("€-stray");
     }
 
     @Test
@@ -276,6 +277,22 @@ class LocalClusterBugsIT {
         Set<String> topics = topicsSeenBy(member);
 
         KnownBug.expectFailure("K22", "but found", () -> assertThat(topics).doesNotContain("more-lines"));
+    }
+
+    @Test
+    @Order(6)
+    void itsKafkaFollowsAChangeOfAuthority() throws Exception {
+        Identity next = new Authority(NEXT_MONTH)
+                .issue(List.of("dev" + Membership.SUFFIX, "localhost", "127.0.0.1"), NEXT_MONTH);
+        Path secrets = directory.resolve("secrets");
+
+        Files.writeString(secrets.resolve(Secrets.AUTHORITIES), Pem.of(next.authorities()));
+        Files.writeString(secrets.resolve(Secrets.CHAIN), Pem.of(next.chain()));
+        Files.writeString(secrets.resolve(Secrets.KEY), Pem.of(next.key()));
+
+        assertThat(topicsSeenBy(next)).contains("lines");
+        Identity thief = new Identity(member.key(), member.chain(), next.authorities());
+        assertThatThrownBy(() -> topicsSeenBy(thief, Duration.ofSeconds(8))).isInstanceOf(ExecutionException.class);
     }
 
     /** The script is given the whole command as its arguments. */
@@ -346,8 +363,15 @@ class LocalClusterBugsIT {
     }
 
     private static Set<String> topicsSeenBy(Identity identity) throws Exception {
+        return topicsSeenBy(identity, Duration.ofMinutes(1));
+    }
+
+    /** Kafka's client takes a closed connection for a passing fault, and tries until its time is up. */
+    private static Set<String> topicsSeenBy(Identity identity, Duration patience) throws Exception {
         try (Admin admin = Admin.create(as(identity))) {
-            return admin.listTopics().names().get();
+            return admin.listTopics(new ListTopicsOptions().timeoutMs((int) patience.toMillis()))
+                    .names()
+                    .get();
         }
     }
 

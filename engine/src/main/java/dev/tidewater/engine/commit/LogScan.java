@@ -22,6 +22,9 @@ public final class LogScan<T> {
             return true;
         }
 
+        /** The records that are visited next were written under this leader epoch. */
+        default void onLeaderEpoch(int epoch) {}
+
         /** A read failed and will be tried again. */
         default void onTrouble(String detail) {}
 
@@ -72,9 +75,11 @@ public final class LogScan<T> {
 
     private void visit(Records records) {
         backoff.succeeded();
+        visitor.onLeaderEpoch(records.leaderEpoch());
         for (int i = 0; i < records.count(); i++) {
-            Optional<T> record =
-                    format.decodeIfOurs(records.data(), records.valueStarts()[i], records.valueLengths()[i]);
+            Optional<T> record = format.decodeIfOurs(
+                            records.data(), records.valueStarts()[i], records.valueLengths()[i])
+                    .filter(it -> !(it instanceof Addressed addressed && addressed.isStrayIn(partition)));
             if (record.isPresent() && !visitor.onRecord(records.offsets()[i], record.get())) {
                 return;
             }

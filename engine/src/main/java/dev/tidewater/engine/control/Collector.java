@@ -24,6 +24,7 @@ import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.savepoint.Catalog;
 import dev.tidewater.engine.savepoint.SavepointId;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -89,7 +90,10 @@ final class Collector {
     private void trim() {
         roots().ifPresent(roots -> {
             trimJournals(roots);
-            stages.trimIfDue(state.layout(), roots);
+            // These trims are rare, so they do not wait for a fallback to catch up.
+            List<Checkpoint> readers = new ArrayList<>(roots);
+            state.fallbacks().forEach(readers::remove);
+            stages.trimIfDue(state.layout(), readers);
             state.provenance().origin().ifPresent(origin -> letGoOf(origin, roots));
         });
     }
@@ -103,8 +107,9 @@ final class Collector {
             return Optional.empty();
         }
         return jobRoots()
-                .map(roots ->
-                        Stream.concat(roots.stream(), savepointParts().stream()).toList());
+                .map(roots -> Stream.of(roots, savepointParts(), state.fallbacks())
+                        .flatMap(Collection::stream)
+                        .toList());
     }
 
     private List<Checkpoint> savepointParts() {

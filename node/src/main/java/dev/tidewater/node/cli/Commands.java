@@ -50,6 +50,7 @@ public final class Commands {
             "repartition",
             "skip-record",
             "retry-record",
+            "accept-loss",
             "accept-store",
             "replace-journal",
             "resume-output",
@@ -95,6 +96,14 @@ public final class Commands {
         } catch (ProblemException e) {
             return fail(Exit.MISUSED, String.valueOf(e.getMessage()), args);
         }
+        for (String word : layers.arguments()) {
+            // The JVM puts this character in the place of bytes that it cannot decode.
+            if (word.indexOf(0xFFFD) >= 0) {
+                String advice =
+                        "' is not UTF-8, or this machine has no such locale; give it in UTF-8, and set LC_ALL to one";
+                return fail(Exit.MISUSED, layers.withOrigins("'" + word + advice), args);
+            }
+        }
         return line.setParameterExceptionHandler((misuse, _) -> explain(misuse, layers))
                 .setExecutionExceptionHandler((failure, _, _) -> report(failure, layers))
                 .execute(layers.arguments());
@@ -133,6 +142,7 @@ public final class Commands {
             case "repartition" -> new RepartitionCommand();
             case "skip-record" -> new SkipRecordCommand();
             case "retry-record" -> new RetryRecordCommand();
+            case "accept-loss" -> new AcceptLossCommand();
             case "accept-store" -> new AcceptStoreCommand();
             case "replace-journal" -> new ReplaceJournalCommand();
             case "resume-output" -> new ResumeOutputCommand();

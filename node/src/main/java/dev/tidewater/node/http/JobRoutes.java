@@ -14,6 +14,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.protocol.Verdict;
+import dev.tidewater.node.document.AcceptLoss;
 import dev.tidewater.node.document.AcceptStore;
 import dev.tidewater.node.document.Capacity;
 import dev.tidewater.node.document.KeyPath;
@@ -34,6 +35,8 @@ import java.util.Map;
 
 /** Reads, the status and commands. Only an owner's word that a key is absent is a 404. */
 final class JobRoutes {
+    static final String READY = "/v1/ready";
+
     private final JobAccess job;
     private final String bootstrap;
     private final String ownUrl;
@@ -49,9 +52,10 @@ final class JobRoutes {
                 Route.get(KeyPath.PREFIX + "{key}", READ, this::read),
                 Route.get("/v1/status", READ, _ -> status()),
                 Route.get("/v1/capacity", READ, _ -> unlessFailed(job.status(), it -> Response.ok(Capacity.of(it)))),
-                Route.get("/v1/ready", OPEN, _ -> readiness()),
+                Route.get(READY, OPEN, _ -> readiness()),
                 Route.post(SkipRecord.PATH, OPERATE, request -> remedy(request.bodyAs(SkipRecord.class))),
                 Route.post(RetryRecord.PATH, OPERATE, request -> remedy(request.bodyAs(RetryRecord.class))),
+                Route.post(AcceptLoss.PATH, OPERATE, request -> remedy(request.bodyAs(AcceptLoss.class))),
                 Route.post(AcceptStore.PATH, OPERATE, request -> remedy(request.bodyAs(AcceptStore.class))),
                 Route.post(ReplaceJournal.PATH, OPERATE, request -> remedy(request.bodyAs(ReplaceJournal.class))),
                 Route.post(ResumeOutput.PATH, OPERATE, request -> remedy(request.bodyAs(ResumeOutput.class))),

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.adapters.tls.Membership;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.node.http.ApiServer;
 import dev.tidewater.node.http.Response;
 import dev.tidewater.node.http.Route;
@@ -95,7 +94,20 @@ class DefencesTest {
 
         String answer = send("POST /operate", JSON, "Host: evil.example:8", "Origin: http://evil.example:8");
 
-        KnownBug.expectFailure("N9", "HTTP/1.1 200", () -> assertThat(answer).startsWith("HTTP/1.1 403"));
+        assertThat(answer).startsWith("HTTP/1.1 403");
+    }
+
+    @Test
+    void aTrustedNetworkMayUseTheNamesThatTheNodeIsToldOf() throws IOException {
+        serve(Defences.raise(
+                new Protection(Optional.empty(), true, Optional.empty(), List.of("ctl-1.example")),
+                EVERYWHERE,
+                EVERYWHERE));
+
+        assertThat(send("GET /read", "Host: CTL-1.example:8")).startsWith("HTTP/1.1 200");
+        assertThat(send("GET /read", "Host: ctl-2.example:8"))
+                .startsWith("HTTP/1.1 403")
+                .contains("--http-name");
     }
 
     @Test
@@ -110,7 +122,22 @@ class DefencesTest {
         keyring.reread();
         String answer = send("POST /operate", oldToken, JSON);
 
-        KnownBug.expectFailure("N13", "HTTP/1.1 200", () -> assertThat(answer).startsWith("HTTP/1.1 401"));
+        assertThat(answer).startsWith("HTTP/1.1 401");
+    }
+
+    @Test
+    void aReplacedTokenEndsEvenIfItsSuccessorIsMistyped() throws Exception {
+        Secrets mounted = newSecrets("mounted");
+        String oldToken = bearer(mounted, Secrets.OPERATE_TOKENS);
+        Keyring keyring = new Keyring(mounted);
+        serve(keyring, mounted);
+
+        Files.writeString(mounted.directory().resolve(Secrets.OPERATE_TOKENS), "short");
+        keyring.reread();
+
+        assertThat(send("POST /operate", oldToken, JSON)).startsWith("HTTP/1.1 401");
+        assertThat(send("POST /operate", "Authorization: Bearer short", JSON)).startsWith("HTTP/1.1 401");
+        assertThat(send("GET /read", bearer(mounted, Secrets.READ_TOKENS))).startsWith("HTTP/1.1 200");
     }
 
     @Test
@@ -119,9 +146,12 @@ class DefencesTest {
         serve(new Keyring(secrets), secrets);
         assertThat(send("GET /v1/ready", bearer(secrets, Secrets.READ_TOKENS))).startsWith("HTTP/1.1 503");
 
-        String answer = send("GET /v1/ready");
+        server.waitsFor(Optional.of("kafka-7 does not answer"));
 
-        KnownBug.expectFailure("N13", "HTTP/1.1 401", () -> assertThat(answer).startsWith("HTTP/1.1 503"));
+        String answer = send("GET /v1/ready");
+        assertThat(answer).doesNotContain("kafka-7");
+
+        assertThat(answer).startsWith("HTTP/1.1 503");
     }
 
     @ParameterizedTest

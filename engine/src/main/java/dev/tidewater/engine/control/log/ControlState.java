@@ -36,10 +36,12 @@ public final class ControlState {
     private static final Term NOBODY = new Term(0);
 
     private static final int PLANS_KEPT = 50;
+    private static final int SKIPPED_NUMBERS = 1_000_000;
 
     // Terms and epochs begin in the order of their numbers, so these two are sorted.
     private final Map<Term, Member> members = new LinkedHashMap<>();
     private final Map<Epoch, Tenure> tenures = new LinkedHashMap<>();
+    private final Map<Epoch, Checkpoint> fallbacks = new LinkedHashMap<>();
     private final SchemaIndex schemas = new SchemaIndex();
     private final Map<Integer, Set<Epoch>> byPartition = new HashMap<>();
     private final Map<Term, Set<Epoch>> byOwner = new HashMap<>();
@@ -49,6 +51,7 @@ public final class ControlState {
     private final List<HungCall> hungCalls = new ArrayList<>();
     private Provenance provenance = Provenance.NONE;
     private LoggedRemedies remedies = LoggedRemedies.NONE;
+    private LoggedTails tails = new LoggedTails();
     private long version;
     private Optional<Layout> layout = Optional.empty();
     private ControlEvent.Plan plan = new ControlEvent.Plan(0, "no plan yet", 0, 0, 0, 0);
@@ -82,9 +85,16 @@ public final class ControlState {
                 LoggedSavepoint.apply(step, savings);
                 stop = stop.filter(it -> !savings.getLast().undoes(it));
             }
+            case ControlEvent.OfTails step -> tails.apply(step);
             case ControlEvent.StopChanged(Stop next) -> stop = Optional.of(next);
-            case ControlEvent.Admitted(Admission admission, Code code) -> {
-                add(new Member(admission, code, Role.SPARE, new RecoveryPoint(1, admission.startOffset())));
+            case ControlEvent.Admitted(Admission admission, Code code, long timeoutMillis) -> {
+                add(new Member(
+                        admission,
+                        code,
+                        Role.SPARE,
+                        new RecoveryPoint(1, admission.startOffset()),
+                        List.of(),
+                        timeoutMillis));
                 nextTerm = admission.term().number() + 1;
                 while (journalEnds.size() <= admission.journal()) {
                     journalEnds.add(0L);
@@ -100,11 +110,15 @@ public final class ControlState {
                 move(planned.moves());
             }
             case ControlEvent.Adopted(Epoch epoch) -> put(tenure(epoch).asAdopted());
-            case ControlEvent.Closed(Checkpoint closing) ->
+            case ControlEvent.Closed(Checkpoint closing) -> {
                 put(tenure(closing.epoch()).closedAt(closing));
+                fallbacks.remove(closing.epoch());
+            }
+            case ControlEvent.FallbackMoved(Checkpoint fallback) -> fallbacks.put(fallback.epoch(), fallback);
             case ControlEvent.TermEnded(Term term, long fenceOffset) -> {
                 journalEnds.set(member(term).admission().journal(), fenceOffset);
                 remove(member(term));
+                tails.onTermEnded(term);
             }
             case ControlEvent.Retired(Epoch epoch) -> remove(tenure(epoch));
             case ControlEvent.Advanced(Term term, RecoveryPoint point) ->
@@ -124,7 +138,21 @@ public final class ControlState {
         }
     }
 
-    ControlEvent.Restated restate() {
+    /** A state of its own, which no log is behind yet. */
+    public static ControlState recoveredFrom(ControlEvent.Restated copy) {
+        ControlState state = new ControlState();
+        state.restore(copy);
+        return state;
+    }
+
+    /** For a recovered state. Decisions that were lost may have used the next numbers. */
+    public void skipNumbers() {
+        version += SKIPPED_NUMBERS;
+        nextTerm += SKIPPED_NUMBERS;
+        nextEpoch += SKIPPED_NUMBERS;
+    }
+
+    public ControlEvent.Restated restate() {
         return new ControlEvent.Restated(
                 version + 1,
                 layout,
@@ -141,6 +169,8 @@ public final class ControlState {
                 storeMarker,
                 journalId,
                 List.copyOf(hungCalls),
+                Optional.of(tails.restate()),
+                List.copyOf(fallbacks.values()),
                 stop,
                 chosenInstance);
     }
@@ -188,6 +218,19 @@ public final class ControlState {
     /** Oldest first. */
     public List<HungCall> hungCalls() {
         return hungCalls;
+    }
+
+    /** Of open epochs only. */
+    public Collection<Checkpoint> fallbacks() {
+        return fallbacks.values();
+    }
+
+    public Optional<Checkpoint> fallbackOf(Epoch epoch) {
+        return Optional.ofNullable(fallbacks.get(epoch));
+    }
+
+    public LoggedTails tails() {
+        return tails;
     }
 
     public Provenance provenance() {
@@ -399,6 +442,9 @@ public final class ControlState {
         setProvenance(restated.provenance());
         remedies = restated.remedies();
         stop = restated.stop();
+        fallbacks.clear();
+        restated.fallbacks().forEach(fallback -> fallbacks.put(fallback.epoch(), fallback));
+        tails = restated.tails().map(LoggedTails::of).orElseGet(LoggedTails::new);
         chosenInstance = restated.chosenInstance();
         savings.clear();
         savings.addAll(restated.savings());

@@ -16,6 +16,7 @@ import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Patience;
 import dev.tidewater.engine.port.Rare;
+import dev.tidewater.engine.port.Receipt;
 import dev.tidewater.engine.protocol.Admission;
 import dev.tidewater.engine.protocol.Layout;
 import dev.tidewater.engine.protocol.OutputDoubt;
@@ -39,6 +40,7 @@ public final class Committer {
     private static final int MOST_UNPUBLISHED_COMMITS = 4;
 
     private static final int TIMEOUTS_PER_OUTPUT_SURVEY = 10;
+    private static final int TIMEOUTS_PER_RECEIPT_SURVEY = 5;
     private static final int PART_OVERHEAD_BYTES = 64;
     private static final long MAX_TIMEOUT_MILLIS = 120_000;
 
@@ -69,6 +71,10 @@ public final class Committer {
     private final Deque<Awaited> awaited = new ArrayDeque<>();
     private final Deque<Long> releasedNanos = new ArrayDeque<>();
     private List<Runnable> waiters = new ArrayList<>();
+
+    /** A reader gives up after a failure timeout, however long the commit interval is. */
+    private long waitersDueNanos = Long.MAX_VALUE;
+
     private boolean wanted = true;
     private boolean urgent;
     private boolean mustRestate;
@@ -116,6 +122,7 @@ public final class Committer {
                 wake);
         this.publisher = Publisher.ofOwnTerm(
                 facilities.ports(), partition, admission.producerId(), outputs, this::checkFence, this::onProgress);
+        publisher.receipts().watch(settings.failureTimeout().multipliedBy(TIMEOUTS_PER_RECEIPT_SURVEY));
         this.recoveryPoints = new RecoveryPoints(loop, settings, new RecoveryPoint(1, admission.startOffset()));
         this.cadence = new Cadence(settings.commitInterval(), loop.nanos());
         this.restatedNanos = loop.nanos();
@@ -210,6 +217,9 @@ public final class Committer {
 
     /** Runs an action when the commit that is now a draft counts, which also shows that the term is not yet fenced. */
     public void afterNextCommit(Runnable action) {
+        if (waiters.isEmpty()) {
+            waitersDueNanos = loop.nanos() + settings.heartbeatInterval().toNanos();
+        }
         waiters.add(action);
         wanted = true;
     }
@@ -230,6 +240,16 @@ public final class Committer {
         publisher.whenPublished(action);
     }
 
+    /** The same for the commit in flight too. */
+    public void whenSealedIsPublished(Runnable action) {
+        if (journal.isBusy()) {
+            // It waits for a commit that is made anyway.
+            waiters.add(() -> whenPublished(action));
+        } else {
+            whenPublished(action);
+        }
+    }
+
     /** @param beforeSealing may add to the draft */
     public void sealIfDue(Cadence.Intake intake, Runnable beforeSealing) {
         long now = loop.nanos();
@@ -243,7 +263,7 @@ public final class Committer {
         if (lacksAFloor || journal.isBusy() || !(wanted || overdue)) {
             return;
         }
-        long dueNanos = cadence.dueNanos(intake, facilities.tally().events);
+        long dueNanos = Math.min(waitersDueNanos, cadence.dueNanos(intake, facilities.tally().events));
         if (dueNanos <= now || urgent || draft.bytes() >= settings.commitBytes()) {
             beforeSealing.run();
             seal(now);
@@ -328,6 +348,10 @@ public final class Committer {
         return publisher.doubts();
     }
 
+    public List<Receipt> lostOutputs() {
+        return publisher.receipts().lost();
+    }
+
     private void seal(long now) {
         RecoveryPoint here = new RecoveryPoint(draft.number(), journal.expectedOffset());
         List<JournalRecord.Section> sections = new ArrayList<>();
@@ -338,17 +362,23 @@ public final class Committer {
                 released.add(range);
             }
         }
+        Optional<Restatement> restated = restateIfDue(now);
+        List<JournalRecord.OutputBatch> batches = draft.seal();
         Commit commit = new Commit(
                 facilities.admission().term(),
                 here.commit(),
                 publisher.publishedThrough(),
-                restateIfDue(now),
+                restated,
                 sections,
-                draft.seal(),
-                publisher.silentOutputs());
+                batches,
+                publisher.silentOutputs(),
+                restated.isPresent() ? draft.outputEnds() : List.of(),
+                publisher.receipts().takeForCommit(restated.isPresent()),
+                journal.address());
         pulse.sampler().onSealed();
         List<Runnable> waiting = waiters;
         waiters = new ArrayList<>();
+        waitersDueNanos = Long.MAX_VALUE;
         wanted = false;
         urgent = false;
         timerNanos = Long.MAX_VALUE;
@@ -392,7 +422,10 @@ public final class Committer {
                 commit.restatement(),
                 commit.sections(),
                 all,
-                commit.silentOutputs());
+                commit.silentOutputs(),
+                commit.outputEnds(),
+                commit.receipts(),
+                commit.address());
         // A backlog that never fits has stopped processing, so the journal hardly grows.
         return Optional.of(carrying).filter(it -> payloadBytes(it) <= MOST_PAYLOAD_BYTES);
     }
