@@ -38,6 +38,11 @@ No run is repeated to get a pass. Seconds are those of the storms. Unless a row 
 | `cda0e40` | 9202 | 160 | **No verdict.** It was stopped for lack of time after both storms, and its answers were not judged. This build changes a suspected cause of the failure above. |
 | `cda0e40` | 9202 | 160 | Passed, with 23 faults. It had no warm-up and a quieter machine, so it does not settle the failure above. |
 | `6bfbb9f` and `9d58f61` | 9214 | 0 | Both passed. They ran side by side on four cores each, to compare their times. A first start on `9d58f61` was ended after a few seconds, since the job did not compile for `6bfbb9f`. |
+| `504c9d45` | 9301 | 80 | **Failed** PR16 and PR41: three minutes after its storm a worker was still 203 s behind, and it came to rest 51 s after the load had stopped. Every answer was right, for 418,144 events and 24 faults. Up to two other clusters shared its eight cores. |
+| `504c9d45` | 9303 | `forgotten-after-a-cut` | Passed. |
+| `504c9d45` | 9304 | `old-voter` | **Failed** PR2: Kafka's producer wrote 14 events to the input twice. That is bug [E4](bug-E4-deposed-broker-makes-a-producer-repeat.md). |
+| `504c9d45` | 9305 | `frozen-through-replace` | Passed. |
+| `504c9d45` | 9306 | `empty-voter` | Passed. |
 
 The controls have not been run on these builds. The runs of `55684cd` went two at a time on eight cores, which a full CI used too, at a load average of up to 180 on 32 cores.
 Seeds 9202 and 9204 were so slow that each had one storm of 80 s, not two.
@@ -52,9 +57,11 @@ Each of these shared eight cores with a run of `tidewater chaos`. The runs on `6
 | `9d58f61` | 9222 | a first form of `cut-broker` | **No verdict.** It was ended before its fault, which would not have reached E3. |
 | `9d58f61` | 9223 | `cut-broker`, `clocks`, `upgrade` | **Failed** PR15 in the first, with 13 late events (E3), and PR41 and PR66 in the last, where new code was not admitted in three minutes (E2). |
 | `6bfbb9f` | 9224 | `outage`, `clocks`, `upgrade`, `stop` with `NO_STOP` | **Failed** twelve promises, among them PR34, PR35, PR36, PR48, PR64 and PR66. |
+| `6bfbb9f` | 9225 | `large-reads`, `poison`, `backlog` | **Failed** PR26 and PR42, as a large view ended a worker. It got through the other two, so the backlog was then put into one partition and larger batches. |
+| `6bfbb9f` | 9227 | `backlog` | **Failed** PR16 and PR41: it could not read one of the batches. |
 
-## Runs of `tidewater chaos` on `9d58f61`
-Each shared eight cores with the trials for most of its time, and the rest of the machine was full. None gave a wrong answer.
+## Runs of `tidewater chaos`
+They are of `9d58f61` unless a row says otherwise. Each shared eight cores with the trials for most of its time, and the rest of the machine was full. None gave a wrong answer.
 
 | options | seed | verdict |
 | --- | --- | --- |
@@ -62,6 +69,10 @@ Each shared eight cores with the trials for most of its time, and the rest of th
 | `--job shop --disasters --tls --duration 2m --rate 300` | 9401 | **Failed** P5 and P7. A JVM took up to 35 s to start, and the job caught up only once the load had stopped. At rest the store had 8.4 MB where 6.6 are allowed, for a savepoint of 0.45 MB. That was not traced, and may be [K20](bug-K20-deleted-state-keeps-its-space.md) after the joins' backlog. |
 | `--disasters --tls --duration 2m --rate 500` | 9402 | Passed, with 175,823 events and 17 faults. |
 | `--operations --duration 2m --rate 500` | 9403 | Passed. |
+| `--job shop --operations --duration 1m`, small | 9404 | **Failed** P5 and P7. It had not caught up 120 s after its storm, which ended in blocked outputs and their remedies, so its drills did not run. At rest the store had 4.4 MB where 3.9 are allowed, for a savepoint of 0.12 MB, as in seed 9401. |
+| `--operation=slow-follower,small-batches --duration 10s`, small, on `504c9d45` | 9405 | Passed. |
+
+"Small" is `--rate 200 --meters 500 --reads 50 --max-workers 3 --controllers 2 --partitions 3`. The limit on the store falls with the rate.
 
 ## Seed 9202
 The job was slow, and never stuck. Its ranges took 110 s to land after the storm, by when it was 110,000 events behind. It then did about 2,500 a second while 1,000 arrived, and came to rest 7 s after the limit, once the load had stopped.
@@ -99,3 +110,7 @@ Other work filled the rest of the machine in both.
 | of the second loss, until the new plan | 12 s | 18 s |
 | from then until all had landed | 17 s | 22 s |
 | the brokers' processor time in it | 22 s | 36 s |
+
+Both times the new build was about 30% slower, but no step of it stands out, and neither log shows a new wait. Kafka's brokers, whose work is the same, slowed down as much, and so did a JVM's first line.
+The new build also filled faster, a minute earlier. That points to the machine, whose speed changes with its other work, and it agrees with the one comparison that was made at the same moment on the same cores.
+It is not proved. The factor of two between the first figures was not seen again.

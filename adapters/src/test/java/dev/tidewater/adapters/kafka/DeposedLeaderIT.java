@@ -3,10 +3,16 @@ package dev.tidewater.adapters.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,6 +23,16 @@ import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.ProduceRequest;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -54,6 +70,60 @@ class DeposedLeaderIT {
                 // This client has only ever read, so nothing has failed that would make it look for another leader.
                 await().atMost(Duration.ofSeconds(10)).until(() -> read(kafka, partition) > 0);
             }
+        }
+    }
+
+    /** Kafka's producer takes that error as proof that its batch was not written, and sends it again under a new epoch. */
+    @Test
+    void itDoesNotTellAProducerThatASoundBatchIsOutOfOrder(@TempDir Path directory) throws Exception {
+        List<Integer> ports = BrokerProcess.freePorts(2);
+        try (ControllerProxy proxy = new ControllerProxy(ports.getFirst(), ports.getLast());
+                KafkaFixture kafka = new KafkaFixture(
+                        BrokerProcess.startWithControllerBehind(directory, 3, ports.getFirst(), ports.getLast()))) {
+            kafka.admin
+                    .createTopics(List.of(topic(REPLICATED, 2, DEPOSED, 1, 2)))
+                    .all()
+                    .get();
+            String successor = kafka.brokers.getFirst().address();
+            String deposed = kafka.brokers.getLast().address();
+            await().atMost(PATIENCE).ignoreExceptions().until(() -> produce(deposed, 0) == Errors.NONE);
+
+            proxy.cutOff(DEPOSED);
+            await().atMost(PATIENCE).ignoreExceptions().until(() -> produce(successor, 1) == Errors.NONE);
+            await().atMost(PATIENCE).ignoreExceptions().until(() -> produce(successor, 2) == Errors.NONE);
+            Errors toTheRetry = produce(deposed, 2);
+
+            KnownBug.expectFailure(
+                    "E4",
+                    "OUT_OF_ORDER_SEQUENCE_NUMBER",
+                    () -> assertThat(toTheRetry).isNotEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER));
+        }
+    }
+
+    /** Sends one batch of an idempotent producer to the broker that is named, whoever leads. */
+    private static Errors produce(String address, int sequence) throws IOException {
+        short version = 9;
+        ProduceRequestData data = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(5000);
+        MemoryRecords batch = MemoryRecords.withIdempotentRecords(
+                Compression.NONE, 1L << 40, (short) 0, sequence, new SimpleRecord(new byte[1]));
+        data.topicData()
+                .add(new ProduceRequestData.TopicProduceData()
+                        .setName(REPLICATED.topic())
+                        .setPartitionData(List.of(new ProduceRequestData.PartitionProduceData().setRecords(batch))));
+        RequestHeader header = new RequestHeader(ApiKeys.PRODUCE, version, "sender", 1);
+        byte[] request = Utils.toArray(new ProduceRequest(data, version).serializeWithHeader(header));
+        try (Socket socket = new Socket(Utils.getHost(address), Utils.getPort(address))) {
+            socket.setSoTimeout((int) PATIENCE.toMillis());
+            DataOutputStream out = new DataOutputStream(socket.getOutputStream());
+            out.writeInt(request.length);
+            out.write(request);
+            DataInputStream in = new DataInputStream(socket.getInputStream());
+            ByteBuffer response = ByteBuffer.wrap(in.readNBytes(in.readInt()));
+            return AbstractResponse.parseResponse(response, header)
+                    .errorCounts()
+                    .keySet()
+                    .iterator()
+                    .next();
         }
     }
 
