@@ -12,15 +12,19 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import kafka.server.KafkaConfig;
 import kafka.server.KafkaRaftServer;
 import kafka.tools.StorageTool;
@@ -125,11 +129,42 @@ public final class Broker implements Callable<Integer> {
             if (lock.tryLock() == null) {
                 throw new IOException("another broker is using " + directory);
             }
-            KafkaRaftServer server = start(node, new Launch(settings));
+            KafkaRaftServer server =
+                    node.mayBeDeposed() ? startWithLease(node, settings) : start(node, new Launch(settings));
             System.out.println("Kafka is listening on " + host + ":" + port);
             server.awaitShutdown();
         }
         return 0;
+    }
+
+    /** The quorum's own listeners are always open, since it is through them that the lease comes back. */
+    private KafkaRaftServer startWithLease(BrokerSettings node, Properties settings)
+            throws IOException, InterruptedException {
+        // The last heartbeat that arrived may be one interval older than the last metadata.
+        Duration term =
+                millis(settings, "broker.session.timeout.ms").minus(millis(settings, "broker.heartbeat.interval.ms"));
+        Duration renewal = millis(settings, "metadata.max.idle.interval.ms");
+        if (!renewal.isPositive() || renewal.multipliedBy(4).compareTo(term) > 0) {
+            throw new IllegalArgumentException("metadata.max.idle.interval.ms must be above 0, and at most a quarter of"
+                    + " broker.session.timeout.ms less broker.heartbeat.interval.ms, or this broker could not tell"
+                    + " that it is in touch with the quorum");
+        }
+        Set<String> ofQuorum = Stream.of(
+                        settings.getProperty("controller.listener.names", "").split(",", -1))
+                .map(name -> name.strip().toUpperCase(Locale.ROOT))
+                .collect(Collectors.toSet());
+        LeaseGate.openOnly(ofQuorum::contains);
+        KafkaRaftServer server = start(node, new Launch(settings));
+        Lease lease = KafkaNode.startLease(server, term);
+        LeaseGate.openOnly(listener -> lease.isHeld() || ofQuorum.contains(listener));
+        while (!lease.isHeld()) {
+            Waiting.pause();
+        }
+        return server;
+    }
+
+    private static Duration millis(Properties settings, String name) {
+        return Duration.ofMillis(Long.parseLong(settings.getProperty(name, "").strip()));
     }
 
     private KafkaRaftServer start(BrokerSettings node, Launch launch) throws IOException, InterruptedException {

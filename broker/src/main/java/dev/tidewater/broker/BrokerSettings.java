@@ -31,6 +31,11 @@ record BrokerSettings(Path directory, int id, String host, int port, int control
         addQuorum(settings);
         addDurability(settings);
         addHousekeeping(settings);
+        if (mayBeDeposed()) {
+            settings.setProperty("principal.builder.class", LeaseGate.class.getName());
+            // Each of the quorum's empty records renews the lease.
+            settings.setProperty("metadata.max.idle.interval.ms", "200");
+        }
         if (voters.size() > 1) {
             addQuickFailover(settings);
         }
@@ -40,6 +45,11 @@ record BrokerSettings(Path directory, int id, String host, int port, int control
     /** Kafka 3.9's voters cannot join a quorum by themselves, so there none may lose its disk. */
     boolean hasDynamicQuorum() {
         return voters.size() > 1 && KafkaConfig.configNames().contains(AUTO_JOIN);
+    }
+
+    /** A node that is the whole quorum is never behind it. */
+    boolean mayBeDeposed() {
+        return !otherVoters().isEmpty();
     }
 
     boolean votes() {

@@ -1,6 +1,7 @@
 package dev.tidewater.broker;
 
 import java.lang.reflect.Field;
+import java.time.Duration;
 import java.util.List;
 import kafka.server.ControllerServer;
 import kafka.server.KafkaRaftServer;
@@ -9,6 +10,7 @@ import org.apache.kafka.image.MetadataDelta;
 import org.apache.kafka.image.MetadataImage;
 import org.apache.kafka.image.loader.LoaderManifest;
 import org.apache.kafka.image.publisher.MetadataPublisher;
+import org.apache.kafka.raft.RaftClient;
 import scala.Option;
 
 /** The two things that Kafka's server keeps to itself: joining the quorum before its broker starts, and its metadata. */
@@ -27,6 +29,14 @@ final class KafkaNode implements MetadataPublisher {
         shared.loader().installPublishers(List.of(this)).join();
     }
 
+    /** For a server that has started, so that its broker has acted on each update before the lease hears of it. */
+    static Lease startLease(KafkaRaftServer server, Duration term) {
+        SharedServer shared = (SharedServer) part(server, "sharedServer");
+        Lease lease = new Lease(term, System::nanoTime, raftClient(shared)::logEndOffset);
+        shared.loader().installPublishers(List.of(lease)).join();
+        return lease;
+    }
+
     /** Committed, but perhaps not the latest. */
     MetadataImage image() {
         return image;
@@ -40,6 +50,16 @@ final class KafkaNode implements MetadataPublisher {
     @Override
     public void onMetadataUpdate(MetadataDelta delta, MetadataImage newImage, LoaderManifest manifest) {
         image = newImage;
+    }
+
+    /** Kafka 3.9 and 4 declare different types for it. */
+    private static RaftClient<?> raftClient(SharedServer shared) {
+        try {
+            Object manager = shared.raftManager();
+            return (RaftClient<?>) manager.getClass().getMethod("client").invoke(manager);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("this version of Kafka's server has no Raft client", e);
+        }
     }
 
     private static Object part(KafkaRaftServer server, String name) {

@@ -13,17 +13,11 @@ import org.apache.kafka.common.errors.SslAuthenticationException;
 import org.apache.kafka.common.security.auth.AuthenticationContext;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.apache.kafka.common.security.auth.SslAuthenticationContext;
-import org.apache.kafka.common.security.authenticator.DefaultKafkaPrincipalBuilder;
-import org.apache.kafka.common.security.ssl.SslPrincipalMapper;
 
 /** Serves only a certificate that has the same member name as the broker's own, as a job's nodes do among themselves. */
-public final class MembersOnly extends DefaultKafkaPrincipalBuilder {
+public final class MembersOnly extends LeaseGate {
     private static final String SUFFIX = ".tidewater.internal";
     private static final int DNS_NAME = 2;
-
-    public MembersOnly() {
-        super(null, SslPrincipalMapper.fromRules("DEFAULT"));
-    }
 
     @Override
     public KafkaPrincipal build(AuthenticationContext context) {

@@ -24,7 +24,7 @@ import org.apache.kafka.common.utils.Utils;
 final class Quorum {
     private static final int TIMEOUT_MILLIS = 2_000;
 
-    /** An idle leader writes a record every half second, and one that nobody follows resigns in under three. */
+    /** An idle leader writes a record at least every half second, and one that nobody follows resigns in under three. */
     private static final int LOOKS_FOR_A_COMMIT = 30;
 
     private Quorum() {}

@@ -17,6 +17,10 @@ import org.apache.kafka.common.utils.Utils;
 
 /** A Kafka node in a process of its own. */
 final class BrokerProcess implements AutoCloseable {
+    /** Makes a broker go on answering when it has lost the quorum, as one that Tidewater did not start does. */
+    static final String WITHOUT_LEASE =
+            "principal.builder.class=org.apache.kafka.common.security.authenticator.DefaultKafkaPrincipalBuilder";
+
     private final Path directory;
     private final int port;
     private final List<String> arguments;

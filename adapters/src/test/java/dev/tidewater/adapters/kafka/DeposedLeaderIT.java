@@ -3,15 +3,16 @@ package dev.tidewater.adapters.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.Socket;
+import java.net.SocketException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -47,8 +48,8 @@ class DeposedLeaderIT {
     void itsFrozenEndIsNeverBelievedAndReadersLeaveIt(@TempDir Path directory) throws Exception {
         List<Integer> ports = BrokerProcess.freePorts(2);
         try (ControllerProxy proxy = new ControllerProxy(ports.getFirst(), ports.getLast());
-                KafkaFixture kafka = new KafkaFixture(
-                        BrokerProcess.startWithControllerBehind(directory, 3, ports.getFirst(), ports.getLast()))) {
+                KafkaFixture kafka = new KafkaFixture(BrokerProcess.startWithControllerBehind(
+                        directory, 3, ports.getFirst(), ports.getLast(), BrokerProcess.WITHOUT_LEASE))) {
             kafka.admin
                     .createTopics(List.of(topic(REPLICATED, 2, DEPOSED, 1, 2), topic(TWO_COPIES, 1, DEPOSED, 2)))
                     .all()
@@ -91,12 +92,13 @@ class DeposedLeaderIT {
             proxy.cutOff(DEPOSED);
             await().atMost(PATIENCE).ignoreExceptions().until(() -> produce(successor, 1) == Errors.NONE);
             await().atMost(PATIENCE).ignoreExceptions().until(() -> produce(successor, 2) == Errors.NONE);
-            Errors toTheRetry = produce(deposed, 2);
+            assertThat(produce(deposed, 2)).isNotEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
 
-            KnownBug.expectFailure(
-                    "E4",
-                    "OUT_OF_ORDER_SEQUENCE_NUMBER",
-                    () -> assertThat(toTheRetry).isNotEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER));
+            proxy.heal();
+            await().atMost(PATIENCE).ignoreExceptions().until(() -> {
+                Errors answer = produce(deposed, 2);
+                return answer == Errors.NOT_LEADER_OR_FOLLOWER || answer == Errors.NONE;
+            });
         }
     }
 
@@ -124,6 +126,8 @@ class DeposedLeaderIT {
                     .keySet()
                     .iterator()
                     .next();
+        } catch (EOFException | SocketException closed) {
+            return Errors.NETWORK_EXCEPTION;
         }
     }
 

@@ -29,6 +29,7 @@ class OperatedKafkaIT extends OperatedLogContract {
                 3,
                 ports.getFirst(),
                 ports.getLast(),
+                BrokerProcess.WITHOUT_LEASE,
                 "log.cleaner.backoff.ms=100",
                 "log.initial.task.delay.ms=100",
                 "log.retention.check.interval.ms=100",
