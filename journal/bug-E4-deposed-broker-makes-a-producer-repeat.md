@@ -37,6 +37,6 @@ It does not cover:
 
 ## Test
 `DeposedLeaderIT.itDoesNotTellAProducerThatASoundBatchIsOutOfOrder` gets `OUT_OF_ORDER_SEQUENCE_NUMBER` without the fix. It also checks that the broker answers again once the cut heals.
-`LeaseTest` checks that updates that waited during a pause renew nothing.
+`LeaseTest` checks that updates that waited during a pause renew nothing. The trap was run again with seed 9304, and passed: the woken broker closed every connection until the quorum was back.
 
-The other test of `DeposedLeaderIT`, and `OperatedKafkaIT`, check Tidewater's client against a deposed broker that answers. Their brokers now run without the gate, as a user's own would.
+The other test of `DeposedLeaderIT`, `OperatedKafkaIT` and the operations of `tidewater chaos` check Tidewater's client against a deposed broker that answers. Their brokers now run without the gate, as a user's own would.

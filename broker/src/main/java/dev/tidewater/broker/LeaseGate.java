@@ -68,8 +68,8 @@ public class LeaseGate extends DefaultKafkaPrincipalBuilder implements Configura
         }
     }
 
-    /** Not an AuthenticationException, which clients take as final. Kafka logs each, so it has no stack trace. */
-    private static final class OutOfTouchException extends KafkaException {
+    /** Not an AuthenticationException, which clients take as final. Its stack trace would say nothing. */
+    static final class OutOfTouchException extends KafkaException {
         private static final long serialVersionUID = 1;
 
         OutOfTouchException() {

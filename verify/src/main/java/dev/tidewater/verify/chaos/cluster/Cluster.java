@@ -41,8 +41,12 @@ public final class Cluster implements AutoCloseable {
 
     private static final int BROKERS = 3;
 
-    /** Kafka's cleaner and retention come by at once, and a slow follower stays in sync, as with Kafka's default. */
+    /**
+     * Kafka's cleaner and retention come by at once. As with Kafka's defaults, a slow follower stays in sync, and a deposed
+     * broker goes on answering.
+     */
     private static final List<String> SETTINGS_FOR_OPERATIONS = List.of(
+            "--set=principal.builder.class=org.apache.kafka.common.security.authenticator.DefaultKafkaPrincipalBuilder",
             "--set=log.cleaner.backoff.ms=500",
             "--set=log.retention.check.interval.ms=1000",
             "--set=replica.socket.timeout.ms=10000",
