@@ -43,6 +43,7 @@ No run is repeated to get a pass. Seconds are those of the storms. Unless a row 
 | `504c9d45` | 9304 | `old-voter` | **Failed** PR2: Kafka's producer wrote 14 events to the input twice. That is bug [E4](bug-E4-deposed-broker-makes-a-producer-repeat.md). |
 | `504c9d45` | 9305 | `frozen-through-replace` | Passed. |
 | `504c9d45` | 9306 | `empty-voter` | Passed. |
+| `504c9d45` | 9307 | `forgotten-producer` | Passed. |
 
 The controls have not been run on these builds. The runs of `55684cd` went two at a time on eight cores, which a full CI used too, at a load average of up to 180 on 32 cores.
 Seeds 9202 and 9204 were so slow that each had one storm of 80 s, not two.
@@ -59,9 +60,12 @@ Each of these shared eight cores with a run of `tidewater chaos`. The runs on `6
 | `6bfbb9f` | 9224 | `outage`, `clocks`, `upgrade`, `stop` with `NO_STOP` | **Failed** twelve promises, among them PR34, PR35, PR36, PR48, PR64 and PR66. |
 | `6bfbb9f` | 9225 | `large-reads`, `poison`, `backlog` | **Failed** PR26 and PR42, as a large view ended a worker. It got through the other two, so the backlog was then put into one partition and larger batches. |
 | `6bfbb9f` | 9227 | `backlog` | **Failed** PR16 and PR41: it could not read one of the batches. |
+| `504c9d45` | 9302 | all, with a storm of 30 s | **Failed** PR26: a view that is too large got only 503 ([E5](bug-E5-large-view-times-out.md)). Every answer was right, for 154,744 events and 42 faults, and neither E2 nor E3 showed. |
+| `504c9d45` | 9308 | `wrong-clock-at-start` | **Failed** PR36 and PR48: 125 calls saw state that had expired, which is what is left of K3. No timer fired early. A second start of this seed, made by mistake, was ended after a minute. |
+| `504c9d45` | 9312 | `large-reads` | **Failed** PR26 in the same way as seed 9302. It was run to record the errors' text. |
 
 ## Runs of `tidewater chaos`
-They are of `9d58f61` unless a row says otherwise. Each shared eight cores with the trials for most of its time, and the rest of the machine was full. None gave a wrong answer.
+They are of `9d58f61` unless a row says otherwise. All but the one in CI shared eight cores with the check of the promises for most of their time, and the rest of the machine was full. None gave a wrong answer.
 
 | options | seed | verdict |
 | --- | --- | --- |
@@ -71,6 +75,8 @@ They are of `9d58f61` unless a row says otherwise. Each shared eight cores with 
 | `--operations --duration 2m --rate 500` | 9403 | Passed. |
 | `--job shop --operations --duration 1m`, small | 9404 | **Failed** P5 and P7. It had not caught up 120 s after its storm, which ended in blocked outputs and their remedies, so its drills did not run. At rest the store had 4.4 MB where 3.9 are allowed, for a savepoint of 0.12 MB, as in seed 9401. |
 | `--operation=slow-follower,small-batches --duration 10s`, small, on `504c9d45` | 9405 | Passed. |
+| `--tls`, on `504c9d45` | 816141 | Passed. The same seed had failed P5 and P7 at a load average of 170, when the job did not start within 120 s. |
+| the shop run of `ChaosIT`, in a full CI on about `dd3a7aa8` | 1 | **Failed** P5 at a load average of about 200: one starved worker was 2,914 outputs behind after 120 s. |
 
 "Small" is `--rate 200 --meters 500 --reads 50 --max-workers 3 --controllers 2 --partitions 3`. The limit on the store falls with the rate.
 

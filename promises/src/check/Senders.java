@@ -114,7 +114,7 @@ final class Senders {
         return OUTPUTS.stream().flatMap(topic -> Clients.partitions(topic).stream()).toList();
     }
 
-    /** A large read is: start, node, kind, code, and whether it showed just the pages that its keys have. */
+    /** A large read is: start, node, kind, code, whether it showed just the pages that its keys have, and any error. */
     void readLarge(String kind, List<String> keys, int pages) {
         Cluster.Node node = clients.anyNode();
         long start = now();
@@ -137,6 +137,6 @@ final class Senders {
                 right &= at == pages ? !result.hasNonNull("next") : at > 0 && result.path("next").asInt() == at;
             }
         }
-        write("large-reads", start, node, kind, answer.code(), right);
+        write("large-reads", start, node, kind, answer.code(), right, answer.code() == 200 ? "-" : answer.body());
     }
 }

@@ -1,0 +1,16 @@
+# E5. A view that is too large times out before it is refused
+
+**Open.** Rank 3, broken promise. On a busy worker, a read of a key whose view is over the limit can get 503 every time, and never the 400 that says to read it by name. If a large key's view keeps timing out, read its state by name, a page at a time.
+
+## How it showed
+The trial `large-reads` of [the check of the promises](promise-checks.md) asks for a view of 40 MB. With seeds 9302 and 9312 on `504c9d45`, all seven such reads got 503, and those whose text was kept said "did not answer in time" or "too many reads are waiting".
+No node crashed and no answer was wrong. The cache was 4 MiB and the cores were crowded; in the second run even views of 6 MB timed out.
+
+## Cause
+It has not been traced. A view is found too large only once that much has been loaded, which probably takes longer than a read may wait.
+
+## Fix
+Nothing has been tried yet. First run the trial on idle cores. If it fails there too, remember for a while which keys were refused, so that the next try gets its 400 at once.
+
+## Test
+There is none but the trial, which is not in CI.
