@@ -117,6 +117,19 @@ Other work filled the rest of the machine in both.
 | from then until all had landed | 17 s | 22 s |
 | the brokers' processor time in it | 22 s | 36 s |
 
-Both times the new build was about 30% slower, but no step of it stands out, and neither log shows a new wait. Kafka's brokers, whose work is the same, slowed down as much, and so did a JVM's first line.
-The new build also filled faster, a minute earlier. That points to the machine, whose speed changes with its other work, and it agrees with the one comparison that was made at the same moment on the same cores.
-It is not proved. The factor of two between the first figures was not seen again.
+Both times the new build was about 30% slower, but no step of it stands out, and Kafka's brokers slowed down as much. The machine's speed changes with its other work,
+so the builds were then run in pairs, from the same moment on the same eight cores. These runs only filled the job and lost everything twice, and were not judged.
+
+| pair | at rest after filling | after each loss |
+| --- | ---: | ---: |
+| `6bfbb9f` | 7.9 s | 33 and 32 s |
+| and `9d58f61` | 11.6 s | 28 and 39 s |
+| `9d58f61` | 19.7 s | 54 and 41 s |
+| and `504c9d45` | 25.0 s | 49 and 43 s |
+
+So recovery is not measurably slower, and one build takes 28 s or 54 s as the machine allows. Filling was slower on the later build of each pair, and its workers used about a fifth more processor time for it; two pairs cannot settle that.
+
+The shop job was compared in the same way, with the options of `ChaosIT` and two trials on the same cores. It caught up after its storm in 112.5 s on `9d58f61` and in 101.0 s on `504c9d45`, and both runs passed.
+
+## Whether the judge of the trials can object
+`check.sh doctor` spoiled the record of seed 9302 in 18 ways, and the judge named the right promise each time. The reads of E5 were first taken out of that copy, since it must start from a record that passes.
