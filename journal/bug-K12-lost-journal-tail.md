@@ -13,11 +13,11 @@ A restating commit now has the term's next sequence for each output partition. `
 and the term does not end until an operator runs `accept-loss`. The results are then repeated, since a successor need not produce the same records in the same order, and so cannot skip them.
 A gap in the commits' numbers used to kill the controller, and a lost recovery point blocked the failover for good. Both are now the same loss, and the closer goes back to the last commit that is left.
 
-It costs a failover one search of each output partition, all at once: about seven round trips to Kafka, which has not been measured on real processes. If a partition is offline, the failover waits two failure timeouts for it, or 40 if the journal's leader changed after the last commit.
+It costs a failover one search of each output partition, all at once: about seven round trips to Kafka, which is measured below. If a partition is offline, the failover waits two failure timeouts for it, or until it is back if the journal's leader changed after the last commit ([G6](bug-G6-offline-output-and-a-lost-journal-tail.md)).
 A restatement grows by about 35 bytes for each output partition. The journal and the control log have new fields and events.
 
 It does not cover these cases:
-- An output that stays offline for longer is asked later. The loss is then reported, but its results have been repeated.
+- An output that is not waited for, as after `accept-loss`, is asked later. The loss is then reported, but its results have been repeated.
 - A term that an earlier build began has no sequences in its journal.
 - If the loss reaches back past the last checkpoint of a range, or to one whose files were collected, the journal must be deleted and replaced with `--go-back` ([K33](bug-K33-lost-journal-and-a-stopped-worker.md)).
 - A worker that lives on stays blocked on its commit, as before, until it is fenced or restarted.

@@ -103,7 +103,7 @@ final class Leader implements Exchange.Handler {
         this.planning = new Planning(context, roster, admissions, scaling, this::fence);
         this.journal = new JournalWatch(context, roster);
         this.journalReplacer = new JournalReplacer(context, journal, savepoints, this::endWithoutFence);
-        this.lostTails = new LostTails(context);
+        this.lostTails = new LostTails(context, closingTerms);
         this.remedies = new Remedies(
                 context,
                 roster,

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 /** An output or a journal loses the newest records that it had acknowledged. */
 class LostTailsTest extends StagedCounts {
     private static final String LOST_RESULTS = "are gone from counts-0 before offset 2";
+    private static final String AWAITED_OUTPUT = "waits for counts-0";
     private static final String LOST_COMMITS =
             "lost the last commits in the journal of w1 (counts has 1 of their records)";
 
@@ -175,12 +176,19 @@ class LostTailsTest extends StagedCounts {
     }
 
     @Test
-    void anOutputThatStaysOfflineLetsTheTermEndAndIsAskedLater() {
-        cluster.controllers().forEach(Machine::losePower);
-        countOneAndLoseItsCommit(2);
-        Runnable bringBack = cluster.kafka().takeOffline(COUNTS.topic());
-        cluster.machines().forEach(cluster::boot);
-        pass(150);
+    void anOutputThatStaysOfflineForLongGetsNoResultTwice() {
+        Runnable bringBack = loseACommitWhileTheOutputIsOffline();
+        bringBack.run();
+        pass(30);
+
+        assertBlockedUntilAccepted();
+    }
+
+    @Test
+    void anOperatorCanEndTheWaitForAnOutputWhichIsThenAskedLater() {
+        Runnable bringBack = loseACommitWhileTheOutputIsOffline();
+        assertReported(AWAITED_OUTPUT);
+        assertThat(order(new Remedy.AcceptLoss()).kind()).isEqualTo(RemedyAnswer.Kind.APPLIED);
         assertThat(operator.status().orElseThrow().workers())
                 .noneMatch(worker -> worker.term().number() == 1);
 
@@ -190,6 +198,47 @@ class LostTailsTest extends StagedCounts {
 
         assertReported("lost the last commits in the journal of w1 (counts-0 has 1 of their records)");
         accept();
+    }
+
+    @Test
+    void aSoundJobGoesOnByItselfWhenTheAwaitedOutputIsBack() {
+        pass(4);
+        cluster.machines().forEach(Machine::losePower);
+        pass(2);
+        journals().forEach(journal -> journal.electUncleanly(0, (_, _) -> {}));
+        Runnable bringBack = cluster.kafka().takeOffline(COUNTS.topic());
+        cluster.machines().forEach(cluster::boot);
+        pass(90);
+        assertReported(AWAITED_OUTPUT);
+
+        bringBack.run();
+        count(1);
+        pass(30);
+
+        assertRight(3);
+        assertThat(problems()).isEmpty();
+    }
+
+    @Test
+    void aDeeperLossAfterAnAcceptedOneIsReported() {
+        count(2);
+        loseTheLastResult();
+        pass(20);
+        accept();
+
+        loseTheLastResult();
+        pass(20);
+
+        assertReported("are gone from counts-0 before offset 3");
+    }
+
+    private Runnable loseACommitWhileTheOutputIsOffline() {
+        cluster.controllers().forEach(Machine::losePower);
+        countOneAndLoseItsCommit(2);
+        Runnable bringBack = cluster.kafka().takeOffline(COUNTS.topic());
+        cluster.machines().forEach(cluster::boot);
+        pass(150);
+        return bringBack;
     }
 
     private void countOneAndLoseItsCommit(long secondsDown) {

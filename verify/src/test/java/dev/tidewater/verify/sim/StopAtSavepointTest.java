@@ -3,6 +3,7 @@ package dev.tidewater.verify.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.engine.control.savepoints.Origin;
+import dev.tidewater.engine.control.storage.ControlCopies;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus;
@@ -49,6 +50,28 @@ class StopAtSavepointTest extends StagedTallies {
         senders.pause(true);
         assertThat(startFrom(originOf(id))).isEmpty();
         serveEveryKey();
+    }
+
+    @Test
+    void aStopOutlastsTheRecoveryOfTheControlLogFromAnOlderCopy() {
+        SavepointId id = begin(true);
+        while (!cluster.store().names().contains("savepoint." + id + ".manifest")) {
+            world.timeline().runFor(10 * Timeline.MILLIS);
+        }
+        cluster.machines().forEach(Machine::losePower);
+        long published = published();
+        senders.touchEveryKey();
+        world.timeline().runFor(Timeline.SECONDS);
+
+        cluster.kafka().empty(Cluster.TOPICS.control());
+        cluster.store().names().stream()
+                .filter(ControlCopies::isCopy)
+                .forEach(copy -> cluster.recover(copy.split("\\.", 2)[0]));
+        cluster.machines().forEach(cluster::boot);
+        world.timeline().runFor(60 * Timeline.SECONDS);
+
+        assertThat(published()).as("results that the next job publishes too").isEqualTo(published);
+        assertThat(problems()).contains("has stopped for good at savepoint " + id);
     }
 
     @Test

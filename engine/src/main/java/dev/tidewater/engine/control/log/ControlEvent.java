@@ -166,9 +166,13 @@ public sealed interface ControlEvent {
     @Case(37)
     record EndChecked(@Field(1) LoggedTails.Unchecked end) implements OfTails {}
 
-    /** An operator has accepted every loss that is logged. */
+    /**
+     * An operator has accepted every loss that is logged.
+     *
+     * @param inDoubt terms that may end although not every output has answered for them
+     */
     @Case(38)
-    record LossesAccepted() implements OfTails {}
+    record LossesAccepted(@Field(83) List<Term> inDoubt) implements OfTails {}
 
     /** An open epoch can go back to this checkpoint, which has no spans, if its journal and its owner are both lost. */
     @Case(39)

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** What the control log says of the tails of outputs and journals: what Kafka must still have, and what it is known to have lost. */
 public final class LoggedTails {
@@ -36,6 +37,9 @@ public final class LoggedTails {
             @Field(4) List<Unchecked> unchecked,
             @Field(5) List<LostCommits> lostCommits,
             @Field(6) List<Term> acceptedTerms) {}
+
+    /** A restatement holds them all, in one record. */
+    private static final int MOST_UNCHECKED = 4_096;
 
     private final Receipts receipts = new Receipts();
     private final Receipts lostOutputs = new Receipts();
@@ -86,7 +90,8 @@ public final class LoggedTails {
             }
             case ControlEvent.CommitsLost(LostCommits loss) -> lostCommits.add(loss);
             case ControlEvent.EndChecked(Unchecked end) -> unchecked.remove(end);
-            case ControlEvent.LossesAccepted _ -> {
+            case ControlEvent.LossesAccepted(List<Term> inDoubt) -> {
+                acceptedTerms.addAll(inDoubt);
                 lostOutputs().forEach(acceptedOutputs::add);
                 lostOutputs.clear();
                 lostCommits.forEach(loss -> acceptedTerms.add(loss.term()));
@@ -115,6 +120,16 @@ public final class LoggedTails {
     /** Those that have not been accepted. */
     public List<Receipt> lostOutputs() {
         return lostOutputs.all();
+    }
+
+    /** Accepted or not. */
+    public List<Receipt> everLostOutputs() {
+        return Stream.concat(lostOutputs.all().stream(), acceptedOutputs.all().stream())
+                .toList();
+    }
+
+    public int roomForUnchecked() {
+        return Math.max(0, MOST_UNCHECKED - unchecked.size());
     }
 
     public List<Unchecked> unchecked() {

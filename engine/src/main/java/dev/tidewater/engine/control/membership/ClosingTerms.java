@@ -1,6 +1,7 @@
 package dev.tidewater.engine.control.membership;
 
 import dev.tidewater.engine.checkpoint.RecoveryPoint;
+import dev.tidewater.engine.commit.ExcessSearches;
 import dev.tidewater.engine.commit.Finisher;
 import dev.tidewater.engine.control.log.LeaderContext;
 import dev.tidewater.engine.control.log.Member;
@@ -28,22 +29,25 @@ public final class ClosingTerms {
     private static final int COMMITS_TO_HOLD = 8;
 
     private final LeaderContext context;
+    private final ExcessSearches searches;
     private final Map<Term, TermCloser> closers = new TreeMap<>();
     private final Finisher.Budget budget = new SharedBudget();
     private final Map<Term, String> logged = new HashMap<>();
 
     public ClosingTerms(LeaderContext context) {
         this.context = context;
+        this.searches = new ExcessSearches(context.ports().log());
     }
 
     /** All that has been decided about the member must be durable. */
     public void close(Member member, RecoveryPoint from, TermCloser.Sequel sequel) {
         Term term = member.term();
-        closers.put(term, TermCloser.close(context, member.admission(), from, budget, (closings, fenceOffset) -> {
-            if (forget(term)) {
-                sequel.onClosed(closings, fenceOffset);
-            }
-        }));
+        closers.put(
+                term, TermCloser.close(context, member.admission(), from, budget, searches, (closings, fenceOffset) -> {
+                    if (forget(term)) {
+                        sequel.onClosed(closings, fenceOffset);
+                    }
+                }));
         Objects.requireNonNull(closers.get(term)).resume(member.resumptions());
     }
 
@@ -57,6 +61,14 @@ public final class ClosingTerms {
     public List<OutputDoubt> doubtsOf(Member member) {
         TermCloser closer = closers.get(member.term());
         return closer != null && closer.hasTaken(member.resumptions()) ? closer.doubts() : List.of();
+    }
+
+    /** Those of which it is not known whether their journals have lost commits, since an output does not answer. */
+    public List<Term> awaitingOutputs() {
+        return closers.entrySet().stream()
+                .filter(closer -> closer.getValue().awaitsAnOutput())
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     /** Passes on what operators have decided, and logs each problem when it begins or changes. */

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.control.membership;
 
+import dev.tidewater.engine.commit.ExcessSearches;
 import dev.tidewater.engine.commit.JournalRecord;
 import dev.tidewater.engine.commit.Receipts;
 import dev.tidewater.engine.commit.SequenceEnd;
@@ -15,32 +16,41 @@ import dev.tidewater.engine.port.Receipt;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Admission;
 import dev.tidewater.engine.protocol.Layout;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
  * Looks for signs that a fenced term's journal has lost its last commits, whose results a successor would publish again. It asks
- * every output how far the term's producer got. One that does not answer is left for later, so that it cannot stop the failover.
+ * every output how far the term's producer got. A tail is lost with a leader, so after an election it waits for all of them, unless an
+ * operator ends that. Otherwise one that does not answer is left for later.
  */
 final class TailCheck {
     private static final int TIMEOUTS_OF_PATIENCE = 2;
 
-    /** A tail is lost only with a leader, and after a power cut the outputs may come back later than the journal. */
-    private static final int TIMEOUTS_AFTER_AN_ELECTION = 40;
+    /** After a power cut, a broker may not know an output at first. One that is gone for good can show nothing. */
+    private static final int TIMEOUTS_FOR_A_REFUSAL = 40;
 
     private final LeaderContext context;
     private final Admission admission;
+    private final ExcessSearches searches;
     private final Runnable onDone;
+    private final Set<Partition> refusing = new HashSet<>();
     private final Map<Partition, SequenceEnd> unanswered = new LinkedHashMap<>();
     private final Receipts receipts = new Receipts();
     private final Map<String, Long> excess = new TreeMap<>();
     private boolean commitsAreMissing;
+    private boolean afterAnElection;
+    private int timeoutsWaited;
     private boolean done;
 
-    TailCheck(LeaderContext context, Admission admission, Runnable onDone) {
+    TailCheck(LeaderContext context, Admission admission, ExcessSearches searches, Runnable onDone) {
+        this.searches = searches;
         this.context = context;
         this.admission = admission;
         this.onDone = onDone;
@@ -81,6 +91,7 @@ final class TailCheck {
     /** @param afterAnElection whether the journal's leader has changed since the term's last commit */
     void start(boolean afterAnElection) {
         ControlState state = context.state();
+        this.afterAnElection = afterAnElection;
         if (state.tails().isAccepted(admission.term())
                 || state.tails().awaitsAcceptance(admission.term())
                 || state.tenuresOf(admission.term()).allMatch(Tenure::isClosed)) {
@@ -91,11 +102,16 @@ final class TailCheck {
             conclude();
             return;
         }
-        int timeouts = afterAnElection ? TIMEOUTS_AFTER_AN_ELECTION : TIMEOUTS_OF_PATIENCE;
-        context.ports().loop().schedule(timeouts * context.failureTimeoutNanos(), this::conclude);
+        awaitAnswers();
         List.copyOf(unanswered.values())
-                .forEach(end ->
-                        ask(end, afterAnElection, new Backoff(context.ports().loop())));
+                .forEach(end -> ask(end, new Backoff(context.ports().loop())));
+    }
+
+    /** An output that holds up the failover for longer than a search should take. */
+    Optional<Partition> findAwaited() {
+        return done || timeoutsWaited < TIMEOUTS_OF_PATIENCE
+                ? Optional.empty()
+                : unanswered.keySet().stream().findFirst();
     }
 
     boolean letsTheTermEnd() {
@@ -109,6 +125,7 @@ final class TailCheck {
                 .filter(receipt -> !context.state().tails().isWatched(receipt))
                 .toList();
         List<LoggedTails.Unchecked> unchecked = unanswered.values().stream()
+                .limit(context.state().tails().roomForUnchecked())
                 .map(end -> new LoggedTails.Unchecked(
                         admission.term(), admission.info().id(), end))
                 .toList();
@@ -117,17 +134,39 @@ final class TailCheck {
         }
     }
 
+    private void awaitAnswers() {
+        context.ports().loop().schedule(context.settings().failureTimeout(), () -> {
+            if (++timeoutsWaited >= TIMEOUTS_OF_PATIENCE && canDoWithoutTheRest()) {
+                conclude();
+            } else if (!done) {
+                awaitAnswers();
+            }
+        });
+    }
+
+    private boolean canDoWithoutTheRest() {
+        return !afterAnElection
+                || context.state().tails().isAccepted(admission.term())
+                || (timeoutsWaited >= TIMEOUTS_FOR_A_REFUSAL && refusing.containsAll(unanswered.keySet()));
+    }
+
     private void expect(Partition partition, long sequence, Position floor) {
         unanswered.put(partition, new SequenceEnd(partition, admission.producerId(), sequence, floor));
     }
 
-    private void ask(SequenceEnd end, boolean readsRecords, Backoff backoff) {
-        end.findExcess(context.ports().log(), readsRecords, result -> {
+    private void ask(SequenceEnd end, Backoff backoff) {
+        searches.add(end, afterAnElection, () -> !done, result -> {
             switch (result) {
                 case Result<Integer> _ when done -> {}
                 case Result.Ok<Integer>(Integer records) -> onAnswer(end.partition(), records);
-                case Result.Failed<Integer> failed ->
-                    backoff.retry(failed.detail(), () -> ask(end, readsRecords, backoff));
+                case Result.Failed<Integer> failed -> {
+                    if (failed.fault() == Result.Fault.REFUSED) {
+                        refusing.add(end.partition());
+                    } else {
+                        refusing.remove(end.partition());
+                    }
+                    backoff.retry(failed.detail(), () -> ask(end, backoff));
+                }
             }
         });
     }

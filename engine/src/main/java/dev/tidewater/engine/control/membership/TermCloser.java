@@ -4,6 +4,7 @@ import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.checkpoint.RecoveryPoint;
 import dev.tidewater.engine.checkpoint.Span;
 import dev.tidewater.engine.commit.CommitSequence;
+import dev.tidewater.engine.commit.ExcessSearches;
 import dev.tidewater.engine.commit.Finisher;
 import dev.tidewater.engine.commit.JournalRecord;
 import dev.tidewater.engine.commit.JournalRecord.Commit;
@@ -66,12 +67,17 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
     private Optional<String> readProblem = Optional.empty();
 
     private TermCloser(
-            LeaderContext context, Admission admission, RecoveryPoint from, Finisher.Budget budget, Sequel sequel) {
+            LeaderContext context,
+            Admission admission,
+            RecoveryPoint from,
+            Finisher.Budget budget,
+            ExcessSearches searches,
+            Sequel sequel) {
         this.state = context.state();
         this.ports = context.ports();
         this.from = from;
         this.budget = budget;
-        this.tail = new TailCheck(context, admission, this::endIfReady);
+        this.tail = new TailCheck(context, admission, searches, this::endIfReady);
         this.journal = context.journal(admission.journal());
         this.admission = admission;
         this.fence = new JournalRecord.Fence(admission.term());
@@ -88,8 +94,13 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
     }
 
     static TermCloser close(
-            LeaderContext context, Admission admission, RecoveryPoint from, Finisher.Budget budget, Sequel sequel) {
-        TermCloser closer = new TermCloser(context, admission, from, budget, sequel);
+            LeaderContext context,
+            Admission admission,
+            RecoveryPoint from,
+            Finisher.Budget budget,
+            ExcessSearches searches,
+            Sequel sequel) {
+        TermCloser closer = new TermCloser(context, admission, from, budget, searches, sequel);
         closer.appendFence();
         return closer;
     }
@@ -101,12 +112,20 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
                 .or(() -> readProblem)
                 .or(publisher::problem)
                 .or(finisher::problem)
+                .or(() -> tail.findAwaited()
+                        .map(output -> "waits for " + output + " to tell whether " + journal
+                                + " lost commits when its leader changed. It goes on by itself once the outputs answer."
+                                + " To risk repeated results instead, run 'tidewater accept-loss'"))
                 .or(
                         () -> endOffset
                                 .flatMap(_ -> findLostRange())
                                 .map(
                                         tenure -> "finds no checkpoint of range " + tenure.range() + " in " + journal
                                                 + ", which has lost its tail. Delete that topic, and see 'tidewater status' for the ways on"));
+    }
+
+    boolean awaitsAnOutput() {
+        return tail.findAwaited().isPresent();
     }
 
     long heldBytes() {

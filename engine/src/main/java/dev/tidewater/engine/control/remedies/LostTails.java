@@ -1,13 +1,19 @@
 package dev.tidewater.engine.control.remedies;
 
+import dev.tidewater.engine.commit.ExcessSearches;
 import dev.tidewater.engine.commit.ReceiptWatch;
 import dev.tidewater.engine.control.log.ControlEvent;
 import dev.tidewater.engine.control.log.LeaderContext;
 import dev.tidewater.engine.control.log.LoggedTails;
+import dev.tidewater.engine.control.membership.ClosingTerms;
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.Position;
+import dev.tidewater.engine.port.ProducerTrace;
 import dev.tidewater.engine.port.Receipt;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Report;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -22,13 +28,21 @@ import java.util.stream.Stream;
 public final class LostTails implements ReceiptWatch.Holder {
     private static final int TIMEOUTS_PER_SURVEY = 3;
     private static final int MAX_LISTED = 10;
+    private static final long NO_PRODUCER = -1;
     private static final String COMMAND = "'tidewater accept-loss'";
 
     private final LeaderContext context;
+    private final ClosingTerms closingTerms;
+    private final ExcessSearches searches;
     private final Set<LoggedTails.Unchecked> checking = new HashSet<>();
 
-    public LostTails(LeaderContext context) {
+    /** The lost receipts for whose partitions this leader has made, or is making, a new one. */
+    private final Set<Receipt> replaced = new HashSet<>();
+
+    public LostTails(LeaderContext context, ClosingTerms closingTerms) {
         this.context = context;
+        this.closingTerms = closingTerms;
+        this.searches = new ExcessSearches(context.ports().log());
     }
 
     public void start() {
@@ -72,18 +86,22 @@ public final class LostTails implements ReceiptWatch.Holder {
     }
 
     Assessment assess() {
-        List<String> losses = Stream.concat(
-                        tails().lostCommits().stream()
-                                .map(loss -> "Since " + describe(loss)
-                                        + ", the events of those commits are processed again."
-                                        + " Their results are published twice, and a later stage counts them twice."),
-                        describeOutputs().stream().map(loss -> "The " + loss + ". They stay lost."))
-                .toList();
+        List<String> losses = new ArrayList<>();
+        tails().lostCommits()
+                .forEach(loss -> losses.add("Since " + describe(loss)
+                        + ", the events of those commits are processed again."
+                        + " Their results are published twice, and a later stage counts them twice."));
+        describeOutputs().ifPresent(loss -> losses.add("The " + loss + ". They stay lost."));
+        List<Term> inDoubt = closingTerms.awaitingOutputs();
+        inDoubt.forEach(
+                term -> losses.add(
+                        "The failover of " + context.state().member(term).id()
+                                + " stops waiting for the outputs. If its journal has lost commits, their results are published twice."));
         return losses.isEmpty()
                 ? new Assessment.Refused("no output or journal is known to have lost its tail; see 'tidewater status'")
                 : new Assessment.Possible(
                         String.join("\n", losses) + "\nAll state is kept.",
-                        () -> context.decisions().decide(new ControlEvent.LossesAccepted()));
+                        () -> context.decisions().decide(new ControlEvent.LossesAccepted(inDoubt)));
     }
 
     private static String describe(LoggedTails.LostCommits loss) {
@@ -107,10 +125,24 @@ public final class LostTails implements ReceiptWatch.Holder {
     private void checkEnds() {
         for (LoggedTails.Unchecked unchecked : tails().unchecked()) {
             if (checking.add(unchecked)) {
-                unchecked.end().findExcess(context.ports().log(), true, result -> onChecked(unchecked, result));
+                searches.add(unchecked.end(), true, () -> true, result -> onChecked(unchecked, result));
             }
         }
+        tails().everLostOutputs().stream().filter(replaced::add).forEach(this::watchWhatIsLeft);
         context.ports().loop().schedule(interval(), this::checkEnds);
+    }
+
+    /** A lost receipt stood for all that lay before it too, and that can yet be lost. A search gives a confirmed end. */
+    private void watchWhatIsLeft(Receipt lost) {
+        context.ports().log().traceProducer(lost.partition(), NO_PRODUCER, Position.END, result -> {
+            if (result instanceof Result.Ok<ProducerTrace>(ProducerTrace trace)) {
+                Receipt left = new Receipt(lost.partition(), trace.end(), Optional.empty());
+                context.decisions().decide(new ControlEvent.TailsLeft(List.of(left), List.of()));
+            } else if (result instanceof Result.Failed<ProducerTrace> failed
+                    && failed.fault() != Result.Fault.REFUSED) {
+                replaced.remove(lost);
+            }
+        });
     }
 
     private void onChecked(LoggedTails.Unchecked unchecked, Result<Integer> result) {

@@ -6,6 +6,7 @@ import dev.tidewater.engine.control.log.ControlState;
 import dev.tidewater.engine.control.log.LeaderContext;
 import dev.tidewater.engine.control.log.LoggedSavepoint;
 import dev.tidewater.engine.control.log.Member;
+import dev.tidewater.engine.control.log.StopNotes;
 import dev.tidewater.engine.control.log.Tenure;
 import dev.tidewater.engine.control.membership.Roster;
 import dev.tidewater.engine.keyspace.Epoch;
@@ -135,6 +136,8 @@ final class PartCopier {
     /** Whoever finds the manifest may start a job from it at once, so a stop is made final before that is written. */
     private void publish(LoggedSavepoint saving) {
         Optional<Stop> undecided = state.stopAt(id).filter(stop -> !stop.isFinal());
+        boolean stops = state.stopAt(id).isPresent();
+        String instance = state.layout().instance();
         Savepoint manifest = new Savepoint(
                 id,
                 context.topics().job(),
@@ -143,7 +146,7 @@ final class PartCopier {
                 Restoration.inputsOf(context.job(), state.layout()),
                 List.copyOf(state.provenance().writers().subList(0, saving.writers())),
                 saving.parts(),
-                Optional.of(new Savepoint.Publisher(outputs(), state.stopAt(id).isPresent())));
+                Optional.of(new Savepoint.Publisher(outputs(), stops)));
         Optional<String> gap = manifest.gap();
         if (gap.isPresent()) {
             onDone.accept(gap.map(why -> why + ". Take another"));
@@ -155,6 +158,9 @@ final class PartCopier {
             // What another store lacks says nothing about the savepoint.
             guard.verify();
             if (lost.isEmpty() && undecided.isEmpty()) {
+                if (stops) {
+                    StopNotes.leave(context.ports().store(), instance, id);
+                }
                 catalog.publish(manifest);
             }
             return lost;

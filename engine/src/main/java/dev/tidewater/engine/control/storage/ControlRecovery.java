@@ -8,6 +8,7 @@ import dev.tidewater.engine.control.log.ControlEvent;
 import dev.tidewater.engine.control.log.ControlState;
 import dev.tidewater.engine.control.log.LeaderContext;
 import dev.tidewater.engine.control.log.Member;
+import dev.tidewater.engine.control.log.StopNotes;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Gathering;
 import dev.tidewater.engine.port.Log;
@@ -15,7 +16,9 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.protocol.Stop;
 import dev.tidewater.engine.protocol.StoreMarker;
+import dev.tidewater.engine.savepoint.SavepointId;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Map;
@@ -41,7 +44,8 @@ public final class ControlRecovery {
     private final Consumer<String> onWaiting;
     private final Runnable then;
 
-    private record Found(Optional<ControlEvent.Restated> copy, Optional<StoreMarker> marker) {}
+    private record Found(
+            Optional<ControlEvent.Restated> copy, Optional<StoreMarker> marker, Optional<SavepointId> stop) {}
 
     private ControlRecovery(
             LeaderContext context,
@@ -83,7 +87,8 @@ public final class ControlRecovery {
                 ControlCopies.readLatest(ports.store(), instance),
                 ports.store().list(instance + ".marker.").stream()
                         .flatMap(name -> StoreMarker.parse(name).stream())
-                        .max(Comparator.comparingLong(StoreMarker::number).thenComparingLong(StoreMarker::generation)));
+                        .max(Comparator.comparingLong(StoreMarker::number).thenComparingLong(StoreMarker::generation)),
+                StopNotes.find(ports.store(), instance));
         ports.tasks()
                 .submit(
                         Tasks.Kind.UPKEEP,
@@ -96,12 +101,14 @@ public final class ControlRecovery {
                             }
                             ControlState copy =
                                     ControlState.recoveredFrom(found.copy().get());
+                            int stages = copy.layout().inputs().size();
+                            Optional<Stop> stop = found.stop().map(id -> new Stop(id, stages, true));
                             unfitness
                                     .apply(copy)
                                     .ifPresentOrElse(
                                             this::refuse,
                                             () -> new Reading(
-                                                            copy, found.marker().get())
+                                                            copy, found.marker().get(), stop)
                                                     .start());
                         }));
     }
@@ -131,6 +138,7 @@ public final class ControlRecovery {
     private final class Reading implements LogScan.Visitor<JournalRecord> {
         private final ControlState copy;
         private final StoreMarker marker;
+        private final Optional<Stop> stop;
         private final Map<Term, RecoveryPoint> firstRestatements = new TreeMap<>();
         private final Map<Term, Integer> unfenced = new TreeMap<>();
         private final Set<Term> fenced = new HashSet<>();
@@ -138,7 +146,8 @@ public final class ControlRecovery {
         private int index = -1;
         private Log.Extent extent = new Log.Extent(0, 0);
 
-        Reading(ControlState copy, StoreMarker marker) {
+        Reading(ControlState copy, StoreMarker marker, Optional<Stop> stop) {
+            this.stop = stop;
             this.copy = copy;
             this.marker = marker;
             copy.members()
@@ -250,6 +259,7 @@ public final class ControlRecovery {
             copy.skipNumbers();
             context.decisions().decide(copy.restate());
             context.decisions().decide(new ControlEvent.StoreMarked(marker));
+            stop.ifPresent(it -> context.decisions().decide(new ControlEvent.StopChanged(it)));
             // The journal may have been trimmed past the recovery points that the copy has.
             for (Member member : copy.members()) {
                 RecoveryPoint first = firstRestatements.get(member.term());

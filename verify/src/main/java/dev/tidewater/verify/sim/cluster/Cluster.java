@@ -105,6 +105,7 @@ public final class Cluster {
                     .flatMap(topic -> kafka.partitions(topic).stream())
                     .forEach(partition -> partition.stampByOwnClock(scenario.outputClockLagMillis()));
         }
+        kafka.observe(new FalseAlarms(kafka));
         kafka.grow(TOPICS.control(), 1);
         kafka.grow(TOPICS.journal(), world.dice().between(1, 4));
         for (int i = 1; i <= scenario.controllers(); i++) {

@@ -22,6 +22,7 @@ public final class SimKafka {
 
     private final World world;
     private final Map<String, List<SimPartition>> topics = new HashMap<>();
+    private final Map<TopicId, List<SimPartition>> deleted = new HashMap<>();
     private final Map<String, TopicId> ids = new HashMap<>();
     private final Map<String, Integer> maxMessageBytes = new HashMap<>();
     private final Map<String, Integer> outdatedCounts = new HashMap<>();
@@ -86,6 +87,7 @@ public final class SimKafka {
     public void recreate(String topic, int count) {
         List<SimPartition> old = partitions(topic);
         brokers.forEach(broker -> broker.led.removeAll(old));
+        deleted.put(idOf(topic), old);
         topics.remove(topic);
         ids.remove(topic);
         outdatedCounts.remove(topic);
@@ -144,6 +146,11 @@ public final class SimKafka {
     /** Empty if there is no such topic. */
     public List<SimPartition> partitions(String topic) {
         return topics.getOrDefault(topic, List.of());
+    }
+
+    /** Those of the topic that has or once had this id. */
+    public List<SimPartition> partitions(String topic, TopicId id) {
+        return deleted.getOrDefault(id, partitions(topic));
     }
 
     long newProducerId() {

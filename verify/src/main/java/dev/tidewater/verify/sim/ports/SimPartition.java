@@ -58,6 +58,8 @@ public final class SimPartition {
     /** For each earlier leader epoch, where the first later one begins in this log. */
     private final List<Long> epochEnds = new ArrayList<>();
 
+    private long firstLostOffset = Long.MAX_VALUE;
+
     private OptionalLong ownClockLagMillis = OptionalLong.empty();
     private List<Waiter> writers = new ArrayList<>();
     private List<Runnable> readers = new ArrayList<>();
@@ -306,6 +308,7 @@ public final class SimPartition {
         cleaner.onCutBackTo(writtenEnd());
         producers.onCutBackTo(writtenEnd());
         changeLeader();
+        noteLoss(end);
         return end - extent().end();
     }
 
@@ -345,9 +348,22 @@ public final class SimPartition {
 
     /** As after an unclean election: it loses the batches that end after an offset, replicated though they were. */
     public void truncate(long offset) {
+        long end = extent().end();
         batches.subList(firstEndingAfter(batches, offset), batches.size()).clear();
         replicatedBatches = Math.min(replicatedBatches, batches.size());
-        epochEnds.replaceAll(end -> Math.min(end, writtenEnd()));
+        epochEnds.replaceAll(epochEnd -> Math.min(epochEnd, writtenEnd()));
+        noteLoss(end);
+    }
+
+    private void noteLoss(long formerEnd) {
+        if (extent().end() < formerEnd) {
+            firstLostOffset = Math.min(firstLostOffset, extent().end());
+        }
+    }
+
+    /** Whether it has ever lost a replicated record that lay before this offset. */
+    public boolean hasLostBefore(long offset) {
+        return firstLostOffset < offset;
     }
 
     /** Has all that it now holds count as written long ago. */

@@ -1,0 +1,44 @@
+package dev.tidewater.verify.sim.cluster;
+
+import dev.tidewater.engine.control.log.ControlEvent;
+import dev.tidewater.engine.control.log.ControlRecord;
+import dev.tidewater.engine.port.OutputRecords.Entry;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Receipt;
+import dev.tidewater.verify.sim.ports.SimKafka;
+import dev.tidewater.verify.sim.ports.SimPartition;
+import dev.tidewater.verify.sim.world.Violation;
+
+/** No leader says that an output or a journal has lost its tail unless it has. A simulated operator would just accept that. */
+final class FalseAlarms implements SimPartition.Observer {
+    private final SimKafka kafka;
+
+    FalseAlarms(SimKafka kafka) {
+        this.kafka = kafka;
+    }
+
+    @Override
+    public void onReplicated(Partition partition, long offset, Entry entry) {
+        byte[] bytes = entry.value();
+        if (partition.topic().equals(Cluster.TOPICS.control())
+                && bytes != null
+                && ControlRecord.FORMAT.decodeIfOurs(bytes, 0, bytes.length).orElse(null)
+                        instanceof ControlRecord.Batch batch) {
+            batch.events().stream().filter(this::isFalseAlarm).forEach(event -> {
+                throw new Violation("P5", "Kafka has lost no such thing, but the control log says " + event);
+            });
+        }
+    }
+
+    private boolean isFalseAlarm(ControlEvent event) {
+        return switch (event) {
+            case ControlEvent.OutputLost(Receipt receipt) ->
+                !kafka.partitions(receipt.partition().topic(), receipt.end().topicId())
+                        .get(receipt.partition().index())
+                        .hasLostBefore(receipt.end().offset());
+            case ControlEvent.CommitsLost _ ->
+                kafka.partitions(Cluster.TOPICS.journal()).stream().noneMatch(it -> it.hasLostBefore(Long.MAX_VALUE));
+            default -> false;
+        };
+    }
+}
