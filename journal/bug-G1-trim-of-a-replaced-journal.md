@@ -16,3 +16,6 @@ and the next snapshots mend it. If a worker stops before that, `replace-journal 
 
 ## Test
 `KafkaLogIT.aTrimOfAClientThatSleptWhileItsTopicWasReplacedDeletesNothing`, on a real broker.
+
+## Attacked
+With the fix taken out, the test fails on Kafka 3.9 and 4.4, where the trim is carried out.

@@ -3,7 +3,7 @@
 **Fixed.** Rank 2, outage.
 
 ## How it showed
-In the simulator, 12 workers restarted while their output of 1,000 partitions was offline, and the control log got a record of WIDE bytes. That grows with workers times partitions, so about 300 workers would pass the limit of 16 MiB.
+In the simulator, 12 workers restarted while their output of 1,000 partitions was offline, and the control log got a record of 509,370 bytes. That grows with workers times partitions, so about 400 workers would pass the limit of 16 MiB.
 No leader could then restate its log. The output need not be offline: on real processes one worker's 1,000 searches took 1.4 s, and a failover waits only 3 s for its own.
 
 ## Cause

@@ -25,3 +25,20 @@ It does not cover these cases:
 ## Test
 `LostTailsTest.aJournalThatLosesItsTailDoublesNoResult`, in the simulator, published the count 3 twice without the fix. Its neighbours cover a forgotten producer, a lost recovery point, a live worker and offline outputs.
 The first reproduction, run again, had no result twice, and `status` said that the output had 200 records of the lost commits.
+
+## Attacked
+Two attacks worked, and are fixed: [G5](bug-G5-unchecked-outputs-fill-the-control-log.md) and [G6](bug-G6-offline-output-and-a-lost-journal-tail.md).
+
+Every simulation now fails if the control log reports a loss that Kafka has not had (`FalseAlarms`). There was no such report in 200 seeds each of `LEDGER` and `OUTPUTS`, which have crashes, pauses, cuts, deposed brokers,
+`resume-output`, retention, compaction and re-created outputs. Three real brokers, terms of an earlier build and outputs that an upgrade adds were not tried.
+
+On real processes, with one broker and three cores of a crowded machine, this was the time from a fence to the end of its term, over four failovers:
+
+| output partitions | before the fix | with it |
+| --- | --- | --- |
+| 320 | 0.1 to 0.3 s | 0.5 to 1.0 s |
+| 1,000 | 0.2 to 0.4 s | 1.6 to 2.0 s |
+
+A fleet that restarts pays that for each worker, up to two failure timeouts in all. After an election of its journals there is no such limit.
+
+By reading, one more case is not covered: a worker that is paused, with a lost commit's results on their way, can have them arrive after the check.

@@ -23,3 +23,9 @@ It does not cover a topic that was deleted and created again, or a loss whose pl
 `LostTailsTest.anOutputThatLosesItsTailIsReported`, in the simulator, found a healthy job with the counts 1 and 3 without the fix. Its neighbours cover power cuts, ended terms, and clean elections with retention and compaction.
 `TruncationIT.aReceiptShowsALostTailButNoCleanRestart` asks a real broker.
 The first reproduction, run again, named the loss before and after the worker's restart.
+
+## Attacked
+A second, deeper loss was missed, which is fixed ([G8](bug-G8-second-loss-of-an-output.md)). The simulator's operator accepted every loss that was reported, true or not. `FalseAlarms` now fails a run on a false one, and found none.
+The control log's receipts stay at about one for each partition, however many terms end.
+
+By reading, `replace-journal` ends terms without logging their receipts, so a later loss of their results is seen only where the job has written since.

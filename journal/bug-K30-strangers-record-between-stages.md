@@ -23,3 +23,7 @@ A job that an earlier build created has no digest until it is started from a sav
 `BetweenStagesTest.aRecordThatAStrangerWithAProducerIdWritesAgainIsNotCounted`, in the simulator, counted the record without the fix. `StrayRecordsTest` copies a twin job's journal and control log, and the job's own.
 `OperatedLogContract.aTaggedProducerIdWorksAsAnyOtherAndAReadTellsItsTag` runs on both versions of Kafka.
 The first reproduction, run again, blocked at the stranger's offset and named `reset-input`.
+
+## Attacked
+Nothing broke. On real processes, a stranger with a producer id blocked the next stage, and after `reset-input` all 20 results were right. The test of tagged ids passed on Kafka 3.9 and 4.4. ACLs were not tried.
+With the check of the topic's id taken out, both twin cases of `StrayRecordsTest` fail.

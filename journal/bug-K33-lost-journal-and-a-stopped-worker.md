@@ -19,3 +19,8 @@ A range that has just moved has no fallback until it has saved what it inherited
 
 ## Test
 `KafkaLossesTest.aLostJournalCanBeReplacedIfTheStoreHasAllTheState`, in the simulator, was refused without the fix. Its neighbours go back under load, and after a worker has stopped in the middle of a replacement.
+
+## Attacked
+Nothing gave a wrong count. In 30 simulated runs the journal was deleted under load, with up to four workers, mostly during or soon after a rescale, and some workers and controllers were restarted.
+In 25, every key had all its counts and none too high. The other five were refused, since a range had just moved. On real processes, the first reproduction with `--go-back` had 400 of 400 results, none twice.
+Fallbacks keep no garbage for good, since `LEDGER` waits until the store has only the runs in use. Going back with timers or with several stages was not tried.

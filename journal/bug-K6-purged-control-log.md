@@ -21,3 +21,9 @@ An order or a remedy of those last seconds that moved no range is forgotten, and
 ## Test
 `KafkaLossesTest.aPurgedControlLogCostsNoStateWhileWorkersJournalAndStoreAreWhole`, in the simulator, never got its last result without the fix. Its neighbours recover beside running workers, and are refused with an old copy.
 `LossesIT` recovers on real processes.
+
+## Attacked
+A recovery forgot that the job had stopped for good, which is fixed ([G7](bug-G7-recovery-forgets-a-stop.md)).
+
+In 40 simulated runs of a job with two stages, the control log was lost under load, mostly within seconds of a rescale, a crash or a savepoint, with workers and controllers alive or not. In 34 every event was counted once, and six were refused.
+On real processes, the steps that the refusals name gave 600 of 600 results, none twice. If the option stays in a script, a later start from a savepoint is refused until it is taken out.

@@ -25,7 +25,7 @@ class WideOutputsTest extends StagedCounts {
 
         Runnable bringBack = cluster.kafka().takeOffline(COUNTS.topic());
         restart(cluster.workers());
-        pass(30);
+        pass(12);
         assertThat(operator.status().orElseThrow().workers())
                 .hasSize(WORKERS)
                 .allMatch(worker -> worker.term().number() > WORKERS);
