@@ -17,7 +17,7 @@ Abandoning a state deletes neither its cells nor its timers. Nothing kept later 
 `Compatibility.ofState` refuses code that declares a state which a writer has abandoned. So after going back from an upgrade, the workers of that upgrade are outdated as well.
 
 The cost is that a name is used up. To try an upgrade again after going back, or to change a window back to an earlier size, the state or the operator needs a new name.
-An earlier build let such a state be declared again, and its savepoints must still restore, so what it abandoned counts only once this build has run without the state. Code that declares it again in the very step to this build is [not refused](bug-U4-code-that-described-no-fields.md).
+An earlier build let such a state be declared again, and its savepoints must still restore, so what it abandoned counts only once this build has run without the state. Code that declares it again in a start from a savepoint of that build is [not refused](bug-U4-code-that-described-no-fields.md).
 
 ## Test
 The four tests of `AbandonedStateTest` fail without the fix. Run again on real processes, the first job published nothing, and the second was refused its last upgrade and went on from `cancelled`.

@@ -19,4 +19,4 @@ Two branches of one stage with one type differ only in the job's logic, which an
 
 ## Attacked
 Three joins of the earlier build, which have no `sides`, were carried on from a savepoint and after a kill, and none was refused or gave a wrong pair.
-A swap in that very step remains open as [U4](bug-U4-code-that-described-no-fields.md).
+A swap in a start from such a savepoint remains open as [U4](bug-U4-code-that-described-no-fields.md).

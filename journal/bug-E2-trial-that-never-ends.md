@@ -15,3 +15,7 @@ A worker that cannot read even one sample before it is collected still does not 
 
 ## Test
 `CollectionRacesTest.aWorkerWithNewCodeThatReadsSlowlyJoinsABusyJob`, which fails without the fix.
+
+## Attacked
+After later changes the test, with reads of 5 s, passed without the fix too. With reads of 6 s and 10 s it failed without the fix, and with the fix it passed at each of five lengths. So it now also has reads of 10 s.
+Reading found no way for a range to go untried.

@@ -28,3 +28,8 @@ It does not cover:
 ## Test
 `RecordUpgradeTest.aFieldOfUndeclaredStateIsNotErasedByAnUpgrade`, `UndeclaredStateTest` and `FieldChangesTest.aHandWrittenCodecThatWouldEraseWhatIsStoredIsRefusedUnlessItNamesTheOldFormat`. The first was an expected failure before the fix.
 `FieldChangesTest.aHandWrittenCodecThatGivesTheSameBytesAnotherMeaningIsRefused` is expected to fail.
+
+## Attacked
+The tests fail when the comparison and the trial's rule are taken out. A refused event or timer blocks, even under `OnFailure.DEAD_LETTER` and if the function calls the record bad (`UndeclaredStateTest.aRefusedEventOrTimerIsNeverADeadLetter`).
+By arithmetic, the notes can be 26 kB for a range, so a worker with several hundred ranges of a job that uses 32 large undeclared states could outgrow a commit. That was not run.
+The trial refused a sound codec that encrypts, which is [X4](bug-X4-trial-refuses-a-codec-that-encrypts.md).

@@ -17,7 +17,7 @@ Fixed for moves, and for fences as far as timeouts hold.
 - A range that begins after a fence holds its requests for that lease and the service's timeout (`RecentFences`). A move in that time passes the wait on.
 
 A job without services pays nothing. In one with services, a move stops a range for as long as its slowest open request, and for a minute at most.
-After a failover, or a move just after a change of leader, requests wait 11.5 s with the defaults. The first request after an idle spell waits for one commit. Assignments and handovers have one more field.
+After a failover, requests wait 11.5 s with the defaults. The first request after an idle spell waits for one commit. Assignments and handovers have one more field.
 
 What is left cannot be fixed here. In run A a worker dies just before it sends a request. In run B it is frozen, or its packet is held up, at that same instant, for any length of time. The controller and the new owner
 see the same in both. They must go on in A, so they go on in B, where the old request then arrives last. Only the other system can refuse it.
@@ -29,3 +29,10 @@ While every commit takes longer than `failure-timeout` the lease is granted all 
 In `OpenRequestsTest`: `aKeyHasOneRequestOpenThroughASplitOnItsWorker`, `aKeyHasOneRequestOpenThroughAMove`, `aNewOwnerWaitsOutTheTimeoutOfARequestThatAFencedWorkerMayHaveOpen` and
 `aWorkerThatCannotShowThatItIsNotFencedBeginsNoRequest`. `aRequestOfAFencedWorkerThatOutlastsItsTimeoutIsNotOvertaken` is expected to fail.
 In the first reproduction the rescale now takes 23.5 s, and the new owner begins 0.3 s after the old request has ended.
+
+## Attacked
+The tests fail when either wait is taken out. A move that waits for a request came through a second rescale, the old owner's death and a savepoint, and a move just after a failover passed the wait on.
+Moves waited for fences that had nothing to do with them, which is [X2](bug-X2-move-waits-for-an-unrelated-fence.md).
+
+With commits of 0.7, 1.4 and 2.5 s, requests went on. But while commits take nearly all of `failure-timeout`, the lease is held for only a moment after each. At 1.4 s one key made 62 requests in 90 s. A longer `failure-timeout` cures that.
+An old request with a longer timeout can be overtaken only by requests to other services, since the first one to its own service waits for that timeout.

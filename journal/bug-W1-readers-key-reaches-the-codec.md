@@ -16,3 +16,6 @@ With such a codec a view no longer answers for a key that has no state, a key th
 
 ## Test
 `JobErrorsTest.aReadersKeyThatItsCodecTakesForAHugeLengthEndsNoWorker` was an expected failure before the fix. `TypedKeysTest` has the node that is asked.
+
+## Attacked
+The tests fail when every codec is taken for safe. By reading, the 64 keys of three bytes under which timers are kept count as having state, so a reader can have a codec given one of those, but cannot choose its bytes.

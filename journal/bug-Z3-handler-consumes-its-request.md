@@ -15,3 +15,6 @@ A call that has to be run again, as every call is in the test kit, still cannot 
 
 ## Test
 `ParkedCallTest.aHandlerThatConsumesItsRequestIsAskedOnce` gets an empty answer without the fix.
+
+## Attacked
+The test fails when the reply is matched again. Reading found nothing more.

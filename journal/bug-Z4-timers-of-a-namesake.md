@@ -14,3 +14,6 @@ It goes by the states that this kind of timer works on. That costs nothing.
 
 ## Test
 `AbandonedStateTest.norIfItKeepsAStateThatIsNamedAfterThatOperator` and `aSlidingWindowIsNotClosedTwiceByTheTimerOfAnEarlierOperatorOfItsName` fail without the fix.
+
+## Attacked
+Every operator's tags were compared with the names of its states, by reading, and each is covered.

@@ -20,3 +20,6 @@ The codec, the metering job and the import read with that check off, also with a
 ## Test
 `JsonCodecTest.whetherARecordIsBadDoesNotDependOnThoseThatWereReadBefore`, `writesAndReadsAMapOfManySimilarNames` and `aValueThatIsTooDeepToWriteIsABadRecord` fail without the fix.
 So do `EventCodecTest.ignoresUnknownFieldsWhateverOtherEventsHaveHad` and two tests of `JsonValuesTest`.
+
+## Attacked
+The change was read, and nothing was found. No new case was run.

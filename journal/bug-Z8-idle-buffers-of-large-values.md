@@ -16,3 +16,6 @@ Flushes, merges and loads that are under way still hold a few such values each, 
 
 ## Test
 Both tests of `LargeValuesTest` fail without the fix. In the first reproduction, run again twice, the worker lived and all results came. So it did with 60 values of 7,000,000 bytes.
+
+## Attacked
+The change was read, and nothing was found. No new case was run.

@@ -16,3 +16,6 @@ It costs a few more characters in a description. State that only codecs without 
 
 ## Test
 `DescribedFieldsTest.aProtobufListCannotBecomeAMapWhichWouldDropItsRepeats`. Without the fix that change met no obstacle. `theDescriptionsNeverChange` gained the two marks.
+
+## Attacked
+The change was read, and nothing was found. No new case was run.

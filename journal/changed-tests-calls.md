@@ -18,3 +18,25 @@ These changes came with the attack on those fixes, and have had no second reader
 | The planted bug `lose-a-place-when-a-request-fails` patches another line | The place is now freed apart from the reply. It still loses one for each failure. |
 | `SimLoop` calls `Continuations.ofTrusted` | That is what `of` used to do. |
 | `WarmUpTest`'s fixture, `Enriching`, `ShopJob` and the promises' `Ledger` allow the warm-up | They had it before by default. |
+
+These came with the fixes of K37, U4, V3, K16, K17 and W1.
+
+| change | verdict |
+| --- | --- |
+| Two cases of `FieldChangesTest` vouch for code that describes fields after code that did not | As strict. That step is now refused, which the first case requires too, and both accept what they did once it is vouched for. |
+| `RecordUpgradeTest`'s case for K37 is an ordinary test | Stricter. It has the same assertion, names the field, and also runs with crashes. |
+| `DeadlyCallsTest`'s cases for K16 and K17 are ordinary tests | Stricter. They have the same assertions, and also check the cause and what goes on. Its workers now keep their last call, as real ones do. |
+| `OpenRequestsTest`'s case for V3 and `JobErrorsTest`'s for W1 are ordinary tests | As strict, with the same assertions. |
+| `Nodes` can hold the journal, and start a worker with other code | As strict. Both are off by default. |
+| `TypedKeysTest` has two more assertions | Stricter. |
+| The planted bug `run-a-skipped-record-ahead` patches a renamed call | As strict. It plants the same bug. |
+| The test kit waits while a range waits for a service | As strict. It still reports any problem at once. It goes on until the requests that a failover holds back are made, and the time of day stands still meanwhile. |
+
+These came with the attack on those fixes, and have had no second reader.
+
+| change | why |
+| --- | --- |
+| `DeadlyCallsTest`'s `die()` leaves the mark of an exhausted heap, and its view matches keys by their start | A real worker now leaves that mark. No assertion changed. |
+| `CollectionRacesTest`'s slow reader also reads in 10 s | The case of 5 s stays, but no longer failed without its fix. |
+| `Nodes` can delay the journal | It is off by default. |
+| `FieldChangesTest`'s case for the sides of a join builds its schemas in a method | No assertion changed. |

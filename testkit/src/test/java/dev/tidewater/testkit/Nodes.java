@@ -22,7 +22,10 @@ import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.protocol.WorkerInfo;
+import dev.tidewater.engine.savepoint.Catalog;
 import dev.tidewater.engine.worker.Worker;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -57,11 +60,16 @@ final class Nodes {
         /** While it is set, appends to the journal are neither written nor answered. */
         boolean holdsJournal;
 
+        /** How long an append to the journal takes. */
+        Duration journalDelay = Duration.ZERO;
+
         final MemoryLog log = new MemoryLog(loop, 1, _ -> true) {
             @Override
             public void append(Partition partition, byte[] record, Consumer<Result<Long>> then) {
-                if (!holdsJournal || Topics.isControlLog(partition.topic())) {
+                if (Topics.isControlLog(partition.topic()) || (!holdsJournal && journalDelay.isZero())) {
                     super.append(partition, record, then);
+                } else if (!holdsJournal) {
+                    loop.schedule(journalDelay, () -> super.append(partition, record, then));
                 }
             }
 
@@ -83,6 +91,14 @@ final class Nodes {
             this.name = name;
             this.job = job;
             this.controllers = Stream.of(controllers).map(Address::new).toList();
+        }
+
+        boolean hasASavepoint() {
+            try {
+                return !new Catalog(store).list().isEmpty();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
         }
 
         Controller controller(String address) {

@@ -25,6 +25,8 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests that stay open. A handler here answers {@link #SLOW} or {@link #DEAF} to say that it is one of them. */
 class OpenRequestsTest {
@@ -163,6 +165,106 @@ class OpenRequestsTest {
     }
 
     @Test
+    void aMoveJustAfterAChangeOfLeaderHoldsNoRequestBack() {
+        start();
+        job.worker("v:1");
+        nodes.pass(Duration.ofSeconds(20));
+        nodes.kill("c:1");
+        Client client = job.controller("c:1").client();
+        nodes.await(client, status -> status.workers().size() == 2);
+
+        assertThat(waitForARequestAfterDraining("w1", client)).isLessThan(Duration.ofMillis(500));
+    }
+
+    @Test
+    void norDoesOneJustAfterAnotherRangesOwnerWasFenced() {
+        Client client = start();
+        job.worker("v:1");
+        nodes.await(client, status -> status.workers().size() == 2);
+        client.command(new Command.Rescale(2), _ -> {});
+        nodes.await(
+                client, status -> status.ranges().size() == 2 && status.plan().finished());
+        nodes.pass(Duration.ofSeconds(20));
+        job.worker("u:1");
+        job.worker("t:1");
+        nodes.await(client, status -> status.workers().size() == 4);
+        nodes.kill("v:1");
+        nodes.await(
+                client, status -> status.workers().size() == 3 && status.plan().finished());
+
+        client.command(new Command.Drain("w1"), _ -> {});
+        nodes.await(client, status -> status.workers().size() == 2);
+        IntStream.range(0, 20).forEach(key -> send("k" + key, "quick"));
+        nodes.pass(Duration.ofMillis(500));
+
+        assertThat(requests.size()).as("of the range that only moved").isBetween(1, 19);
+    }
+
+    @Test
+    void aMoveAfterAFailoverPassesTheWaitOn() {
+        Client client = start();
+        job.worker("v:1");
+        nodes.await(client, status -> status.workers().size() == 2);
+        nodes.kill("w:1");
+        nodes.await(
+                client, status -> status.workers().size() == 1 && status.plan().finished());
+        job.worker("u:1");
+        nodes.await(client, status -> status.workers().size() == 2);
+
+        assertThat(waitForARequestAfterDraining("v1", client)).isGreaterThan(Duration.ofSeconds(5));
+    }
+
+    @Test
+    void aMoveThatWaitsForARequestSurvivesTheOldOwnersDeathAndAnotherMove() {
+        Client client = start();
+        job.worker("v:1");
+        job.worker("u:1");
+        nodes.await(client, status -> status.workers().size() == 3);
+        send("k", SLOW);
+        nodes.await(() -> !requests.isEmpty());
+        client.command(new Command.Drain("w1"), _ -> {});
+        nodes.pass(Duration.ofSeconds(2));
+        client.command(new Command.Rescale(2), _ -> {});
+        nodes.pass(Duration.ofSeconds(2));
+
+        nodes.kill("w:1");
+        nodes.pass(echo.timeout());
+        assertThat(requests).containsExactly(SLOW);
+
+        nodes.await(() -> requests.size() == 2);
+    }
+
+    @Test
+    void aSavepointIsTakenOnceAMoveHasWaitedForARequest() {
+        Client client = start();
+        job.worker("v:1");
+        nodes.await(client, status -> status.workers().size() == 2);
+        send("k", SLOW);
+        nodes.await(() -> !requests.isEmpty());
+        client.command(new Command.Drain("w1"), _ -> {});
+        nodes.pass(Duration.ofSeconds(1));
+        client.save("", _ -> {});
+        nodes.pass(Duration.ofSeconds(5));
+
+        endAll();
+
+        nodes.await(() -> job.hasASavepoint());
+        assertThat(requests).containsExactly(SLOW, SLOW);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {700, 1400, 2500})
+    void requestsAreMadeHoweverSlowTheJournalIs(int millis) {
+        start();
+        job.journalDelay = Duration.ofMillis(millis);
+        nodes.pass(Duration.ofSeconds(10));
+
+        IntStream.range(0, 100).forEach(_ -> send("k", "quick"));
+
+        nodes.await(() -> requests.size() >= 100);
+    }
+
+    @Test
     void aWorkerThatCannotShowThatItIsNotFencedBeginsNoRequest() {
         start();
         send("k", SLOW);
@@ -234,6 +336,15 @@ class OpenRequestsTest {
         sendBehindASlowOne(1000);
 
         assertThat(documents.size()).isLessThan(500);
+    }
+
+    private Duration waitForARequestAfterDraining(String worker, Client client) {
+        client.command(new Command.Drain(worker), _ -> {});
+        nodes.await(client, status -> status.workers().size() == 1);
+        long sentNanos = nodes.loop.nanos();
+        send("k", "quick");
+        nodes.await(() -> !requests.isEmpty());
+        return Duration.ofNanos(nodes.loop.nanos() - sentNanos);
     }
 
     private void sendBehindASlowOne(int count) {

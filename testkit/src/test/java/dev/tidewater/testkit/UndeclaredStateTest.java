@@ -1,9 +1,15 @@
 package dev.tidewater.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidewater.api.BadRecordException;
+import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Context;
 import dev.tidewater.api.Job;
+import dev.tidewater.api.OnFailure;
+import dev.tidewater.api.Timer;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.engine.client.Client;
 import dev.tidewater.engine.port.Partition;
@@ -12,9 +18,13 @@ import dev.tidewater.engine.schema.Code;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Upgrades of a job that does not declare its state, and that swallows every exception. */
 class UndeclaredStateTest {
@@ -73,6 +83,47 @@ class UndeclaredStateTest {
 
         nodes.await(() -> written.size() == 3);
         assertThat(written).containsExactly(new Total(1), new Longer(2, 7), new Total(3));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRefusedEventOrTimerIsNeverADeadLetter(boolean inTimer) {
+        AtomicReference<Codec<Long>> codec = new AtomicReference<>(Codecs.LONG);
+        JobHarness harness = JobHarness.start(() -> rejecting(codec.get(), inTimer), Disruption.MOVE);
+        Input<String, String> input = harness.input("in", Codecs.STRING, Codecs.STRING);
+        input.send("key", "first");
+        harness.advance(Duration.ofSeconds(2));
+
+        codec.set(Codecs.KAFKA_LONG);
+
+        assertThatThrownBy(() -> {
+                    input.send("key", "second").send("key", "third");
+                    harness.advance(Duration.ofSeconds(2));
+                })
+                .hasMessageContaining("refuses this code the state 'count'");
+    }
+
+    /** It calls the record bad if anything goes wrong. */
+    private static Job rejecting(Codec<Long> codec, boolean inTimer) {
+        Consumer<Context> count = context -> {
+            try {
+                context.state(new ValueSpec<>("count", codec)).set(1L);
+            } catch (RuntimeException e) {
+                throw new BadRecordException(e.toString());
+            }
+        };
+        return Job.reading("in", Codecs.STRING, Codecs.STRING)
+                .deadLetters("bad")
+                .onFailure(OnFailure.DEAD_LETTER)
+                .onTimer((_, _, context) -> count.accept(context))
+                .process((_, _, context) -> {
+                    if (inTimer) {
+                        context.timers()
+                                .set(Timer.inProcessingTime(context.timers().nowMillis() + 1000));
+                    } else {
+                        count.accept(context);
+                    }
+                });
     }
 
     private void awaitProblem(String words) {

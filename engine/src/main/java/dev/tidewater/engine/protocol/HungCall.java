@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
  * @param stack the innermost frames, less the JDK's and the engine's; the worker's log has them all
  * @param fatal whether it did not hang, but has ended two processes
  * @param ahead whether it did that ahead of its turn, on state that earlier calls could still change. Then only that is forbidden
+ * @param pauseMillis unless it is 0, the call is run again by itself after this long, since those processes may have been killed
  */
 public record HungCall(
         @Field(1) CallSite site,
@@ -21,21 +22,46 @@ public record HungCall(
         @Field(4) long timeoutMillis,
         @Field(5) List<String> stack,
         @Field(value = 60, optional = true) boolean fatal,
-        @Field(value = 61, optional = true) boolean ahead) {
+        @Field(value = 61, optional = true) boolean ahead,
+        @Field(value = 63, optional = true) long pauseMillis) {
     private static final int FRAMES_IN_A_STATUS = 3;
+
+    /** Each key whose view hangs costs a worker, and a reader chooses the keys. */
+    private static final int KEYS_THAT_STOP_ALL_VIEWS = 3;
 
     /** Whether the other, once logged, would keep nothing more from being run than this does. */
     public boolean covers(HungCall other) {
         return site.equals(other.site)
                 && build.equals(other.build)
                 && (inTimestamp || !other.inTimestamp)
-                && (!ahead || other.ahead);
+                && (!ahead || other.ahead)
+                && (!isPause() || (other.isPause() && pauseMillis >= other.pauseMillis));
+    }
+
+    /** Whether this is a view, and its code has failed like this for so many of the stage's keys that it is run for none. */
+    public boolean stopsAllViews(List<HungCall> standing) {
+        return site.isView()
+                && standing.stream()
+                                .filter(other -> other.build.equals(build))
+                                .map(HungCall::site)
+                                .filter(other -> other.isView() && other.stage().equals(site.stage()))
+                                .distinct()
+                                .count()
+                        >= KEYS_THAT_STOP_ALL_VIEWS;
+    }
+
+    public boolean isPause() {
+        return pauseMillis > 0;
     }
 
     /** The cause, and the ways out other than a skip. */
     public String explain() {
+        if (isPause()) {
+            return "workers have died in the job's code on %s, perhaps only because they were killed; their logs may say why. It is run again after a pause of %d s, or at once with '%s'"
+                    .formatted(site, pauseMillis / 1000, site.retryCommand());
+        }
         if (fatal) {
-            return "two workers have died in the job's code on %s, as when it exhausts the heap; their logs may say why. Upgrade to code that is mended, or run this code on it again with '%s'"
+            return "two workers have died in the job's code on %s, where they ran out of memory. Upgrade to code that is mended, or run this code on it again with '%s'"
                     .formatted(site, site.retryCommand());
         }
         String frames = stack.stream().limit(FRAMES_IN_A_STATUS).collect(Collectors.joining(", from "));

@@ -12,6 +12,7 @@ import java.util.Optional;
  * @param offset and {@code timer} as in {@link CallSite}
  * @param inTimestamp and {@code ahead} as in {@link HungCall}
  * @param newestEpoch as in {@link Message.Stuck}
+ * @param exhausted whether it is known to have run out of memory
  */
 public record LastCall(
         @Field(1) int instanceHash,
@@ -21,7 +22,8 @@ public record LastCall(
         @Field(5) String timer,
         @Field(6) boolean inTimestamp,
         @Field(7) boolean ahead,
-        @Field(8) Epoch newestEpoch) {
+        @Field(8) Epoch newestEpoch,
+        @Field(value = 63, optional = true) boolean exhausted) {
     /** Empty if it was another job's. */
     public Optional<CallSite> siteIn(Layout layout) {
         if (instanceHash != layout.instance().hashCode()

@@ -129,7 +129,7 @@ public sealed interface Message {
     /**
      * Worker to every controller, before each {@link Join}: the last process in its directory ended in a call.
      *
-     * @param nonce the same in each repeat
+     * @param nonce that of the term which died, and so the same whichever process reports it
      */
     @Case(60)
     record Died(
@@ -185,7 +185,11 @@ public sealed interface Message {
     @Case(9)
     record Evicted(@Field(1) long nonce) implements Notice {}
 
-    /** Old owner to new: this epoch is released, and its outputs are published. */
+    /**
+     * Old owner to new: this epoch is released, and its outputs are published.
+     *
+     * @param sinceFenceMillis how long ago, at least, an earlier owner of its keys was fenced, if one may have been
+     */
     @Case(10)
     record Handover(
             @Field(1) String instance,

@@ -126,8 +126,13 @@ public final class CellTrial {
         if (!opaque.computeIfAbsent(codec, CellTrial::isOpaque)) {
             return;
         }
+        byte[] again = codec.encode(value);
+        if (!Arrays.equals(again, codec.encode(value))) {
+            // It encrypts, say, so its bytes show nothing.
+            return;
+        }
         int[] written = new int[1 << Byte.SIZE];
-        for (byte each : codec.encode(value)) {
+        for (byte each : again) {
             written[Byte.toUnsignedInt(each)]++;
         }
         for (byte each : stored) {

@@ -5,7 +5,6 @@ import dev.tidewater.engine.port.Lifetime;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Exchange;
-import dev.tidewater.engine.protocol.LastCall;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.StoreChallenge;
@@ -32,7 +31,7 @@ final class Applicant implements Exchange.Handler {
     private final Settings settings;
     private final Exchange exchange;
     private final List<Address> controllers;
-    private final Optional<LastCall> lastCall;
+    private final Optional<Message.Died> death;
     private final Trial trial;
     private final Trial.Progress tried = new Trial.Progress();
     private final Outcome outcome;
@@ -47,7 +46,7 @@ final class Applicant implements Exchange.Handler {
             Exchange exchange,
             List<Address> controllers,
             Message.Join join,
-            Optional<LastCall> lastCall,
+            Optional<Message.Died> death,
             Trial trial,
             Outcome outcome) {
         this.life = life;
@@ -58,7 +57,7 @@ final class Applicant implements Exchange.Handler {
         this.exchange = exchange;
         this.controllers = controllers;
         this.join = join;
-        this.lastCall = lastCall;
+        this.death = death;
         this.trial = trial;
         this.outcome = outcome;
         this.nextTrialNanos = loop.nanos();
@@ -74,7 +73,7 @@ final class Applicant implements Exchange.Handler {
 
     private void ask() {
         if (!over) {
-            lastCall.map(call -> new Message.Died(join.nonce(), call, exchange.job()))
+            death.map(died -> new Message.Died(died.nonce(), died.call(), exchange.job()))
                     .ifPresent(died -> controllers.forEach(controller -> exchange.send(controller, died)));
             controllers.forEach(controller ->
                     exchange.send(controller, join.with(guard.check()).from(exchange.job())));

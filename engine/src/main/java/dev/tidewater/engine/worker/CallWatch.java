@@ -141,7 +141,8 @@ public final class CallWatch {
                                 timeoutMillis,
                                 JobFrames.of(frames),
                                 false,
-                                false)),
+                                false,
+                                0)),
                 glimpse.newestEpoch(),
                 exchange.job());
     }

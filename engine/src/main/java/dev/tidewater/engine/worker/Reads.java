@@ -7,7 +7,6 @@ import dev.tidewater.engine.cell.CellNames;
 import dev.tidewater.engine.cell.PageQuery;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.Loop;
-import dev.tidewater.engine.protocol.HungCall;
 import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
@@ -145,11 +144,11 @@ final class Reads {
             return;
         }
         int partition = call.partitionOf(read.key());
-        Optional<HungCall> hang = workshop.skips().isEmpty()
+        Optional<String> objection = workshop.skips().isEmpty()
                 ? Optional.empty()
-                : workshop.skips().hangAt(workshop.stages().siteOfView(partition, read.key()));
-        if (hang.isPresent()) {
-            decline(reading, hang.get().explain());
+                : workshop.skips().objectionToView(workshop.stages().siteOfView(partition, read.key()));
+        if (objection.isPresent()) {
+            decline(reading, objection.get());
             return;
         }
         if (call.stage().view() == null

@@ -283,7 +283,8 @@ public final class Worker {
                         exchange,
                         controllers,
                         join,
-                        trace.lastCall(code.build()),
+                        trace.lastCall(code.build())
+                                .map(call -> new Message.Died(trace.nonce(), call, Optional.empty())),
                         new Trial(ports, settings, topics, job, untried),
                         outcome)
                 .apply();

@@ -91,7 +91,7 @@ final class WorkerTerm implements Exchange.Handler {
     private final Reports reports;
 
     /** A handover can outrun the assignment that asks for it, but never begins an epoch by itself. */
-    private final LinkedHashMap<Epoch, Checkpoint> handovers = new LinkedHashMap<>();
+    private final LinkedHashMap<Epoch, HeldRange.Handed> handovers = new LinkedHashMap<>();
 
     private volatile Optional<Epoch> newestEpoch = Optional.empty();
     private boolean stepScheduled;
@@ -113,7 +113,8 @@ final class WorkerTerm implements Exchange.Handler {
             Consumer<Ending> onEnded) {
         this.guard = guard;
         this.trace = trace;
-        trace.beginTerm(first.layout().instance(), code.build());
+        trace.beginTerm(
+                first.layout().instance(), code.build(), first.admission().nonce());
         this.lifetime = new Lifetime(guard.ports());
         this.ports = lifetime.ports();
 
@@ -228,8 +229,10 @@ final class WorkerTerm implements Exchange.Handler {
             }
             case Message.Handover(String instance, Checkpoint closing, Optional<Long> sinceFenceMillis)
             when instance.equals(instance()) -> {
-                workshop.services().fences().onNews(sinceFenceMillis);
-                handovers.put(closing.epoch(), closing);
+                handovers.put(
+                        closing.epoch(),
+                        new HeldRange.Handed(
+                                closing, workshop.services().fences().nanosOf(sinceFenceMillis)));
                 if (handovers.size() > MOST_EARLY_HANDOVERS) {
                     handovers.pollFirstEntry();
                 }

@@ -15,6 +15,7 @@ import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.cell.CellNames;
 import dev.tidewater.engine.cell.CellWriter;
 import dev.tidewater.engine.cell.Groups;
+import dev.tidewater.engine.control.log.Provenance;
 import dev.tidewater.engine.keyspace.Grains;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.wire.ByteWriter;
@@ -311,6 +312,29 @@ class FieldChangesTest {
         assertThat(tryOneByte(keeping.apply(Codecs.STRING), key)).isEmpty();
     }
 
+    /** As one that encrypts does. */
+    @Test
+    void aCodecThatNeverWritesTheSameBytesTwiceIsNotRefusedForThat() {
+        Codec<String> salting = new Codec<>() {
+            private byte salt;
+
+            @Override
+            public byte[] encode(String value) {
+                return new byte[] {++salt};
+            }
+
+            @Override
+            public String decode(byte[] bytes, int offset, int length) {
+                return "";
+            }
+        };
+        Job job = Job.reading("in", Codecs.STRING, Codecs.BYTES)
+                .keeping(new ValueSpec<>("stored", salting))
+                .process((_, _, _) -> {});
+
+        assertThat(tryOneByte(job.stages().getFirst(), new byte[] {'k'})).isEmpty();
+    }
+
     @Test
     void aHandWrittenCodecThatGivesTheSameBytesAnotherMeaningIsRefused() {
         Codec<Integer> negating = new Codec<>() {
@@ -337,13 +361,51 @@ class FieldChangesTest {
     }
 
     @Test
-    void theSidesOfAJoinAreNotSwappedInTheStepFromCodeThatDescribedNone() {
-        Function<String, JobSchema> joining = sides -> new JobSchema(
+    void aRunningJobOfAnEarlierReleaseTakesAChangedJoinOnlyIfItIsVouchedFor() {
+        JobSchema now = joining("[payments] with [orders]");
+        Provenance earlier = runningAs("old", joining(""));
+
+        assertThat(refusalBy(earlier, "new", now)).contains("--same-fields join");
+        assertThat(refusalBy(earlier, "new", now.withSameFields(List.of("join"))))
+                .isEmpty();
+        assertThat(refusalBy(earlier, "old", now)).isEmpty();
+        assertThat(refusalBy(runningAs("old", joining(""), now), "new", now)).isEmpty();
+    }
+
+    @Test
+    void norDoesItLetChangedCodeDeclareAStateThatItHasAbandoned() {
+        JobSchema declaring = account(Plain.class);
+        JobSchema without = ofEarlierBuild(keeping(new ValueSpec<>("other", Codecs.LONG), "account"));
+        JobSchema again = account(Plain.class, "account", "other");
+        Provenance earlier = runningAs("old", ofEarlierBuild(declaring), without);
+
+        assertThat(refusalBy(earlier, "new", again)).contains("'account', which was given up");
+        assertThat(refusalBy(earlier, "new", again.withSameFields(List.of("account"))))
+                .isEmpty();
+        assertThat(refusalBy(earlier, "old", again)).isEmpty();
+        assertThat(refusalBy(runningAs("old", without, ofEarlierBuild(again)), "new", again))
+                .isEmpty();
+    }
+
+    private static JobSchema joining(String sides) {
+        return new JobSchema(
                 List.of(new JobSchema.StageSchema("join", "", "", Optional.empty(), List.of(), "", sides)),
                 List.of(),
                 !sides.isEmpty());
+    }
 
-        String refusal = obstacle(joining.apply("[payments] with [orders]"), joining.apply(""));
+    private static Provenance runningAs(String build, JobSchema... writers) {
+        return new Provenance(Optional.empty(), List.of(writers), Optional.of(build));
+    }
+
+    private static String refusalBy(Provenance provenance, String build, JobSchema schema) {
+        return provenance.obstacleTo(new Code(build, schema, List.of())).orElse("");
+    }
+
+    /** As in a start from a savepoint, which does not say what build took it. */
+    @Test
+    void theSidesOfAJoinAreNotSwappedInTheStepFromCodeThatDescribedNone() {
+        String refusal = obstacle(joining("[payments] with [orders]"), joining(""));
 
         KnownBug.expectFailure(
                 "U4",

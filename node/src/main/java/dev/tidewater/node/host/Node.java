@@ -67,10 +67,12 @@ public final class Node {
     private final Monitor monitor;
     private final Shutdown shutdown = Shutdown.install();
     private final CompletableFuture<Boolean> dismissed = new CompletableFuture<>();
+    private final Runnable onOutOfMemory;
 
-    private Node(NodeConfig config) {
+    private Node(NodeConfig config, Runnable onOutOfMemory) {
+        this.onOutOfMemory = onOutOfMemory;
         Logs.start();
-        Thread.setDefaultUncaughtExceptionHandler(Node::onUncaught);
+        Thread.setDefaultUncaughtExceptionHandler(this::onUncaught);
         this.config = config;
         this.defences = Defences.raise(config.protection(), config.listen(), config.http());
         if (!config.kafka().isEncrypted() && defences.peers().isPresent()) {
@@ -78,7 +80,7 @@ public final class Node {
         }
         this.store = Services.openStore(config.store());
         this.api = bindApi(config, defences);
-        this.loop = new EventLoop("engine", Node::crash);
+        this.loop = new EventLoop("engine", this::crash);
         loop.execute(config.loaded()::claimThread);
         this.monitor = new Monitor(loop, System::nanoTime);
         api.add(monitor.routes());
@@ -90,7 +92,7 @@ public final class Node {
             throws IOException {
         WorkerDirectory.requireApart(directory, config.store());
         try (WorkerDirectory disk = WorkerDirectory.take(directory)) {
-            Node node = new Node(config);
+            Node node = new Node(config, disk::markOutOfMemory);
             Optional<WarmUp> drill = warmUp.isZero()
                     ? Optional.empty()
                     : Optional.of(WarmUp.begin(
@@ -106,7 +108,7 @@ public final class Node {
     /** Never returns. */
     public static void runController(
             NodeConfig config, Optional<Integer> partitionsOfNewTopics, OptionalInt replicas, Scaling scaling) {
-        new Node(config).control(partitionsOfNewTopics, replicas, scaling);
+        new Node(config, () -> {}).control(partitionsOfNewTopics, replicas, scaling);
     }
 
     private void work(String id, Path directory, WorkerDirectory disk, Optional<WarmUp> drill, Duration drainTimeout) {
@@ -268,7 +270,7 @@ public final class Node {
                 "cannot listen at " + endpoint + " (" + cause.getMessage() + "); choose another " + option, cause);
     }
 
-    private static void onUncaught(Thread thread, Throwable failure) {
+    private void onUncaught(Thread thread, Throwable failure) {
         if (Jobs.endedOwnThread(failure)) {
             LOG.error("The job's own thread {} failed", thread.getName(), JobFailure.of(failure));
         } else {
@@ -277,9 +279,12 @@ public final class Node {
     }
 
     /** Nothing that is committed depends on this process, so it is safer dead than in a state that nobody foresaw. */
-    private static void crash(Throwable failure) {
+    private void crash(Throwable failure) {
         boolean isRefusal = failure instanceof UnsupportedFormatException;
         try {
+            if (failure instanceof OutOfMemoryError) {
+                onOutOfMemory.run();
+            }
             LOG.error("Thread {} failed", Thread.currentThread().getName(), failure);
             Logs.flush();
             System.err.println(

@@ -32,6 +32,10 @@ final class WorkerDirectory implements Disk, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(WorkerDirectory.class);
     private static final String LOCK = "lock";
     private static final String LAST_CALL = "last-call";
+
+    /** The launcher has the JVM make this file too, just before it exits for want of heap. */
+    private static final String OUT_OF_MEMORY = "out-of-memory";
+
     private static final String RUNS = "runs";
     static final String WARM_UP = "warm-up";
 
@@ -109,13 +113,26 @@ final class WorkerDirectory implements Disk, AutoCloseable {
             file.read(bytes, 0);
             // Written first, so that a full disk fails here and not in a store to the mapping.
             file.write(bytes.clear(), 0);
-            return file.map(FileChannel.MapMode.READ_WRITE, 0, CallTrace.BYTES);
+            ByteBuffer memory = file.map(FileChannel.MapMode.READ_WRITE, 0, CallTrace.BYTES);
+            if (Files.deleteIfExists(directory.resolve(OUT_OF_MEMORY))) {
+                new CallTrace(memory).markExhausted();
+            }
+            return memory;
         } catch (IOException e) {
             LOG.warn(
                     "Cannot keep {}, so a record that ends this worker will not be named: {}",
                     directory.resolve(LAST_CALL),
                     e.toString());
             return ByteBuffer.allocate(CallTrace.BYTES);
+        }
+    }
+
+    /** Tells the next process here that this one was not killed. */
+    void markOutOfMemory() {
+        try {
+            Files.write(directory.resolve(OUT_OF_MEMORY), new byte[0]);
+        } catch (IOException e) {
+            LOG.warn("Cannot make {}: {}", directory.resolve(OUT_OF_MEMORY), e.toString());
         }
     }
 

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.tidewater.engine.protocol.LastCall;
+import dev.tidewater.engine.worker.call.CallTrace;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,6 +33,27 @@ class WorkerDirectoryTest {
             assertThat(directory.resolve("runs/a")).hasBinaryContent(BYTES);
             // Within one process, this is how a lock that is held shows.
             assertThatThrownBy(() -> WorkerDirectory.take(directory)).isInstanceOf(OverlappingFileLockException.class);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theNextProcessKnowsWhetherTheLastRanOutOfMemory(boolean ranOut) throws IOException {
+        try (WorkerDirectory disk = WorkerDirectory.take(parent)) {
+            ByteBuffer memory = disk.mapLastCall();
+            new CallTrace(memory).beginTerm("instance", "build", 1);
+            // As it does when it enters a call for a record.
+            memory.putInt(0, 1);
+            if (ranOut) {
+                disk.markOutOfMemory();
+            }
+        }
+
+        try (WorkerDirectory disk = WorkerDirectory.take(parent)) {
+            assertThat(new CallTrace(disk.mapLastCall()).lastCall("build"))
+                    .map(LastCall::exhausted)
+                    .contains(ranOut);
+            assertThat(parent.resolve("out-of-memory")).doesNotExist();
         }
     }
 

@@ -31,6 +31,8 @@ import java.util.Optional;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A busy job of two stages, whose collector must neither wait for others for long nor outrun them. */
 class CollectionRacesTest {
@@ -83,11 +85,12 @@ class CollectionRacesTest {
                 .isFalse();
     }
 
-    @Test
-    void aWorkerWithNewCodeThatReadsSlowlyJoinsABusyJob() {
+    @ParameterizedTest
+    @ValueSource(ints = {5, 10})
+    void aWorkerWithNewCodeThatReadsSlowlyJoinsABusyJob(int secondsPerRead) {
         cluster.deploy(
                 () -> new Cluster.Build(cluster.job(), "newer", Assertions::fail), (_, why) -> Assertions.fail(why));
-        cluster.tap((_, ports) -> readingSlowly(ports));
+        cluster.tap((_, ports) -> readingSlowly(ports, secondsPerRead));
         var _ = cluster.addWorker("newer");
         keepBusy(120);
 
@@ -99,13 +102,13 @@ class CollectionRacesTest {
                 .anyMatch(worker -> worker.info().id().equals("newer"));
     }
 
-    private static Ports readingSlowly(Ports ports) {
+    private static Ports readingSlowly(Ports ports, int seconds) {
         Log log = (Log) Proxy.newProxyInstance(
                 Log.class.getClassLoader(), new Class<?>[] {Log.class}, (_, method, arguments) -> {
                     if (!method.getName().startsWith("read")) {
                         return call(ports.log(), method, arguments);
                     }
-                    ports.loop().schedule(Duration.ofSeconds(5), () -> call(ports.log(), method, arguments));
+                    ports.loop().schedule(Duration.ofSeconds(seconds), () -> call(ports.log(), method, arguments));
                     return null;
                 });
         return new Ports(

@@ -13,6 +13,7 @@ import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.worker.CallWatch;
@@ -54,11 +55,13 @@ class DeadlyCallsTest {
     private final Map<String, ByteBuffer> traces = new HashMap<>();
     private int hangs;
     private int deaths;
+    private int killsWhileJoining;
 
     @BeforeEach
     void start() {
         Trace.silence();
         cluster.onWorkerStart(this::watch);
+        cluster.overhearControllers((_, message) -> killIfJoining(message));
         cluster.start();
         operator.watch();
         runSeconds(5);
@@ -129,6 +132,62 @@ class DeadlyCallsTest {
         assertThat(done).contains("unlucky");
     }
 
+    @Test
+    void aSoundCallInWhichTwoWorkersAreKilledGoesOnByItself() {
+        send("killed twice");
+        runSeconds(60);
+
+        assertThat(deaths).isEqualTo(2);
+        assertThat(done).as(problems()).contains("killed twice");
+    }
+
+    @Test
+    void aCallThatAlwaysEndsItsProcessForNoKnownReasonIsNamedAndTriedEverMoreRarely() {
+        send("crashes");
+        runSeconds(400);
+        int before = deaths;
+        runSeconds(200);
+
+        assertThat(before).isLessThan(12);
+        assertThat(deaths - before).isLessThan(3);
+        assertThat(problems()).contains("offset 1").contains("skip-record");
+    }
+
+    @Test
+    void oneDeathCountsOnceHoweverManyProcessesReportIt() {
+        killsWhileJoining = 1;
+        operator.client().read(Codecs.STRING.encode("unlucky"), false, _ -> {});
+        runSeconds(60);
+
+        assertThat(killsWhileJoining).isZero();
+        assertThat(deaths).isOne();
+        assertThat(problems()).doesNotContain("declined");
+    }
+
+    @Test
+    void aViewThatHangsForManyKeysCostsOnlyAFewRestarts() {
+        for (int key = 0; key < 6; key++) {
+            operator.client().read(Codecs.STRING.encode("hangs " + key), false, _ -> {});
+            runSeconds(60);
+        }
+
+        assertThat(hangs).isEqualTo(3);
+        assertThat(problems()).contains("all views of stage in are declined").contains("retry-record");
+        send("after");
+        runSeconds(5);
+        assertThat(done).contains("after");
+    }
+
+    @Test
+    void soDoesOneThatExhaustsTheHeapForManyKeys() {
+        for (int key = 0; key < 12; key++) {
+            operator.client().read(Codecs.STRING.encode("dies " + key), false, _ -> {});
+            runSeconds(30);
+        }
+
+        assertThat(deaths).isLessThanOrEqualTo(6);
+    }
+
     /** The first call waits for a service, so the second runs ahead, on state that it would never see in its turn. */
     @Test
     void aCallThatHungOnlyOnOldStateDoesNotBlockItsRecord() {
@@ -161,6 +220,12 @@ class DeadlyCallsTest {
     private void process(String word, Context context) {
         switch (word) {
             case "huge" -> die();
+            case "crashes" -> vanish();
+            case "killed twice" -> {
+                if (deaths < 2) {
+                    vanish();
+                }
+            }
             case "unlucky" -> {
                 if (deaths == 0) {
                     die();
@@ -189,10 +254,10 @@ class DeadlyCallsTest {
     }
 
     private byte[] view(String key) {
-        if (key.equals("dies")) {
+        if (key.startsWith("dies") || (key.equals("unlucky") && deaths == 0)) {
             die();
         }
-        return key.equals("hangs") ? hang() : new byte[0];
+        return key.startsWith("hangs") ? hang() : new byte[0];
     }
 
     private static void lookUp(String word, Context context) {
@@ -210,11 +275,29 @@ class DeadlyCallsTest {
 
     /** As the JVM does when its heap is exhausted, it ends the process with no word to anybody. */
     private void die() {
+        new CallTrace(traces.get(world.timeline().speaker())).markExhausted();
+        vanish();
+    }
+
+    /** As a kill does, which leaves no mark either. */
+    private void vanish() {
         deaths++;
         cluster.workers().stream()
                 .filter(machine -> machine.host().equals(world.timeline().speaker()))
                 .forEach(this::restart);
         throw new SimLoop.Hang();
+    }
+
+    private void killIfJoining(Message message) {
+        if (message instanceof Message.Died && killsWhileJoining > 0) {
+            killsWhileJoining--;
+            world.timeline()
+                    .after(
+                            0,
+                            () -> cluster.workers().stream()
+                                    .filter(Machine::alive)
+                                    .forEach(this::restart));
+        }
     }
 
     private void restart(Machine machine) {

@@ -3,6 +3,7 @@ package dev.tidewater.engine.control.log;
 import dev.tidewater.engine.savepoint.SavepointId;
 import dev.tidewater.engine.schema.Code;
 import dev.tidewater.engine.schema.Compatibility;
+import dev.tidewater.engine.schema.EarlierRelease;
 import dev.tidewater.engine.schema.JobSchema;
 import dev.tidewater.engine.wire.Field;
 import java.util.List;
@@ -34,6 +35,9 @@ public record Provenance(
 
     /** Why some code must not be given keys that others have had, if it must not. */
     public Optional<String> obstacleTo(Code code) {
-        return Compatibility.ofState(code.schema(), writers);
+        boolean isChanged =
+                latestBuild.filter(build -> !build.equals(code.build())).isPresent();
+        return Compatibility.ofState(code.schema(), writers)
+                .or(() -> isChanged ? EarlierRelease.obstacleToChanged(code.schema(), writers) : Optional.empty());
     }
 }

@@ -168,10 +168,11 @@ public final class Assignments {
     private List<HungCall> hungCallsFor(Member member, List<Grant> grants) {
         return state.hungCalls().stream()
                 .filter(call -> call.build().equals(member.code().build()))
-                .filter(call -> grants.stream()
-                        .anyMatch(grant -> state.layout()
-                                .locate(grant.range().partition())
-                                .equals(call.site().partition())))
+                .filter(call -> call.site().isView()
+                        || grants.stream()
+                                .anyMatch(grant -> state.layout()
+                                        .locate(grant.range().partition())
+                                        .equals(call.site().partition())))
                 .toList();
     }
 

@@ -11,9 +11,11 @@ import dev.tidewater.engine.protocol.HungCall;
 import dev.tidewater.engine.protocol.LastCall;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Remedy;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,9 +35,10 @@ public final class HungCalls {
     private final Roster roster;
     private final StuckWorkers stuck;
     private final Sites sites;
+    private final Deaths deaths = new Deaths();
 
-    /** The deaths that have been heard of lately, by their nonces. Those that have led to a block no longer have their calls. */
-    private final LinkedHashMap<Long, Optional<HungCall>> deaths = new LinkedHashMap<>();
+    /** When this leader first saw each pause that stands. */
+    private final Map<HungCall, Long> pausedNanos = new HashMap<>();
 
     public HungCalls(LeaderContext context, Roster roster, StuckWorkers stuck) {
         this.context = context;
@@ -60,36 +63,20 @@ public final class HungCalls {
                 });
     }
 
-    /** One death says little, since any call can be the one that meets a full heap or a kill. Two in the same call stop it. */
     public void onDied(Message.Died report) {
         LastCall last = report.call();
-        Optional<HungCall> call = last.siteIn(state.layout())
+        last.siteIn(state.layout())
                 .filter(site -> !stuck.isOutOfDate(site, Optional.of(last.newestEpoch())))
-                .map(site -> new HungCall(site, last.build(), last.inTimestamp(), 0, List.of(), true, last.ahead()));
-        if (call.isEmpty() || deaths.containsKey(report.nonce())) {
-            return;
-        }
-        LOG.warn(
-                "A worker's last process ended in the job's code, on {}",
-                call.get().site());
-        boolean isSecond = deaths.containsValue(call);
-        deaths.put(report.nonce(), call);
-        if (deaths.size() > MAX_STANDING) {
-            deaths.pollFirstEntry();
-        }
-        if (isSecond) {
-            deaths.replaceAll((_, earlier) -> earlier.equals(call) ? Optional.empty() : earlier);
-            if (state.hungCalls().stream().noneMatch(logged -> logged.covers(call.get()))) {
-                log(call.get());
-            }
-        }
+                .flatMap(site -> deaths.add(report.nonce(), site, last))
+                .filter(call -> state.hungCalls().stream().noneMatch(logged -> logged.covers(call)))
+                .ifPresent(this::log);
     }
 
     /** A range says itself that it is blocked, so these are only for partitions with a range that no worker speaks for, and for views. */
     public List<String> problems() {
         Stream<String> views = state.hungCalls().stream()
                 .filter(call -> call.site().isView())
-                .map(call -> "reads of one key are declined, since " + call.explain());
+                .map(call -> whatIsDeclinedFor(call) + " are declined, since " + call.explain());
         Stream<String> others = state.hungCalls().stream()
                 .filter(call -> !call.site().isView() && !call.ahead())
                 .filter(call -> !state.remedies().isSkipping(call.site()))
@@ -97,6 +84,12 @@ public final class HungCalls {
                 .map(call ->
                         call.explain() + ". To go on without it: " + call.site().skipCommand());
         return Stream.concat(others, views).distinct().toList();
+    }
+
+    private String whatIsDeclinedFor(HungCall view) {
+        return view.stopsAllViews(state.hungCalls())
+                ? "all views of stage " + view.site().stage()
+                : "reads of one key";
     }
 
     Assessment assess(Remedy.RetryRecord retry) {
@@ -120,6 +113,24 @@ public final class HungCalls {
                 .map(HungCall::site)
                 .toList()
                 .forEach(this::clear);
+        pausedNanos.keySet().retainAll(state.hungCalls());
+        state.hungCalls().stream().filter(this::hasPausedEnough).findFirst().ifPresent(this::endPause);
+    }
+
+    private boolean hasPausedEnough(HungCall call) {
+        return call.isPause()
+                && context.nanos() - pausedNanos.computeIfAbsent(call, _ -> context.nanos())
+                        >= TimeUnit.MILLISECONDS.toNanos(call.pauseMillis());
+    }
+
+    /** The log clears a whole site, so whatever else stands there is logged again. */
+    private void endPause(HungCall over) {
+        List<HungCall> others = state.hungCalls().stream()
+                .filter(call -> call.site().equals(over.site()) && !call.equals(over))
+                .toList();
+        clear(over.site());
+        pausedNanos.remove(over);
+        others.forEach(this::log);
     }
 
     void clear(CallSite site) {

@@ -21,12 +21,16 @@ public final class CallTrace {
     /** Added to a kind. */
     static final int AHEAD = 8;
 
+    /** Added to a kind too. */
+    private static final int EXHAUSTED = 16;
+
     private static final int KIND_AT = 0;
     private static final int PARTITION_AT = 4;
     private static final int WHICH_AT = 8;
     private static final int EPOCH_AT = 16;
     private static final int INSTANCE_AT = 24;
     private static final int BUILD_AT = 28;
+    private static final int NONCE_AT = 32;
 
     private final ByteBuffer memory;
 
@@ -34,9 +38,19 @@ public final class CallTrace {
         this.memory = memory;
     }
 
+    /** Says that the last process ran out of memory, where it may otherwise have been killed. */
+    public void markExhausted() {
+        memory.putInt(KIND_AT, memory.getInt(KIND_AT) | EXHAUSTED);
+    }
+
+    /** That of the term which ran the last call. It names that death, however many later processes report it. */
+    public long nonce() {
+        return memory.getLong(NONCE_AT);
+    }
+
     /** The call in which the last process ended, if that had the same code. */
     public Optional<LastCall> lastCall(String build) {
-        int kind = memory.getInt(KIND_AT) & ~AHEAD;
+        int kind = memory.getInt(KIND_AT) & ~(AHEAD | EXHAUSTED);
         if (kind < RECORD || kind > VIEW || memory.getInt(BUILD_AT) != build.hashCode()) {
             return Optional.empty();
         }
@@ -54,12 +68,15 @@ public final class CallTrace {
                 name,
                 kind == TIMESTAMP,
                 (memory.getInt(KIND_AT) & AHEAD) != 0,
-                new Epoch(memory.getLong(EPOCH_AT))));
+                new Epoch(memory.getLong(EPOCH_AT)),
+                (memory.getInt(KIND_AT) & EXHAUSTED) != 0));
     }
 
-    public void beginTerm(String instance, String build) {
+    public void beginTerm(String instance, String build, long nonce) {
         leave();
-        memory.putInt(INSTANCE_AT, instance.hashCode()).putInt(BUILD_AT, build.hashCode());
+        memory.putInt(INSTANCE_AT, instance.hashCode())
+                .putInt(BUILD_AT, build.hashCode())
+                .putLong(NONCE_AT, nonce);
     }
 
     public void onGranted(Epoch newest) {

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** Which of a term's keys a fenced worker may still have a request open for. Only lengths of time pass between nodes, never clocks. */
 public final class RecentFences {
@@ -27,20 +28,31 @@ public final class RecentFences {
         this.leaseNanos = leaseNanos;
     }
 
-    /** @param sinceMillis how long ago, at least, another node knows that an owner was last fenced */
+    /** @param sinceMillis how long ago, at least, the controller knows that any owner was last fenced */
     public void onNews(Optional<Long> sinceMillis) {
-        sinceMillis
-                .map(millis -> loop.nanos() - TimeUnit.MILLISECONDS.toNanos(millis))
-                .filter(nanos -> lastNanos.isEmpty() || nanos > lastNanos.get())
-                .ifPresent(nanos -> lastNanos = Optional.of(nanos));
+        lastNanos = latest(Stream.of(lastNanos, nanosOf(sinceMillis)));
     }
 
-    public Optional<Long> sinceMillis() {
-        return lastNanos.map(nanos -> TimeUnit.NANOSECONDS.toMillis(loop.nanos() - nanos));
+    /** The last fence of any owner. It counts for keys that their last owner has not handed over. */
+    public Optional<Long> lastNanos() {
+        return lastNanos;
     }
 
-    public void onBegun(Range range) {
-        lastNanos.ifPresent(nanos -> begun.put(range, nanos));
+    public Optional<Long> nanosOf(Optional<Long> sinceMillis) {
+        return sinceMillis.map(millis -> loop.nanos() - TimeUnit.MILLISECONDS.toNanos(millis));
+    }
+
+    /** How long ago, at least, an owner of some of these keys was fenced, if that can still matter. */
+    public Optional<Long> sinceMillis(Range range) {
+        return latest(begun.entrySet().stream()
+                        .filter(entry -> entry.getKey().overlaps(range))
+                        .map(entry -> Optional.of(entry.getValue())))
+                .map(nanos -> TimeUnit.NANOSECONDS.toMillis(loop.nanos() - nanos));
+    }
+
+    /** @param fencedNanos for each predecessor, the last fence of an owner of its keys */
+    public void onBegun(Range range, Stream<Optional<Long>> fencedNanos) {
+        latest(fencedNanos).ifPresent(nanos -> begun.merge(range, nanos, Math::max));
         forgetOld();
     }
 
@@ -55,6 +67,10 @@ public final class RecentFences {
             }
         }
         return wait;
+    }
+
+    private static Optional<Long> latest(Stream<Optional<Long>> times) {
+        return times.flatMap(Optional::stream).max(Long::compare);
     }
 
     private void forgetOld() {

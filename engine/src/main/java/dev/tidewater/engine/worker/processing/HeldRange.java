@@ -15,6 +15,7 @@ import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.time.BoundedLateness;
 import dev.tidewater.engine.time.WatermarkRule;
+import dev.tidewater.engine.worker.call.RecentFences;
 import dev.tidewater.engine.worker.committing.Participant;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 public final class HeldRange implements Participant {
 
     private static final int LAG_OF_A_BACKLOG = 4096;
+
+    /** @param fencedNanos when an owner of its keys before the one that hands them over was last fenced */
+    public record Handed(Checkpoint closing, Optional<Long> fencedNanos) {}
 
     private enum Phase {
         WAITING,
@@ -80,21 +84,22 @@ public final class HeldRange implements Participant {
         releaseIfSucceeded();
     }
 
-    public void beginIfReady(Map<Epoch, Checkpoint> handovers) {
+    public void beginIfReady(Map<Epoch, Handed> handovers) {
         if (phase != Phase.WAITING) {
             return;
         }
         List<Checkpoint> closings = grant.predecessors().stream()
-                .flatMap(predecessor ->
-                        predecessor
-                                .closing()
-                                .or(() -> Optional.ofNullable(handovers.get(predecessor.epoch())))
-                                .stream())
+                .flatMap(predecessor -> predecessor
+                        .closing()
+                        .or(() -> Optional.ofNullable(handovers.get(predecessor.epoch()))
+                                .map(Handed::closing))
+                        .stream())
                 .toList();
         if (closings.size() == grant.predecessors().size()) {
             if (grant.sources().stream().anyMatch(source -> !handovers.containsKey(source.epoch()))) {
                 witness(Rare.CLOSING_CAME_BY_CONTROLLER);
             }
+            noteFences(handovers);
             begin(workshop.inputs().layout().startOf(grant.epoch(), grant.range(), closings));
         }
     }
@@ -173,7 +178,7 @@ public final class HeldRange implements Participant {
                                 new Message.Handover(
                                         workshop.facilities().instance(),
                                         closing,
-                                        workshop.services().fences().sinceMillis())));
+                                        workshop.services().fences().sinceMillis(grant.range()))));
         workshop.reportSoon().run();
     }
 
@@ -228,6 +233,16 @@ public final class HeldRange implements Participant {
         };
     }
 
+    /** An owner that hands its keys over has waited for its requests. Any other may have been fenced. */
+    private void noteFences(Map<Epoch, Handed> handovers) {
+        RecentFences fences = workshop.services().fences();
+        fences.onBegun(
+                grant.range(),
+                grant.predecessors().stream()
+                        .map(predecessor -> handovers.get(predecessor.epoch()))
+                        .map(handed -> handed == null ? fences.lastNanos() : handed.fencedNanos()));
+    }
+
     private void begin(Checkpoint start) {
         if (!start.leads().isEmpty()) {
             witness(Rare.JOINED_AT_DIFFERENT_OFFSETS);
@@ -237,7 +252,6 @@ public final class HeldRange implements Participant {
                 workshop.stages()
                         .newWatermarkRule(start.range().partition(), workshop.committer()::counted, this::watched));
         RangeState state = new RangeState(workshop.facilities(), start, grant, workshop.committer()::restateSoon);
-        workshop.services().fences().onBegun(grant.range());
         processor = new Processor(workshop, start, input, state);
         phase = Phase.OPEN;
         log.begins(grant, start, state.bytesLeft());

@@ -66,10 +66,22 @@ public final class Skips {
     }
 
     /** One that was fatal only ahead of its turn does not count, since it may have done so on state that it never has in its turn. */
-    public Optional<HungCall> hangAt(CallSite site) {
+    Optional<HungCall> hangAt(CallSite site) {
         return hungCalls.stream()
                 .filter(call -> !call.ahead() && call.site().equals(site))
                 .findFirst();
+    }
+
+    /** Why a key's view must not be run, if it must not. */
+    public Optional<String> objectionToView(CallSite site) {
+        return hangAt(site)
+                .map(HungCall::explain)
+                .or(() -> hungCalls.stream()
+                        .filter(call -> call.site().stage().equals(site.stage()) && call.stopsAllViews(hungCalls))
+                        .findFirst()
+                        .map(call ->
+                                "this stage's view has ended workers for several keys, and is run for none. For one, "
+                                        + call.explain()));
     }
 
     /** Whether even reading a record's time has hung, or may be what kills the workers. */

@@ -1,0 +1,58 @@
+package dev.tidewater.engine.schema;
+
+import dev.tidewater.engine.schema.JobSchema.StageSchema;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * What cannot be compared with the schemas of an earlier release, which kept neither the sides of a join nor whether an abandoned
+ * state was declared again. The build that was at work needs no comparison. For any other an operator must vouch.
+ */
+public final class EarlierRelease {
+    private EarlierRelease() {}
+
+    /** Why changed code must not follow these writers, if it must not. All must have the same stages. */
+    public static Optional<String> obstacleToChanged(JobSchema reader, List<JobSchema> writers) {
+        for (int i = 0; i < reader.stages().size(); i++) {
+            StageSchema stage = reader.stages().get(i);
+            if (hasUnknownSides(stage, i, writers) && !reader.sameFields().contains(stage.name())) {
+                return Optional.of(
+                        "its stage %s joins %s, and an earlier release did not record which side was which. Run the earlier jar as it is first; or, if the sides are as they were, give --same-fields %s"
+                                .formatted(stage.name(), stage.sides(), stage.name()));
+            }
+            for (JobSchema.StateSchema state : stage.states()) {
+                if (wasLastGivenUp(state.name(), i, writers)
+                        && !reader.sameFields().contains(state.name())) {
+                    return Optional.of(
+                            "its stage %s declares the state '%s', which was given up with --abandon-state, so that its stored values are out of date; give the state or its operator a new name. If the code before it had that state too, give --same-fields %s"
+                                    .formatted(stage.name(), state.name(), state.name()));
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static boolean hasUnknownSides(StageSchema stage, int index, List<JobSchema> writers) {
+        return !stage.sides().isEmpty()
+                && writers.stream().anyMatch(writer -> !writer.namesLostFields())
+                && writers.stream()
+                        .allMatch(writer -> writer.stages().get(index).sides().isEmpty());
+    }
+
+    private static boolean wasLastGivenUp(String state, int index, List<JobSchema> writers) {
+        for (JobSchema writer : writers.reversed()) {
+            if (namesOf(writer.stages().get(index)).anyMatch(state::equals)) {
+                return false;
+            }
+            if (writer.abandoned().contains(state)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static Stream<String> namesOf(StageSchema stage) {
+        return stage.states().stream().map(JobSchema.StateSchema::name);
+    }
+}
