@@ -208,6 +208,20 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Remedy"}
         "409": {$ref: "#/components/responses/Refused"}
+  /v1/accept-loss:
+    post:
+      operationId: acceptLoss
+      summary: Goes on after an output or a journal has lost its newest records.
+      description: It covers the losses that the status names just then, and is refused if there is none.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/AcceptLoss"}
+            example: {confirm: true}
+      responses:
+        "200": {$ref: "#/components/responses/Remedy"}
+        "409": {$ref: "#/components/responses/Refused"}
   /v1/accept-store:
     post:
       operationId: acceptStore
@@ -226,7 +240,7 @@ paths:
     post:
       operationId: replaceJournal
       summary: Goes on after the journal topic was deleted, with the state that the workers still have.
-      description: It is refused unless the topic has been created again and every worker that has ranges still runs.
+      description: It is refused unless the topic has been created again and every worker that has ranges still runs. With go_back, the ranges of the others go back to their last snapshots, which repeats results.
       requestBody:
         required: true
         content:

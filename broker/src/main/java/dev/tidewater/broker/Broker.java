@@ -11,6 +11,7 @@ import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -114,9 +115,13 @@ public final class Broker implements Callable<Integer> {
                     "these brokers guard their records, and would copy them to any stranger who"
                             + " poses as one of them. Give them all --peer-secret FILE, with the same random text in it");
         }
+        if (!Files.isDirectory(directory)) {
+            // The journal holds a job's state, which is not for the machine's other users.
+            Files.setPosixFilePermissions(
+                    Files.createDirectories(directory), PosixFilePermissions.fromString("rwx------"));
+        }
         // Kafka locks its logs too, but only after they have been checked, and perhaps replaced.
-        try (FileChannel lock =
-                FileChannel.open(Files.createDirectories(directory).resolve("broker.lock"), CREATE, WRITE)) {
+        try (FileChannel lock = FileChannel.open(directory.resolve("broker.lock"), CREATE, WRITE)) {
             if (lock.tryLock() == null) {
                 throw new IOException("another broker is using " + directory);
             }

@@ -18,10 +18,13 @@ import dev.tidewater.engine.control.membership.StuckWorkers;
 import dev.tidewater.engine.control.planning.Planning;
 import dev.tidewater.engine.control.remedies.HungCalls;
 import dev.tidewater.engine.control.remedies.JournalReplacer;
+import dev.tidewater.engine.control.remedies.LostTails;
 import dev.tidewater.engine.control.remedies.Remedies;
 import dev.tidewater.engine.control.remedies.StoreAcceptor;
 import dev.tidewater.engine.control.savepoints.SavepointTaker;
 import dev.tidewater.engine.control.status.Overview;
+import dev.tidewater.engine.control.storage.ControlCopies;
+import dev.tidewater.engine.control.storage.Fallbacks;
 import dev.tidewater.engine.control.storage.JournalWatch;
 import dev.tidewater.engine.control.storage.Markers;
 import dev.tidewater.engine.control.storage.Site;
@@ -72,6 +75,7 @@ final class Leader implements Exchange.Handler {
     private final JournalWatch journal;
     private final JournalReplacer journalReplacer;
 
+    private final LostTails lostTails;
     private final Overview overview;
     private final DurableReplies replies;
     private final SavepointTaker savepoints;
@@ -92,13 +96,14 @@ final class Leader implements Exchange.Handler {
         this.collector = new Collector(context, roster, audit, savepoints);
         this.admissions = new Admissions(context, challenges, collector::jobRoots);
         this.assignments = new Assignments(context, roster);
-        this.detector = new FailureDetector(context, roster, admissions, this::fence);
+        this.detector = new FailureDetector(context, roster, admissions, audit::hasFoundLosses, this::fence);
         this.closingTerms = new ClosingTerms(context);
         this.stuck = new StuckWorkers(context);
         this.hungCalls = new HungCalls(context, roster, stuck);
         this.planning = new Planning(context, roster, admissions, scaling, this::fence);
         this.journal = new JournalWatch(context, roster);
         this.journalReplacer = new JournalReplacer(context, journal, savepoints, this::endWithoutFence);
+        this.lostTails = new LostTails(context);
         this.remedies = new Remedies(
                 context,
                 roster,
@@ -107,19 +112,24 @@ final class Leader implements Exchange.Handler {
                 stuck,
                 hungCalls,
                 new StoreAcceptor(guard, markers),
+                lostTails,
                 journalReplacer);
         this.tableWaits = new TableWaits(context, roster);
         this.overview = new Overview(context, roster, admissions, closingTerms, stuck, planning);
         this.replies = new DurableReplies(context, overview);
         overview.alsoReport(savepoints::problems);
         overview.alsoReport(journalReplacer::problems);
+        overview.alsoReport(lostTails::problems);
         overview.alsoReport(audit::problems);
         overview.alsoReport(hungCalls::problems);
+        overview.alsoReport(detector::problems);
     }
 
     static Leader start(LeaderContext context, JobId id, Scaling scaling, Site site, long generation) {
         Leader leader = new Leader(context, id, scaling, generation);
+        ControlCopies copies = new ControlCopies(leader.context);
         context.decisions().beforeEach(event -> {
+            copies.onEvent(event);
             leader.overview.onEvent(event);
             leader.assignments.onEvent(event);
         });
@@ -127,6 +137,8 @@ final class Leader implements Exchange.Handler {
         leader.markers.start(site);
         leader.challenges.start();
         leader.journal.start();
+        leader.lostTails.start();
+        copies.start();
         leader.collector.start();
         leader.savepoints.start();
         leader.overview.start();
@@ -157,7 +169,7 @@ final class Leader implements Exchange.Handler {
             case Message.Join join
             when !join.job().equals(context.topics().job()) ->
                 LOG.warn("Ignored {}, which runs job {}; check its list of controllers", join.info(), join.job());
-            case Message.Join _ when !hasJournal() -> {}
+            case Message.Join _ when !hasJournal() || decisions.isBacklogged() -> {}
             case Message.Join join -> admissions.consider(join).ifPresent(assignments::resend);
             case Message.Heartbeat heartbeat -> onHeartbeat(heartbeat);
             case Message.Stuck report -> stuck.onReport(report);
@@ -181,6 +193,9 @@ final class Leader implements Exchange.Handler {
     public void onRequest(Request request, Consumer<Response> reply) {
         switch (request) {
             case Request.Locate(String stage, byte[] key) -> reply.accept(overview.locate(stage, key));
+            case Request.OfSavepoints _
+            when decisions.isBacklogged() ->
+                reply.accept(new Response.Declined("the leading controller " + decisions.delay()));
             case Request.OfSavepoints ofSavepoints -> {
                 Response saves = savepoints.serve(ofSavepoints);
                 decisions.whenConfirmed(() -> reply.accept(saves));
@@ -221,6 +236,8 @@ final class Leader implements Exchange.Handler {
                     decisions.decide(new ControlEvent.Adopted(checkpoint.epoch()));
                 }
             }
+            Fallbacks.log(context, report);
+            lostTails.onReport(report);
             report.released().forEach(this::close);
             audit.onCheck(report.store());
             report.vitals().ifPresent(vitals -> overview.onVitals(term, vitals));
@@ -247,7 +264,9 @@ final class Leader implements Exchange.Handler {
     }
 
     private void evict(Address worker, long nonce) {
-        decisions.whenConfirmed(() -> context.exchange().send(worker, new Message.Evicted(nonce)));
+        if (!decisions.isBacklogged()) {
+            decisions.whenConfirmed(() -> context.exchange().send(worker, new Message.Evicted(nonce)));
+        }
     }
 
     private boolean hasJournal() {

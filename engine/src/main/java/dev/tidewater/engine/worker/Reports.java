@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker;
 
+import dev.tidewater.engine.checkpoint.Checkpoint;
 import dev.tidewater.engine.migration.Facilities;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Report;
@@ -14,6 +15,7 @@ import dev.tidewater.engine.worker.vitals.Sampler;
 import dev.tidewater.engine.worker.vitals.TroubleLog;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -28,6 +30,8 @@ final class Reports {
     private final StoreGuard guard;
     private final Scrubber scrubber;
     private final Supplier<Stance> stance;
+    private final Supplier<Optional<String>> diskFault;
+    private final FallbackOffers fallbacks;
     private final TroubleLog troubleLog = new TroubleLog();
 
     Reports(
@@ -37,7 +41,8 @@ final class Reports {
             Cuts cuts,
             StoreGuard guard,
             Scrubber scrubber,
-            Supplier<Stance> stance) {
+            Supplier<Stance> stance,
+            Supplier<Optional<String>> diskFault) {
         this.workshop = workshop;
         this.facilities = workshop.facilities();
         this.ranges = ranges;
@@ -46,10 +51,12 @@ final class Reports {
         this.guard = guard;
         this.scrubber = scrubber;
         this.stance = stance;
+        this.diskFault = diskFault;
+        this.fallbacks = new FallbackOffers(workshop, ranges);
     }
 
     Report forHeartbeat() {
-        Report report = report(workshop.pulse().sampler().takeVitals(behindMillis()));
+        Report report = report(workshop.pulse().sampler().takeVitals(behindMillis()), fallbacks.take());
         report.vitals().ifPresent(vitals -> troubleLog.onReport(report, vitals));
         return report;
     }
@@ -58,7 +65,7 @@ final class Reports {
         Sampler sampler = workshop.pulse().sampler();
         return new TermFigures(
                 facilities.admission().term(),
-                report(Optional.empty()),
+                report(Optional.empty(), List.of()),
                 behindMillis(),
                 sampler.latency(),
                 sampler.commitLatency());
@@ -69,7 +76,7 @@ final class Reports {
         return ranges.stream().mapToLong(range -> range.behindMillis(now)).max().orElse(0);
     }
 
-    private Report report(Optional<Vitals> vitals) {
+    private Report report(Optional<Vitals> vitals, List<Checkpoint> stored) {
         Committer committer = workshop.committer();
         return new Report(
                 stance.get(),
@@ -93,7 +100,12 @@ final class Reports {
                 committer.timeoutMillis(),
                 committer.doubts(),
                 committer.stuckOutputs(),
-                committer.isAnyOutputRefused());
+                committer.isAnyOutputRefused(),
+                diskFault
+                        .get()
+                        .or(() -> Optional.of("it cannot reach the store").filter(_ -> guard.isUnreachable())),
+                committer.lostOutputs(),
+                stored);
     }
 
     /** What keeps a range from its turn in the term's step says more than what it would do next. */

@@ -109,6 +109,7 @@ final class WorkerTerm implements Exchange.Handler {
             List<Address> controllers,
             Message.Assignment first,
             Supplier<Stance> stance,
+            Supplier<Optional<String>> diskFault,
             Runnable onGranted,
             Consumer<Ending> onEnded) {
         this.guard = guard;
@@ -174,7 +175,7 @@ final class WorkerTerm implements Exchange.Handler {
                 () -> ranges.values().stream().anyMatch(range -> range.bytesToMove() > 0));
         this.marks = new Marks(workshop, job, layout, ranges.values(), cuts);
         this.reads = new Reads(workshop, ranges.values());
-        this.reports = new Reports(workshop, ranges.values(), snapshots, cuts, guard, scrubber, stance);
+        this.reports = new Reports(workshop, ranges.values(), snapshots, cuts, guard, scrubber, stance, diskFault);
     }
 
     /** @param leftovers the runs that earlier terms left on the disk */
@@ -190,6 +191,7 @@ final class WorkerTerm implements Exchange.Handler {
             List<Address> controllers,
             Message.Assignment first,
             Supplier<Stance> stance,
+            Supplier<Optional<String>> diskFault,
             Runnable onGranted,
             Consumer<Ending> onEnded) {
         WorkerTerm term = new WorkerTerm(
@@ -204,10 +206,14 @@ final class WorkerTerm implements Exchange.Handler {
                 controllers,
                 first,
                 stance,
+                diskFault,
                 onGranted,
                 onEnded);
         exchange.handleWith(term);
         term.link.start();
+        // It is given no work until the leader knows that it can commit.
+        term.workshop.committer().commitNow();
+        term.workshop.committer().afterNextCommit(term.link::reportSoon);
         term.tick();
         term.scrubber.start();
         term.onNotice(first);

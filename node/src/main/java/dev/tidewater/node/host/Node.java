@@ -142,6 +142,7 @@ public final class Node {
             worker.skipTrialOf(config.loaded().choice().inheritance().untried().orElse(List.of()));
             worker.traceCallsIn(lastCall);
             monitor.watchWorker(config.stagesWithLateTopics(), worker::figures);
+            monitor.joinedWhen(worker::hasTerm);
             new Watchdog(Thread.currentThread(), monitor::stall, worker::runningCall, worker::reportStuck).start();
             CallWatch calls = CallWatchThread.start(worker, config.settings().heartbeatInterval());
             monitor.excuseStalls(calls::hasMovedLately);
@@ -173,7 +174,8 @@ public final class Node {
         Services.checkStamps(config, origin().isPresent(), api::waitsFor);
         Site site = new Site(
                 Services.kafkaClusterId(config, api::waitsFor),
-                config.loaded().choice().inheritance().abandonedJobs());
+                config.loaded().choice().inheritance().abandonedJobs(),
+                config.loaded().choice().inheritance().recoveredJob());
         TcpNetwork network = bindNetwork();
         KafkaLog log = Services.openLog(config, loop);
         replicas.ifPresent(log::acceptReplicas);

@@ -10,8 +10,11 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The directory that {@code --secrets} names. Its certificate files are named as Kubernetes and cert-manager name them. */
@@ -35,6 +38,23 @@ public record Secrets(Path directory) {
         Tokens.of(this);
     }
 
+    /** Says so if this machine's clock is outside the certificate's dates, which time or a renewal may mend. */
+    Optional<String> untimeliness() {
+        X509Certificate own = read(CHAIN, Pem::certificates).getFirst();
+        try {
+            own.checkValidity();
+            return Optional.empty();
+        } catch (CertificateException _) {
+            return Optional.of(
+                    "%s is valid from %s until %s, and this machine's clock says %s; renew it, or set the clock"
+                            .formatted(
+                                    directory.resolve(CHAIN),
+                                    own.getNotBefore().toInstant(),
+                                    own.getNotAfter().toInstant(),
+                                    Instant.now()));
+        }
+    }
+
     Identity identity() {
         Identity identity = new Identity(read(KEY, Pem::key), read(CHAIN, Pem::certificates), authorities());
         try {
@@ -51,17 +71,30 @@ public record Secrets(Path directory) {
 
     /** One a line, so that an old and a new token can overlap. An empty file gives that right to nobody. */
     List<String> tokens(String file) {
-        List<String> tokens = read(
-                file,
-                text -> text.lines()
-                        .map(String::strip)
-                        .filter(line -> !line.isEmpty())
-                        .toList());
+        List<String> tokens = linesOf(file);
         if (!tokens.stream().allMatch(token -> token.matches(TOKEN))) {
             throw unusable(
                     file, "each line must be 22 or more random letters and digits, as from 'openssl rand -hex 32'");
         }
         return tokens;
+    }
+
+    /** Leaves out the lines that are no tokens. A file that cannot be read has none. */
+    List<String> usableTokens(String file) {
+        try {
+            return linesOf(file).stream().filter(line -> line.matches(TOKEN)).toList();
+        } catch (ProblemException _) {
+            return List.of();
+        }
+    }
+
+    private List<String> linesOf(String file) {
+        return read(
+                file,
+                text -> text.lines()
+                        .map(String::strip)
+                        .filter(line -> !line.isEmpty())
+                        .toList());
     }
 
     boolean has(String file) {

@@ -5,6 +5,7 @@ import dev.tidewater.engine.checkpoint.RecoveryPoint;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.Receipt;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.protocol.Admission;
 import dev.tidewater.engine.protocol.AppliedRemedy;
@@ -50,7 +51,10 @@ public sealed interface ControlEvent {
 
     /** A term begins, as a spare. */
     @Case(4)
-    record Admitted(@Field(1) Admission admission, @Field(2) Code code) implements ControlEvent {}
+    record Admitted(
+            @Field(1) Admission admission,
+            @Field(2) Code code,
+            @Field(value = 71, optional = true) long timeoutMillis) implements ControlEvent {}
 
     /** The one step: every moved range has its new owner and epoch. */
     @Case(5)
@@ -141,6 +145,35 @@ public sealed interface ControlEvent {
     @Case(70)
     record StopChanged(@Field(1) Stop stop) implements ControlEvent {}
 
+    /** A step in holding Kafka to what it has acknowledged; see {@link LoggedTails}. */
+    sealed interface OfTails extends ControlEvent {}
+
+    /** A term ends, and leaves these to be watched. */
+    @Case(33)
+    record TailsLeft(
+            @Field(1) List<Receipt> receipts, @Field(2) List<LoggedTails.Unchecked> unchecked) implements OfTails {}
+
+    @Case(34)
+    record ReceiptSuperseded(
+            @Field(1) Receipt receipt, @Field(2) Optional<Receipt> renewed) implements OfTails {}
+
+    @Case(35)
+    record OutputLost(@Field(1) Receipt receipt) implements OfTails {}
+
+    @Case(36)
+    record CommitsLost(@Field(1) LoggedTails.LostCommits loss) implements OfTails {}
+
+    @Case(37)
+    record EndChecked(@Field(1) LoggedTails.Unchecked end) implements OfTails {}
+
+    /** An operator has accepted every loss that is logged. */
+    @Case(38)
+    record LossesAccepted() implements OfTails {}
+
+    /** An open epoch can go back to this checkpoint, which has no spans, if its journal and its owner are both lost. */
+    @Case(39)
+    record FallbackMoved(@Field(1) Checkpoint fallback) implements ControlEvent {}
+
     /** The job does not exist yet, but runs are about to be uploaded for it. Whoever creates it takes this instance, and so collects them. */
     @Case(53)
     record InstanceChosen(@Field(1) String instance) implements ControlEvent {}
@@ -163,6 +196,8 @@ public sealed interface ControlEvent {
             @Field(15) Optional<StoreMarker> storeMarker,
             @Field(16) TopicId journalId,
             @Field(17) List<HungCall> hungCalls,
+            @Field(33) Optional<LoggedTails.Restated> tails,
+            @Field(34) List<Checkpoint> fallbacks,
             @Field(70) Optional<Stop> stop,
             @Field(53) Optional<String> chosenInstance)
             implements ControlEvent {}

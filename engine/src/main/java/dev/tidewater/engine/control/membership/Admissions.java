@@ -143,12 +143,13 @@ public final class Admissions {
                                 join.info(),
                                 journal,
                                 found.end(),
-                                producerId,
+                                context.state().layout().producerIdFrom(producerId),
                                 partition.topicId());
                         LOG.info("Admitted {} at {} as term {}", id, join.info().address(), admission.term());
                         lastAdmissionNanos = context.nanos();
                         obstacle.clear();
-                        context.decisions().decide(new ControlEvent.Admitted(admission, join.code()));
+                        context.decisions()
+                                .decide(new ControlEvent.Admitted(admission, join.code(), join.timeoutMillis()));
                         context.ports().network().connect(join.info().address());
                     }
                 }));

@@ -44,7 +44,7 @@ public final class Assignments {
     public void onEvent(ControlEvent event) {
         switch (event) {
             case ControlEvent.Admitted admitted -> {
-                roster.of(admitted.admission().term()).untold = true;
+                roster.onAdmitted(admitted.admission().term(), admitted.timeoutMillis());
                 changed(admitted.admission().term());
             }
             case ControlEvent.Planned planned -> {
@@ -88,6 +88,8 @@ public final class Assignments {
                     ControlEvent.InstanceChosen _,
                     ControlEvent.JournalChosen _,
                     ControlEvent.Adopted _,
+                    ControlEvent.OfTails _,
+                    ControlEvent.FallbackMoved _,
                     ControlEvent.Advanced _,
                     ControlEvent.Concluded _,
                     ControlEvent.Restated _ -> {}
@@ -138,7 +140,7 @@ public final class Assignments {
     /** Each is built now and sent later, so that it cannot hold a decision that is not durable by then. */
     private void send() {
         for (Term term : toSend) {
-            state.findMember(term).ifPresent(member -> {
+            state.findMember(term).filter(this::hasNoneWaiting).ifPresent(member -> {
                 List<Grant> grants = state.tenuresOf(term).map(this::grantOf).toList();
                 Message.Assignment assignment = new Message.Assignment(
                         context.exchange().address(),
@@ -153,6 +155,7 @@ public final class Assignments {
                         state.stop(),
                         fencedNanos.map(nanos -> TimeUnit.NANOSECONDS.toMillis(context.nanos() - nanos)));
                 Roster.Presence presence = roster.of(term);
+                presence.builtVersion = assignment.version();
                 context.decisions().whenDurable(() -> {
                     presence.untold = false;
                     presence.sentVersion = assignment.version();
@@ -162,6 +165,12 @@ public final class Assignments {
             });
         }
         toSend.clear();
+    }
+
+    /** While the control log takes no writes, each of a worker's heartbeats would otherwise add another copy to the queue. */
+    private boolean hasNoneWaiting(Member member) {
+        Roster.Presence presence = roster.of(member.term());
+        return presence.builtVersion <= presence.sentVersion || presence.builtVersion < presence.neededVersion;
     }
 
     /** Other code gets its own try, which is how an upgrade frees a range. */

@@ -147,6 +147,10 @@ public final class StoreAudit {
         });
     }
 
+    public boolean hasFoundLosses() {
+        return !losses.isEmpty();
+    }
+
     public void onCheck(StoreCheck ofWorker) {
         if (ofWorker.wrong()) {
             wrongReports++;
