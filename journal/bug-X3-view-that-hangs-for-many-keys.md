@@ -9,7 +9,7 @@ It was found in an attack on [K17](bug-K17-view-that-hangs.md). Reads of six key
 Only the key that had hung was declined, and a reader chooses the keys.
 
 ## Fix
-Once three keys' views have hung, every worker with that build declines all views of the stage, and `status` says so. Deaths for want of memory count together for all of a stage's views, so those cost about six restarts.
+Once three keys' views have hung, every worker with that build declines all views of the stage, and `status` says so. Deaths for want of memory count together for all of a stage's views, so after the first each one stops its key. That makes four restarts, and more if a read is repeated before a death has been reported.
 
 The cost is that such a reader can now stop the stage's views, until an upgrade or `retry-record`. Events and reads by name go on.
 

@@ -44,7 +44,7 @@ final class Deaths {
         }
     }
 
-    /** Those that have stopped a call keep only their nonces, so that a call which is retried starts afresh. */
+    /** Those that have stopped a record or a timer keep only their nonces, so that one which is retried starts afresh. */
     private final LinkedHashMap<Long, Optional<Death>> byNonce = new LinkedHashMap<>();
 
     /** Returns the call if it is now to be stopped or paused. */
@@ -61,7 +61,9 @@ final class Deaths {
             byNonce.pollFirstEntry();
         }
         if (all().filter(death::ranOutOfMemoryLike).count() >= 2) {
-            byNonce.replaceAll((_, each) -> each.filter(other -> !death.ranOutOfMemoryLike(other)));
+            if (!site.isView()) {
+                byNonce.replaceAll((_, each) -> each.filter(other -> !death.ranOutOfMemoryLike(other)));
+            }
             return Optional.of(death.stopping(0));
         }
         long times = all().filter(death::isInTheCallOf).count();
